@@ -123,6 +123,65 @@ def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab, netw
     assert lab.run("predict", "model", "--data", "test").stdout == before
 
 
+def write_visits(path, seed, columns):
+    """Each column holds the same 30 ids, spelt as codes that a category alone would rewrite."""
+    draw = random.Random(seed)
+    rows = []
+    for _ in range(4000):
+        ad, last, *seen = (draw.randrange(30) for _ in range(4))
+        row = {"ad": f"{ad:012}", "last": f"{last:012}"}
+        row |= {"tags": ";".join(f"{item:012}" for item in seen), "site": f"s{ad % 2}"}
+        rows.append({"click": int(draw.random() < ad / 40)} | {name: row[name] for name in columns})
+    lines = [rows[0].keys(), *(row.values() for row in rows)]
+    path.write_text("".join(",".join(map(str, line)) + "\n" for line in lines))
+    return rows
+
+
+def test_equal_values_of_shared_columns_have_one_row_also_after_warm_starts(lab):
+    columns = ["site", "ad", "tags"]
+    stored = 30 + 2 + 1  # The ids, the sites and the list's length.
+    write_visits(lab.folder / "monday", 1, columns)
+    write_visits(lab.folder / "tuesday", 2, columns)
+    rows = write_visits(lab.folder / "wednesday", 3, ["last", *columns])
+    train(lab, data="monday", share="ad,tags", **SMALL)
+    assert len(rows_of(lab, 0)) == stored
+    train(lab, data="tuesday", init="model")
+    assert len(rows_of(lab, 0)) == stored
+    assert "separate tables" in refusal(lab, data="wednesday", init="model", share="site,last")
+    train(lab, data="wednesday", init="model", share="last,ad")
+    assert len(rows_of(lab, 0)) == stored
+
+    printed = predictions(lab, "wednesday")
+    assert np.corrcoef(printed, [int(row["ad"]) for row in rows])[0, 1] > 0.5
+    if SANITIZED:
+        return
+    columns.append("last")
+    values = {name: [row[name] for row in rows] for name in columns}
+    assert np.allclose(nightjar.load(lab.folder / "model").predict(values), printed, atol=1e-6)
+    in_c = Library(lab.folder / "model", columns).score([[row[n] for n in columns] for row in rows])
+    assert np.allclose(in_c, printed, atol=1e-6)
+
+
+def test_libsvm_values_interact_whatever_their_units(lab):
+    draw = np.random.default_rng(1)
+    for name, count in ("night", 60_000), ("test", 10_000):
+        a, b, kind = draw.normal(size=count), draw.normal(size=count), draw.integers(0, 2, count)
+        chances = 1 / (1 + np.exp(1 + kind - 2 * np.abs(a + b)))
+        clicks = draw.random(count) < chances
+        rows = zip(clicks, 5000 + 1000 * a, b / 1000, 10 + kind, strict=True)
+        lines = "".join(f"{y:d} 1:{x:.6g} 2:{z:.6g} {index}:1\n" for y, x, z, index in rows)
+        (lab.folder / name).write_text(lines)
+    best = -np.log(np.where(clicks, chances, 1 - chances)).mean()
+    options = {"format": "libsvm", "label": None, "list": None}
+    report = train(lab, data="night", eval="test", **options, **SMALL, **QUICK)
+    assert report["eval"]["logloss"] < 1.03 * best
+    printed = predictions(lab, "test")
+    loss = -np.log(np.where(clicks, printed, 1 - printed)).mean()
+    assert math.isclose(loss, report["eval"]["logloss"], rel_tol=1e-3)
+    (lab.folder / "zeros").write_text(lines.replace("\n", " 20:0 21:0\n"))
+    assert np.array_equal(predictions(lab, "zeros"), printed)
+
+
 def write_day(path, day, count, rate=1):
     """Rows in order of time, whose clicks follow a daily cycle. Returns their true chances."""
     draw = np.random.default_rng(day + 1)
@@ -203,8 +262,8 @@ def test_each_value_has_a_row_until_it_expires(lab):
         options = {"init": "model", "expire_after": 1, "accept": "all"}
         train(lab, data=f"2026-03-0{day}", categorical="visitor", **SMALL, **options)
         counts.append(len(rows_of(lab, 0)))
-    # The bias, the values of the first four columns, and the lengths and items of the list.
-    lasting = 1 + (6 + 4 + 2 + 2) + (3 + 6)
+    # The values of the first four columns, and the lengths and items of the list.
+    lasting = (6 + 4 + 2 + 2) + (3 + 6)
     assert counts == [lasting + 500, lasting + 1000, lasting + 1000, lasting + 1000]
     assert len(rows_of(lab, 1)) == len(columns) * 8 + 1
 
@@ -240,6 +299,10 @@ def test_a_network_that_diverges_is_not_published(lab):
         ({"weights": 1000}, "a row of its own"),
         ({"model": "fm", "width": 4}, "are for --model deep"),
         ({"rank": 4}, "--rank is for"),
+        ({"model": "fm", "share": "ad,tags"}, "--share is for --model deep"),
+        ({"share": "ad"}, "two or more columns"),
+        ({"share": "ad,tagz"}, "is not among the features"),
+        ({"share": "ad,price", "numeric": "price"}, "for categories and lists"),
     ],
 )
 def test_options_that_do_not_apply_are_refused(lab, options, message):

@@ -132,6 +132,9 @@ std::vector<OptionInfo> InputOptions() {
        AddList},
       {"Input", "cross", "A:B", "Makes the combination of these columns a feature too; repeatable",
        kRepeated, Word(&Spec::add_crosses)},
+      {"Input", "share", "A,B",
+       "deep: equal values of these columns have one embedding; repeatable", kRepeated,
+       Word(&Spec::add_shares)},
       {"Input", "columns", "A,B", "The columns of files that have no header", kRepeated,
        AddFieldNames},
       {"Input", "header", "yes|no", "Whether the first line of each file is a header", kValue,
@@ -161,6 +164,9 @@ absl::Status CheckInputOptions(const pb::InputSpec& input) {
   if (!input.crosses().empty() && input.format() != pb::InputSpec::CRITEO) {
     return refuse("--cross is for --format csv and criteo");
   }
+  if (!input.shares().empty() && input.format() != pb::InputSpec::CRITEO) {
+    return refuse("--share is for --format csv, parquet and criteo");
+  }
   if (ratings && !input.features().empty() && input.features_size() != 2) {
     return refuse("for ratings, --features names two columns: the user and the item");
   }
@@ -180,7 +186,11 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
       .parquet = options.parquet,
       .keeps_places = traits.custom_worker,
       .tags_items = traits.has_network || (!traits.custom_worker && !options.matrix_tables.empty()),
-      .has_day_levels = traits.has_day_levels};
+      .has_day_levels = traits.has_day_levels,
+      .octave_bits = traits.has_network ? 3U : 0U};
+  if (!options.input.shares().empty() && !traits.has_network) {
+    return absl::InvalidArgumentError("--share is for --model deep");
+  }
   pb::JobSpec previous;
   if (!options.init.empty()) {
     NJ_ASSIGN_OR_RETURN(previous, ReadModelJob(options.init));

@@ -167,7 +167,7 @@ std::vector<OptionInfo> MakeTable() {
        Whole(&O::expire_after, 1, kMaxIdleDays)},
       {"Model", "rank", "N", "fm, mf: factors for each feature, user or item (8)", kValue,
        Whole(&O::rank, 1, 4096)},
-      {"Model", "width", "N", "deep: values in each embedding (16)", kValue,
+      {"Model", "width", "N", "deep: values in each embedding (16; libsvm: 64)", kValue,
        Whole(&O::width, 1, 256)},
       {"Model", "layers", "N,...", "deep: units in each hidden layer (256,128)", kNames,
        AddHiddenLayer},

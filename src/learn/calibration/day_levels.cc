@@ -258,6 +258,9 @@ void AddDayLevels(const pb::ColumnAverage& column, std::span<const Feature> feat
 }
 
 void AddDayLevels(const pb::ColumnAverages& averages, const Rows& rows, std::span<float> margins) {
+  if (const float bias = averages.bias(); bias != 0) {
+    for (float& margin : margins.first(rows.size())) margin += bias;
+  }
   for (int column = 0;
        column < std::min<int64_t>(averages.columns_size(), std::ssize(rows.columns)); ++column) {
     AddDayLevels(averages.columns(column), rows.columns[column], margins);

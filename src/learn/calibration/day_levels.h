@@ -25,7 +25,7 @@ std::vector<std::pair<int, Feature>> HeldDays(const pb::JobSpec& job);
 // Adds to each margin the level of the row's feature in this column, if it has one.
 void AddDayLevels(const pb::ColumnAverage& column, std::span<const Feature> features,
                   std::span<float> margins);
-// The same for all columns.
+// The same for all columns. It also adds a deep model's bias, which is the level of every day.
 void AddDayLevels(const pb::ColumnAverages& averages, const Rows& rows, std::span<float> margins);
 
 // What the levels of `averages` add to the mean margin of a night with these day columns.

@@ -137,6 +137,7 @@ void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job) {
   if (previous != nullptr) {
     known = KnownAverages(*previous, L1Of(job));
     if (previous->averages().has_level()) *averages.mutable_level() = previous->averages().level();
+    averages.set_bias(previous->averages().bias());
     averages.set_usual_rows(previous->averages().usual_rows());
     *averages.mutable_stretches() = previous->averages().stretches();
     InheritCovariances(*previous, job);

@@ -3,13 +3,13 @@
 
 #include <utility>
 
-#include "data/input/encode/feature_hash.h"
+#include "data/input/encode/column_encoder.h"
 #include "learn/models/batch.h"
 
 namespace nightjar {
 
 inline Feature EmptyValueOf(const pb::InputSpec& input, uint32_t column) {
-  return HashText(ColumnSeed(input.columns(static_cast<int>(column))), "");
+  return EmptyFeatureOf(input, static_cast<int>(column));
 }
 
 // Turns the stored weights of one column's features into those that score.

@@ -71,7 +71,10 @@ void ForgetRecodedValues(const pb::InputSpec& before, const pb::InputSpec& tonig
   for (pb::ColumnProfile& column : *parent.mutable_columns()) {
     const pb::ColumnEncoding was = EncodingOf(before, column.name());
     const pb::ColumnEncoding is = EncodingOf(tonight, column.name());
-    if (was.type() == is.type() && std::ranges::equal(was.cuts(), is.cuts())) continue;
+    if (was.type() == is.type() && std::ranges::equal(was.cuts(), is.cuts()) &&
+        was.octave_bits() == is.octave_bits() && was.table() == is.table()) {
+      continue;
+    }
     column.clear_frequent();
     column.clear_frequent_shares();
     column.clear_frequent_per_row();

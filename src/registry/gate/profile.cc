@@ -128,10 +128,11 @@ std::vector<ValueTally> PoolRareValues(const ValueTallies& values) {
   return groups;
 }
 
-void ProfileColumn(const std::string& name, pb::ColumnEncoding::Type type,
+void ProfileColumn(const std::string& name, const pb::ColumnEncoding& encoding,
                    const std::vector<Feature>& features, const std::vector<float>& labels,
                    const pb::SampleProfile& parent, const pb::SampleProfile& sample,
                    pb::ColumnProfile& column) {
+  const pb::ColumnEncoding::Type type = encoding.type();
   const auto rows = static_cast<double>(features.size());
   ValueTallies values;
   double repeats = 0;
@@ -153,7 +154,7 @@ void ProfileColumn(const std::string& name, pb::ColumnEncoding::Type type,
                      (repeats + 1) / rows >= (1 + chance_of_repeat) / 2);
   column.set_explained(static_cast<float>(power.explained));
   column.set_certain(static_cast<float>(power.certain));
-  if (const auto empty = values.extract(HashText(ColumnSeed(name), ""))) {
+  if (const auto empty = values.extract(HashText(SeedOfValues(name, encoding), ""))) {
     column.set_empty(static_cast<float>(empty.mapped().rows / rows));
   }
   NoteFrequentValues(values, rows, IsBucketed(type), column);
@@ -265,7 +266,7 @@ pb::SampleProfile ProfileSample(const InputSurvey& input, const Rows& rows,
   std::vector<pb::ColumnProfile> columns(PlainColumns(spec));
   ForEachInParallel(columns.size(), [&](size_t i) {
     const std::string& name = spec.columns(static_cast<int>(i));
-    ProfileColumn(name, EncodingOf(spec, name).type(), rows.columns[i], rows.labels, parent, sample,
+    ProfileColumn(name, EncodingOf(spec, name), rows.columns[i], rows.labels, parent, sample,
                   columns[i]);
     if (spec.encodings(static_cast<int>(i)).type() == pb::ColumnEncoding::LIST) {
       ProfileItems(input.columns[i].items, rows, parent, sample, columns[i]);

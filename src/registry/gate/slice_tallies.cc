@@ -113,7 +113,8 @@ SliceTallies TallyColumn(const pb::InputSpec& spec, const Rows& rows, size_t col
 uint32_t ColumnKey(const pb::InputSpec& spec, int column) {
   if (IsSparsePart(spec, column)) return 1;
   const pb::ColumnEncoding& encoding = spec.encodings(column);
-  uint64_t key = HashWord(ColumnSeed(spec.columns(column)), encoding.type());
+  uint64_t key = HashWord(SeedOfValues(spec.columns(column), encoding),
+                          encoding.type() | OctaveMask(encoding.octave_bits()));
   for (const double cut : encoding.cuts()) key = HashWord(key, std::bit_cast<uint64_t>(cut));
   return static_cast<uint32_t>(key) | 1;
 }

@@ -53,10 +53,18 @@ std::optional<double> ReadNumber(std::string_view text, pb::ColumnEncoding::Comm
                         comma == ColumnEncoding::DECIMAL ? Comma::kDecimal : Comma::kThousands);
 }
 
+Feature EmptyFeatureOf(const pb::InputSpec& spec, int column) {
+  const ColumnEncoding& encoding =
+      column < spec.encodings_size() ? spec.encodings(column) : ColumnEncoding::default_instance();
+  return HashText(SeedOfValues(spec.columns(column), encoding), "");
+}
+
 ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding,
                              std::vector<uint32_t> crossed)
     : encoding_(encoding),
-      seed_(ColumnSeed(name)),
+      seed_(SeedOfValues(name, encoding)),
+      item_seed_(encoding.table().empty() ? HashWord(seed_, kOtherValues)
+                                          : ColumnSeed(encoding.table())),
       verbatim_(encoding.verbatim()),
       empty_(HashText(seed_, "")),
       spelt_empty_(HashText(seed_, encoding.empty_spelling())),
@@ -68,11 +76,11 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
   switch (type()) {
     case ColumnEncoding::NUMBER: {
       const std::optional<double> number = ReadNumber(text, encoding_.comma());
-      return number ? HashNumber(seed_, *number, cuts()) : EncodeMisfit(text);
+      return number ? HashNumber(seed_, *number, cuts(), octave_bits()) : EncodeMisfit(text);
     }
     case ColumnEncoding::DURATION: {
       const std::optional<double> seconds = ParseDuration(text);
-      return seconds ? HashNumber(seed_, *seconds, cuts()) : EncodeMisfit(text);
+      return seconds ? HashNumber(seed_, *seconds, cuts(), octave_bits()) : EncodeMisfit(text);
     }
     case ColumnEncoding::FLAG: {
       const std::optional<bool> truth = ParseFlag(text);
@@ -188,7 +196,7 @@ Feature ColumnEncoder::HashItem(std::string_view item) const {
     item = item == "True" ? "true" : "false";
   }
   SpellingBuffer buffer;  // NOLINT(*-member-init)
-  return Tagged(HashText(HashWord(seed_, kOtherValues), Respell(item, buffer)));
+  return Tagged(HashText(item_seed_, Respell(item, buffer)));
 }
 
 void ColumnEncoder::AppendItems(std::string_view text, Rows& rows) const {
@@ -253,6 +261,10 @@ absl::Status CheckEncodings(const pb::InputSpec& spec) {
   };
   if (std::ranges::any_of(spec.encodings(), too_long))
     return absl::DataLossError("it pads a column wrongly");
+  const auto too_fine = [](const ColumnEncoding& encoding) { return encoding.octave_bits() > 16; };
+  if (std::ranges::any_of(spec.encodings(), too_fine)) {
+    return absl::DataLossError("it buckets a number wrongly");
+  }
   const int plain = PlainColumns(spec);
   const auto is_plain = [&](const std::string& name) {
     return std::ranges::find(spec.columns(), name) - spec.columns().begin() < plain;

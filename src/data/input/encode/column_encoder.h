@@ -24,6 +24,15 @@ inline bool HasWholeSpelling(const pb::ColumnEncoding& encoding) {
          encoding.spelling() == pb::ColumnEncoding::NEVER_PADDED;
 }
 
+// The seed of the features in Rows::columns. A list's length is its own, even if its items are
+// shared.
+inline uint64_t SeedOfValues(std::string_view name, const pb::ColumnEncoding& encoding) {
+  const bool shared = !encoding.table().empty() && encoding.type() != pb::ColumnEncoding::LIST;
+  return ColumnSeed(shared ? encoding.table() : name);
+}
+
+Feature EmptyFeatureOf(const pb::InputSpec& spec, int column);
+
 // Immutable, so threads may share one.
 class ColumnEncoder {
  public:
@@ -87,6 +96,7 @@ class ColumnEncoder {
            (held_out || !encoding_.declared());
   }
   uint64_t seed() const { return seed_; }
+  uint32_t octave_bits() const { return encoding_.octave_bits(); }
   std::span<const double> cuts() const {
     return {encoding_.cuts().data(), static_cast<size_t>(encoding_.cuts_size())};
   }
@@ -99,6 +109,7 @@ class ColumnEncoder {
 
   pb::ColumnEncoding encoding_;
   uint64_t seed_;
+  uint64_t item_seed_;
   bool verbatim_;
   Feature empty_;
   Feature spelt_empty_;

@@ -43,9 +43,17 @@ inline uint64_t Bucket(double value) {
 // A bucket's bits end here. Above them is the number of the column's cuts that the value reaches.
 inline constexpr int kCutsShift = 13;
 
-inline Feature HashNumber(uint64_t seed, double value, std::span<const double> cuts = {}) {
+// The first `octave_bits` bits of a double's fraction.
+constexpr uint64_t OctaveMask(uint32_t octave_bits) {
+  constexpr uint64_t kFraction = (uint64_t{1} << 52) - 1;
+  return kFraction - (kFraction >> octave_bits);
+}
+
+inline Feature HashNumber(uint64_t seed, double value, std::span<const double> cuts = {},
+                          uint32_t octave_bits = 0) {
   const uint64_t reached = std::ranges::upper_bound(cuts, value) - cuts.begin();
-  return HashWord(seed, Bucket(value) | reached << kCutsShift);
+  const uint64_t part = std::bit_cast<uint64_t>(value) & OctaveMask(octave_bits);
+  return HashWord(seed, Bucket(value) | reached << kCutsShift | part);
 }
 
 // The sparse part of a row does not say which list an item is from, so an item may carry a tag from

@@ -186,12 +186,14 @@ class EntryEncoder {
     FieldWords unusual;  // NOLINT(*-member-init)
     const bool all_usual = BoundNumbers(entries_.words.subspan(first, out.size()),
                                         kind == ValueKind::kSigned, margin, low, high, unusual);
-    HashNumbers(low.data(), out.size(), encoder_.seed(), encoder_.cuts());
+    HashNumbers(low.data(), out.size(), encoder_.seed(), encoder_.cuts(), encoder_.octave_bits());
     if (margin == 0 && all_usual) {
       std::copy_n(low.begin(), out.size(), out.begin());
       return;
     }
-    if (margin > 0) HashNumbers(high.data(), out.size(), encoder_.seed(), encoder_.cuts());
+    if (margin > 0)
+      HashNumbers(high.data(), out.size(), encoder_.seed(), encoder_.cuts(),
+                  encoder_.octave_bits());
     for (size_t i = 0; i < out.size(); ++i) {
       const bool certain = unusual[i] == 0 && (margin == 0 || low[i] == high[i]);
       out[i] = certain ? low[i] : FromText(first + i);

@@ -7,7 +7,7 @@
 
 #include "base/numbers.h"
 #include "base/vectorize.h"
-#include "data/input/encode/feature_hash.h"
+#include "data/input/encode/column_encoder.h"
 
 namespace nightjar {
 namespace {
@@ -36,7 +36,7 @@ struct StoredRow {
 };
 
 std::pair<uint32_t, Feature> WithEmptyValue(const pb::InputSpec& input, uint32_t column) {
-  return {column, HashText(ColumnSeed(input.columns(static_cast<int>(column))), "")};
+  return {column, EmptyFeatureOf(input, static_cast<int>(column))};
 }
 
 NJ_VECTORIZED bool HoldsFeature(std::span<const Feature> features, Feature wanted) {

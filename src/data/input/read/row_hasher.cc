@@ -56,10 +56,6 @@ NJ_VECTORIZED void HashRows(const Rows& rows, size_t first, std::span<const uint
 
 }  // namespace
 
-Feature EmptyFeatureOf(const pb::InputSpec& spec, int column) {
-  return HashText(ColumnSeed(spec.columns(column)), "");
-}
-
 bool IsHashed(const pb::ColumnEncoding& encoding) {
   // A row's items do not say which list they are from, so an added list counts as a new column.
   const bool is_repeat = encoding.added() && encoding.type() != pb::ColumnEncoding::LIST;

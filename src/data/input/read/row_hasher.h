@@ -1,13 +1,12 @@
 // The hashes by which rows are known again on later nights.
 #pragma once
 
+#include "data/input/encode/column_encoder.h"
 #include "job/job.pb.h"
 #include "job/tallies.h"
 #include "nightjar/rows.h"
 
 namespace nightjar {
-
-Feature EmptyFeatureOf(const pb::InputSpec& spec, int column);
 
 // Leaves out what can change while the rows stay the same: a cross, a weekday that the model may
 // not yet tell apart, a dated folder's value, a feature that a later night added, and the raw

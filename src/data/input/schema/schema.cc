@@ -20,6 +20,7 @@
 #include "data/input/schema/column_types.h"
 #include "data/input/schema/crosses.h"
 #include "data/input/schema/passing_columns.h"
+#include "data/input/schema/shared_tables.h"
 #include "data/input/schema/spelling.h"
 #include "data/input/schema/typed_forms.h"
 #include "data/input/schema/untyped_columns.h"
@@ -166,6 +167,21 @@ Encodings NewEncodings(const ColumnSample& column, ColumnEncoding encoding, bool
   return encodings;
 }
 
+// Values that are shared are ids, however they look.
+absl::StatusOr<Encodings> SharedEncodings(const ColumnSample& column, ColumnEncoding encoding,
+                                          const std::string& table) {
+  if (!HoldsTexts(encoding)) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("--share is for categories and lists, but the column %s is %s",
+                        Excerpt(column.name), TypeName(encoding.type())));
+  }
+  if (InferKind(column) != ColumnKind::kList) encoding.set_declared(true);
+  encoding.set_table(table);
+  Encodings encodings = NewEncodings(column, encoding, !encoding.declared());
+  encodings[0].encoding.clear_untyped();
+  return encodings;
+}
+
 bool HasShortYears(const ColumnSample& column, const ColumnEncoding& encoding) {
   const auto is_short = [](size_t digits) { return digits > 0 && digits < 4; };
   return HoldsTexts(encoding) &&
@@ -198,7 +214,8 @@ absl::Status NoteTexts(const ColumnSample& column, const ColumnEncoding& given, 
   if (!HoldsTexts(encoding) || encoding.verbatim()) return absl::OkStatus();
   const bool is_category = encoding.type() == ColumnEncoding::CATEGORY;
   // The ids of the other formats count as declared, but not by the user.
-  const bool is_text = is_csv && (given.declared() || encoding.declared());
+  const bool is_text =
+      (is_csv && (given.declared() || encoding.declared())) || !encoding.table().empty();
   if (is_category) SettleZeros(column.values, /*may_be_codes=*/!is_text, encoding);
   const Names texts = ValuesOrItems(column.values, encoding);
   SettleTypedValues(texts, encoding);
@@ -354,6 +371,7 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
     labels.push_back(clicks.Read(label).value_or(ParseNumber(label, kMaxTrials) > 0 ? 1 : 0));
   }
   NJ_ASSIGN_OR_RETURN(auto declared, DeclaredTypes(spec));
+  NJ_ASSIGN_OR_RETURN(const auto tables, SharedTables(hints.previous, spec));
   const Inheritance inheritance(hints.previous);
   const NameIndex tonight({spec.columns().begin(), spec.columns().end()});
   const double rows = sample.share > 0 ? static_cast<double>(labels.size()) / sample.share : 0;
@@ -376,8 +394,13 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
     }
     values.comma =
         FindComma(values.values, is_new ? ColumnEncoding::UNCLEAR : encodings[0].encoding.comma());
-    if (is_new) {
+    if (is_new && tables.contains(column)) {
+      NJ_ASSIGN_OR_RETURN(encodings, SharedEncodings(values, given, tables.at(column)));
+    } else if (is_new) {
       encodings = NewEncodings(values, given, hints.infers_types && !given.declared());
+      if (IsBucketed(encodings[0].encoding.type())) {
+        encodings[0].encoding.set_octave_bits(hints.octave_bits);
+      }
       // Parquet's sample spells the year 909 so whatever its writer does, but a text file is proof.
       if (!sample.separators.empty() && HasShortYears(values, encodings[0].encoding)) {
         encodings[0].encoding.clear_pads_years();

@@ -124,10 +124,12 @@ RowMask HashLongTextsKernel(const FieldTable& table, size_t field, size_t count,
 using Doubles = hn::RebindToFloat<Words>;
 
 // What HashNumber hashes, for a number that is not -0.
-HWY_INLINE Word BucketOf(hn::Vec<Doubles> number, std::span<const double> cuts) {
+HWY_INLINE Word BucketOf(hn::Vec<Doubles> number, std::span<const double> cuts,
+                         uint32_t octave_bits) {
   const Word top = hn::ShiftRight<51>(hn::BitCast(Words(), number));
   const auto two_or_three = hn::Eq(hn::And(top, Splat(0xffe)), Splat(0x800));
   Word bucket = hn::Or(top, hn::IfThenZeroElse(two_or_three, Splat(1)));
+  bucket = hn::OrAnd(bucket, hn::BitCast(Words(), number), Splat(OctaveMask(octave_bits)));
   for (const double cut : cuts) {
     const auto reached = hn::RebindMask(Words(), hn::Ge(number, hn::Set(Doubles(), cut)));
     bucket = hn::Add(bucket, hn::IfThenElseZero(reached, Splat(1 << kCutsShift)));
@@ -252,12 +254,14 @@ RowMask FindEmptyKernel(const FieldWords& words, size_t count) {
 }
 
 RowMask HashShortNumbersKernel(const FieldWords& words, size_t count, uint64_t seed,
-                               std::span<const double> cuts, Feature* features) {
+                               std::span<const double> cuts, uint32_t octave_bits,
+                               Feature* features) {
   HWY_ALIGN uint64_t buckets[kBatchRecords];
   const auto read = [&](std::span<const double> cuts) HWY_ATTR __attribute__((always_inline)) {
-    return ReadAnyNumbers(words, count, buckets, [cuts](auto number, Word word) HWY_ATTR {
-      return hn::IfThenZeroElse(hn::Eq(word, Splat(0)), BucketOf(number, cuts));
-    });
+    return ReadAnyNumbers(
+        words, count, buckets, [cuts, octave_bits](auto number, Word word) HWY_ATTR {
+          return hn::IfThenZeroElse(hn::Eq(word, Splat(0)), BucketOf(number, cuts, octave_bits));
+        });
   };
   const RowMask left = cuts.empty() ? read({}) : read(cuts);
   HashWords(buckets, count, seed, features);
@@ -291,11 +295,12 @@ RowMask HashShortIndicesKernel(const FieldWords& words, size_t count, uint64_t s
   return left | FindEmptyKernel(words, count);
 }
 
-void HashNumbersKernel(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts) {
+void HashNumbersKernel(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts,
+                       uint32_t octave_bits) {
   for (size_t row = count; row % hn::Lanes(Words()) != 0; ++row) words[row] = 0;
   ChangeEach(words, words, count, [&](Word bits, size_t) HWY_ATTR {
     const auto number = hn::Add(hn::BitCast(Doubles(), bits), hn::Zero(Doubles()));  // -0 + 0 is 0.
-    return BucketOf(number, cuts);
+    return BucketOf(number, cuts, octave_bits);
   });
   HashWords(words, count, seed, words);
 }
@@ -335,8 +340,9 @@ RowMask HashLongTexts(const FieldTable& table, size_t field, size_t count, uint6
 }
 
 RowMask HashShortNumbers(const FieldWords& words, size_t count, uint64_t seed,
-                         std::span<const double> cuts, Feature* features) {
-  return HWY_DYNAMIC_DISPATCH(HashShortNumbersKernel)(words, count, seed, cuts, features);
+                         std::span<const double> cuts, uint32_t octave_bits, Feature* features) {
+  return HWY_DYNAMIC_DISPATCH(HashShortNumbersKernel)(words, count, seed, cuts, octave_bits,
+                                                      features);
 }
 
 RowMask HashShortIndices(const FieldWords& words, size_t count, uint64_t seed, Feature* features) {
@@ -347,8 +353,9 @@ RowMask ReadShortNumbers(const FieldWords& words, size_t count, double limit, fl
   return HWY_DYNAMIC_DISPATCH(ReadShortNumbersKernel)(words, count, limit, numbers);
 }
 
-void HashNumbers(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts) {
-  HWY_DYNAMIC_DISPATCH(HashNumbersKernel)(words, count, seed, cuts);
+void HashNumbers(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts,
+                 uint32_t octave_bits) {
+  HWY_DYNAMIC_DISPATCH(HashNumbersKernel)(words, count, seed, cuts, octave_bits);
 }
 
 }  // namespace nightjar

@@ -31,7 +31,7 @@ RowMask HashLongTexts(const FieldTable& table, size_t field, size_t count, uint6
 
 // Leaves all but empty fields and plain decimals of up to 8 bytes, such as 12 or -0.25.
 RowMask HashShortNumbers(const FieldWords& words, size_t count, uint64_t seed,
-                         std::span<const double> cuts, Feature* features);
+                         std::span<const double> cuts, uint32_t octave_bits, Feature* features);
 
 // Hashes each value as a word. Leaves all but runs of 1 to 8 digits.
 RowMask HashShortIndices(const FieldWords& words, size_t count, uint64_t seed, Feature* features);
@@ -41,6 +41,7 @@ RowMask ReadShortNumbers(const FieldWords& words, size_t count, double limit, fl
 
 // Replaces the bits of each of `count` doubles by its HashNumber. `words` has room for
 // kBatchRecords.
-void HashNumbers(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts);
+void HashNumbers(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts,
+                 uint32_t octave_bits);
 
 }  // namespace nightjar

@@ -150,7 +150,9 @@ TEST_P(Kernels, HashWhatTheyDoNotLeave) {
       std::array<Feature, kBatchRecords> any_texts{};
       const RowMask too_long =
           HashLongTexts(table_, field, records_.size(), 5, false, any_texts.data());
-      const RowMask left = HashShortNumbers(words, records_.size(), 5, cuts, numbers.data());
+      const uint32_t octave_bits = field % 3;
+      const RowMask left =
+          HashShortNumbers(words, records_.size(), 5, cuts, octave_bits, numbers.data());
       for (size_t row = 0; row < records_.size(); ++row) {
         const std::string& value = values_[row][field];
         ASSERT_EQ(long_texts >> row & 1, value.size() > 8) << value;
@@ -160,8 +162,8 @@ TEST_P(Kernels, HashWhatTheyDoNotLeave) {
         if (GetParam() == HWY_SCALAR) continue;  // It leaves every number.
         ASSERT_EQ(left >> row & 1, value.size() > 8 || value.starts_with('x')) << value;
         if ((left >> row & 1) != 0) continue;
-        ASSERT_EQ(numbers[row],
-                  value.empty() ? HashText(5, "") : HashNumber(5, std::stod(value), cuts));
+        ASSERT_EQ(numbers[row], value.empty() ? HashText(5, "")
+                                              : HashNumber(5, std::stod(value), cuts, octave_bits));
       }
     }
   }
@@ -198,7 +200,7 @@ TEST_P(Kernels, ReadDecimalsAsThePlainCodeDoes) {
     std::array<Feature, kBatchRecords> features{};
     std::array<Feature, kBatchRecords> indices{};
     const RowMask unread = ReadShortNumbers(loaded.words[0], count, 1e6, numbers.data());
-    const RowMask unhashed = HashShortNumbers(loaded.words[0], count, 5, {}, features.data());
+    const RowMask unhashed = HashShortNumbers(loaded.words[0], count, 5, {}, 0, features.data());
     const RowMask no_index = HashShortIndices(loaded.words[0], count, 5, indices.data());
     ForEachRow(LowBits(count) & ~unread, [&](size_t row) {
       const std::string& value = values_[row][0];

@@ -90,18 +90,20 @@ class TableParser : public Parser {
   struct Shortcut {
     enum { kNone, kText, kNumber } kernel = kNone;
     bool drops_zeros = false;
+    uint8_t octave_bits = 0;
     uint64_t seed = 0;
   };
 
   static Shortcut ShortcutOf(const ColumnEncoder& encoder) {
     if (encoder.passing()) return {};
     if (encoder.type() == pb::ColumnEncoding::NUMBER && encoder.cuts().empty()) {
-      return {Shortcut::kNumber, false, encoder.seed()};
+      return {Shortcut::kNumber, false, static_cast<uint8_t>(encoder.octave_bits()),
+              encoder.seed()};
     }
     const bool as_written =
         encoder.padded_digits() == 0 && !encoder.has_spelt_empty() && !encoder.of_numbers();
     if (encoder.type() != pb::ColumnEncoding::CATEGORY || !as_written) return {};
-    return {Shortcut::kText, encoder.drops_zeros(), encoder.seed()};
+    return {Shortcut::kText, encoder.drops_zeros(), 0, encoder.seed()};
   }
 
   struct Memo {
@@ -388,7 +390,7 @@ class TableParser : public Parser {
     const std::span columns(rows.columns.data(), shortcuts_.size());
     size_t plain = 0;
     for (size_t column = 0; column < columns.size(); ++column) {
-      const auto [kernel, drops_zeros, seed] = shortcuts_[column];
+      const auto [kernel, drops_zeros, octave_bits, seed] = shortcuts_[column];
       const ValueSource& source = layout.columns[column];
       columns[column].resize(first + kBatchRecords);  // The kernels write whole vectors.
       const Features features(&columns[column][first], kBatchRecords);
@@ -396,8 +398,8 @@ class TableParser : public Parser {
           !(drops_zeros && FindSpareZeros(*source.field, 0) != 0)) {
         plain_texts_[plain++] = {&words_[*source.field], seed, features.data()};
       } else if (source.field && kernel == Shortcut::kNumber) {
-        const RowMask left =
-            HashShortNumbers(WordsOf(*source.field), count_, seed, {}, features.data());
+        const RowMask left = HashShortNumbers(WordsOf(*source.field), count_, seed, {}, octave_bits,
+                                              features.data());
         if (left != 0) EncodeOtherNumbers(encoders_[column], *source.field, left, features);
       } else {
         EncodeColumn(column, source, features);
@@ -424,7 +426,7 @@ class TableParser : public Parser {
       EncodeCategories(encoder, *source.field, features);
     } else if (encoder.type() == pb::ColumnEncoding::NUMBER) {
       const RowMask left = HashShortNumbers(WordsOf(*source.field), count_, encoder.seed(),
-                                            encoder.cuts(), features.data());
+                                            encoder.cuts(), encoder.octave_bits(), features.data());
       EncodeOtherNumbers(encoder, *source.field, left, features);
     } else {
       EncodeWithMemos(encoder, *source.field, memos_[column], features);
@@ -507,7 +509,7 @@ class TableParser : public Parser {
         Keep(encoder.Encode(text), encoder, field, row, features);
       }
     });
-    HashNumbers(numbers.data(), count, encoder.seed(), encoder.cuts());
+    HashNumbers(numbers.data(), count, encoder.seed(), encoder.cuts(), encoder.octave_bits());
     count = 0;
     ForEachRow(parsed, [&](size_t row) { features[row] = numbers[count++]; });
   }

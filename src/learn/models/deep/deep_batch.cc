@@ -28,8 +28,7 @@ DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
       learning_(job, DeepNetwork::Use::kLearning, multiplier),
       scoring_(job, DeepNetwork::Use::kScoring),
       features_(job.input()),
-      values_(job.matrices_size()),
-      bias_row_(row_width_) {
+      values_(job.matrices_size()) {
   for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
     const pb::MatrixSpec& layer = job.matrices(matrix);
     values_[matrix].resize(layer.rows() * layer.width());
@@ -66,7 +65,6 @@ std::vector<KeyedValues> DeepBatch::Seal() {
                      std::span(layer_keys_).first(rows),
                      std::span(values_[matrix]).first(rows * job_.matrices(matrix).width())});
   }
-  parts.push_back({kBiasMatrix, Precision::kFloat32, {&kBiasKey, 1}, std::span(bias_row_)});
   return parts;
 }
 
@@ -89,7 +87,6 @@ EmbeddedRows DeepBatch::Forward(NetworkPass& pass, size_t group) {
   embedded.values = values_[kEmbeddingMatrix].data();
   GatherEmbeddings(embedded, pass.inputs(), margins.data());
   pass.Forward(margins);
-  for (float& margin : margins) margin += bias_row_[0];
   return embedded;
 }
 
@@ -164,7 +161,6 @@ void DeepBatch::HoldConstantFeatures() {
   }
 }
 
-// The bias keeps its first value, since the last layer has one of its own.
 double DeepBatch::Learn(const StepContext& step) {
   double loss = 0;
   if (targets_.size() > 0) {
@@ -181,7 +177,6 @@ double DeepBatch::Learn(const StepContext& step) {
     loss += std::exchange(learner.loss, 0);
     learner.pass.ClearGradients();
   }
-  std::ranges::fill(bias_row_, 0);
   return loss;
 }
 

@@ -53,8 +53,7 @@ class DeepBatch : public Batch {
   StepFeatures features_;
   std::vector<Key> layer_keys_;             // Enough for the largest layer.
   std::vector<PlainVector<float>> values_;  // By matrix.
-  std::vector<float> bias_row_;
-  std::vector<float> margins_;  // These three are by row.
+  std::vector<float> margins_;              // These three are by row.
   std::vector<float> day_levels_;
   std::vector<float> residuals_;
   // By column: the key that every row has had, in all steps so far. Empty before the first.

@@ -100,7 +100,7 @@ class DeepBatchTest : public testing::TestWithParam<DeepCase> {
   }
 
   double Margin(size_t row) const {
-    double margin = model_.at({kBiasMatrix, kBiasKey})[0];
+    double margin = 0;
     std::vector<double> inputs;
     for (size_t column = 0; column < kDeepColumns.size(); ++column) {
       std::vector<double> sum = model_.at({kEmbeddingMatrix, rows_.columns[column][row]});
@@ -157,7 +157,6 @@ TEST_P(DeepBatchTest, ScoresAndGradientsFollowTheDefinitionOnEveryInstructionSet
     differences.push_back((above - Loss()) / (2 * kNudge));
     row[i] = value;
   });
-  differences[differences.size() - 1 - GetParam().width] = 0;  // The bias is not learnt.
 
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     SCOPED_TRACE(hwy::TargetName(target));

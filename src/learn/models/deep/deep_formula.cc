@@ -14,7 +14,6 @@ class DeepFormula final : public Formula {
   DeepFormula(const pb::JobSpec& job, std::span<const ServedMatrix> matrices)
       : averages_(job.averages()),
         embeddings_(matrices[kEmbeddingMatrix]),
-        bias_(embeddings_.Values(kBiasKey)[0]),
         lister_(job.input()),
         network_(job, DeepNetwork::Use::kScoring) {
     for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
@@ -35,7 +34,6 @@ class DeepFormula final : public Formula {
       GatherEmbeddings(LookUp(rows, first, count), pass_.inputs(), &scores[first]);
       pass_.Forward(scores.subspan(first, count));
     }
-    for (float& score : scores.first(rows.size())) score += bias_;
     AddDayLevels(averages_, rows, scores);
   }
 
@@ -48,11 +46,10 @@ class DeepFormula final : public Formula {
   // Each use of a feature gets a copy of its row.
   EmbeddedRows LookUp(const Rows& rows, size_t first, size_t count) {
     const std::span<const ItemUse> uses = UsesOfRows(uses_, first, count);
-    const size_t columns = rows.columns.size();
+    const size_t columns = lister_.columns();
     keys_.resize(columns * count + uses.size());
     for (size_t column = 0; column < columns; ++column) {
-      embeddings_.Request(std::span(rows.columns[column]).subspan(first, count),
-                          &keys_[column * count]);
+      embeddings_.Request(lister_.Column(rows, column, first, count), &keys_[column * count]);
     }
     embeddings_.Request(std::span(items_).subspan(uses.data() - uses_.data(), uses.size()),
                         keys_.data() + columns * count);
@@ -72,7 +69,6 @@ class DeepFormula final : public Formula {
 
   const pb::ColumnAverages& averages_;
   const ServedMatrix& embeddings_;
-  float bias_;
   FeatureLister lister_;
   DeepNetwork network_;
   NetworkPass pass_{network_};

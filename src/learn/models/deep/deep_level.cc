@@ -54,7 +54,7 @@ pb::Calibration CalibrateNetwork(const pb::JobSpec& job, const pb::EvalSums& sam
 
   // Tonight's rows keep their scores: what their day's level gains, the bias gives up.
   const double shift = published.bias();
-  found.set_bias_shift(static_cast<float>(shift - (day_level() - trained_with)));
+  averages.set_bias(static_cast<float>(averages.bias() + shift - (day_level() - trained_with)));
   averages.mutable_level()->set_bias(static_cast<float>(level - day_level() - (to_night - shift)));
   return found;
 }

@@ -1,6 +1,7 @@
-// The features that a row has besides one for each column, and which input each one feeds.
+// The features whose embeddings a row uses, and which input each one feeds.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,6 +24,9 @@ class FeatureLister {
  public:
   explicit FeatureLister(const pb::InputSpec& input);
 
+  size_t columns() const { return tables_.size(); }
+  // A column's own feature in `count` rows from `first` on. Valid until the next call.
+  std::span<const Feature> Column(const Rows& rows, size_t column, size_t first, size_t count);
   // Appends each row's distinct items. `uses` number the rows from `first_row` on.
   void Append(const Rows& rows, size_t first_row, std::vector<Feature>& features,
               std::vector<ItemUse>& uses);
@@ -35,8 +39,12 @@ class FeatureLister {
   };
 
   List* ListOf(Feature item);
+  Feature InTable(size_t column, Feature feature) const;
 
+  bool is_libsvm_;
+  std::vector<std::optional<uint64_t>> tables_;  // By column: the seed of a table that it shares.
   std::vector<List> lists_;
+  std::vector<Feature> column_;
   ValueScaler scaler_;
 };
 

@@ -12,6 +12,7 @@
 #include "learn/models/deep/deep_batch.h"
 #include "learn/models/deep/deep_level.h"
 #include "learn/models/feature_matrices.h"
+#include "learn/models/lr/kind.h"
 #include "learn/models/table_sizing.h"
 
 namespace nightjar {
@@ -38,7 +39,9 @@ absl::StatusOr<DeepShape> ChooseDeepShape(const ModelRequest& request) {
   const pb::JobSpec* previous = request.previous;
   const bool warm =
       previous != nullptr && previous->model() == pb::JobSpec::DEEP && IsDeepModel(*previous);
-  const DeepShape usual = warm ? DeepShapeOf(*previous) : DeepShape();
+  DeepShape usual = warm ? DeepShapeOf(*previous) : DeepShape();
+  // All of a libsvm row must pass through one embedding.
+  if (!warm && request.input.spec.format() == pb::InputSpec::LIBSVM) usual.width = 64;
   const DeepShape shape{request.options.width.value_or(usual.width),
                         request.options.layers.empty() ? usual.layers : request.options.layers,
                         request.options.cross_layers.value_or(usual.cross_layers)};
@@ -47,6 +50,15 @@ absl::StatusOr<DeepShape> ChooseDeepShape(const ModelRequest& request) {
       absl::StrCat("the model of --init has --width ", usual.width, ", --layers ",
                    absl::StrJoin(usual.layers, ","), " and --cross-layers ", usual.cross_layers,
                    ". Leave out those options, or train a new model"));
+}
+
+// How many embeddings of full strength a row has. A list's items count as one, but not libsvm's.
+float EmbeddingsInRow(const InputSurvey& input) {
+  if (input.spec.format() != pb::InputSpec::LIBSVM)
+    return static_cast<float>(input.spec.columns_size());
+  const std::vector<float>& values = input.sample.values;
+  const auto entries = static_cast<float>(std::ssize(values) - std::ranges::count(values, 0.0F));
+  return std::max(1.0F, entries / static_cast<float>(input.sample.size() + 1));
 }
 
 // The constants of these two functions are measured in journal/deep-model.md.
@@ -65,7 +77,7 @@ void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job
   matrix.set_summed_rows(1);
   matrix.set_bias_values(1);
   // An error of the level moves a row's linear weights all at once, so wide rows take less each.
-  const float share = std::min(1.0F, 64.0F / static_cast<float>(job.input().columns_size()));
+  const float share = std::min(1.0F, 64.0F / EmbeddingsInRow(request.input));
   matrix.set_bias_unit(0.018F * share * share);
   for (int column = 0; column < job.input().columns_size(); ++column) matrix.add_columns(column);
   SetExpiry(request, matrix);
@@ -78,7 +90,10 @@ void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
   matrix.set_name(absl::StrCat("layer", id));
   matrix.set_rows(inputs + 1);
   matrix.set_width(units);
-  matrix.set_init_scale(1.15F / std::sqrt(static_cast<float>(inputs)));
+  const float terms = id == kFirstLayerMatrix
+                          ? EmbeddingsInRow(request.input) * static_cast<float>(EmbeddingWidth(job))
+                          : static_cast<float>(inputs);
+  matrix.set_init_scale(1.15F / std::sqrt(terms));
   matrix.set_rule(pb::MatrixSpec::WINDOW_ADAM);
   matrix.set_learning_rate(request.options.learning_rate.value_or(0.0015F));
   matrix.set_beta(1e-6F);
@@ -115,6 +130,7 @@ void AddCrossLayer(pb::JobSpec& job) {
 void PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   const InputSurvey& input = request.input;
   InheritAverages(request.previous, job);
+  if (request.previous == nullptr) job.mutable_averages()->set_bias(InitialBias(input.sample));
   if (job.latest_level()) return;
   job.set_shifts_level(HasTimeOfDay(input) || request.options.latest_level.has_value());
   NoteDayColumns(input.sample, job);
@@ -133,12 +149,8 @@ class Deep : public ModelKind {
   }
 
   absl::Status CheckFormat(pb::InputSpec::Format format) const override {
-    if (format == pb::InputSpec::RATINGS) {
-      return absl::InvalidArgumentError("--model deep predicts clicks: use --model mf for ratings");
-    }
-    if (format != pb::InputSpec::LIBSVM) return absl::OkStatus();
-    return absl::InvalidArgumentError(
-        "--model deep needs columns, which libsvm lacks: use --model fm");
+    if (format != pb::InputSpec::RATINGS) return absl::OkStatus();
+    return absl::InvalidArgumentError("--model deep predicts clicks: use --model mf for ratings");
   }
 
   absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
@@ -149,7 +161,9 @@ class Deep : public ModelKind {
     }
     job.mutable_input()->set_distinct_items(HasLists(job.input()));
     NJ_ASSIGN_OR_RETURN(const DeepShape shape, ChooseDeepShape(request));
-    if (request.previous == nullptr) job.set_initial_bias(InitialBias(request.input.sample));
+    if (job.input().format() == pb::InputSpec::LIBSVM) {
+      NJ_RETURN_IF_ERROR(ScaleValues(request, *job.mutable_input()));
+    }
     job.mutable_series()->set_weight_unit(UnitOfSeries(request));
     job.clear_cross_layers();
     AddEmbeddings(request, shape.width, job);

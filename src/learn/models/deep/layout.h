@@ -15,8 +15,13 @@ namespace nightjar {
 // All of a network is pulled and pushed in each step, and must fit in a frame with its embeddings.
 constexpr uint64_t kMostNetworkWeights = uint64_t{1} << 24;
 
+// A libsvm row is one list, whose items count by their values.
+inline size_t InputColumns(const pb::InputSpec& input) {
+  return input.format() == pb::InputSpec::LIBSVM ? 1 : input.columns_size();
+}
+
 inline size_t LayerInputs(const pb::JobSpec& job, int matrix) {
-  return matrix == kFirstLayerMatrix ? job.input().columns_size() * EmbeddingWidth(job)
+  return matrix == kFirstLayerMatrix ? InputColumns(job.input()) * EmbeddingWidth(job)
                                      : job.matrices(matrix - 1).width();
 }
 
@@ -35,7 +40,7 @@ inline bool IsDeepModel(const pb::JobSpec& job) {
   const auto& matrices = job.matrices();
   if (matrices.size() < 2 + int64_t{2} * job.cross_layers() ||
       matrices[kEmbeddingMatrix].width() < 2 || matrices[LayersEnd(job) - 1].width() != 1 ||
-      job.input().columns().empty() || matrices[kEmbeddingMatrix].rows() != 0) {
+      InputColumns(job.input()) == 0 || matrices[kEmbeddingMatrix].rows() != 0) {
     return false;
   }
   for (int matrix = kFirstLayerMatrix; matrix < LayersEnd(job); ++matrix) {

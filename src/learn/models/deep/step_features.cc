@@ -5,7 +5,7 @@
 namespace nightjar {
 
 StepFeatures::StepFeatures(const pb::InputSpec& input)
-    : lister_(input), groups_(input.columns_size() + 1) {}
+    : lister_(input), groups_(lister_.columns() + 1) {}
 
 void StepFeatures::Clear() {
   rows_ = 0;
@@ -14,9 +14,11 @@ void StepFeatures::Clear() {
 }
 
 void StepFeatures::Add(const Rows& rows) {
-  for (size_t column = 0; column < rows.columns.size(); ++column) {
+  if (rows.size() == 0) return;
+  for (size_t column = 0; column < lister_.columns(); ++column) {
     std::vector<Feature>& features = groups_[column].features;
-    features.insert(features.end(), rows.columns[column].begin(), rows.columns[column].end());
+    const std::span<const Feature> added = lister_.Column(rows, column, 0, rows.size());
+    features.insert(features.end(), added.begin(), added.end());
   }
   lister_.Append(rows, rows_, groups_.back().features, items_);
   rows_ += rows.size();

@@ -17,34 +17,6 @@
 namespace nightjar {
 namespace {
 
-// Repeats that were scaled one by one would count as many features, and pair with each other. Only
-// a series whose first night shows any pays for the search for them.
-absl::Status ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
-  ValueScaler merger(input);
-  const auto merged = [&](Rows rows) {
-    const Rows& once = merger.MergeRepeats(rows, /*sums=*/true);
-    rows.row_ends = once.row_ends;
-    rows.features = once.features;
-    rows.values = once.values;
-    return rows;
-  };
-  const Rows& given = request.input.sample;
-  input.set_sums_repeats(request.previous != nullptr
-                             ? request.previous->input().sums_repeats()
-                             : merged(given).features.size() < given.features.size());
-  const Rows sample = input.sums_repeats() ? merged(given) : given;
-  if (request.previous != nullptr) {
-    ExtendValueScales(sample, request.previous->input(), input);
-  } else if (HasUnitsOfTheirOwn(sample)) {
-    const Sampling larger{.bytes = 1 << 20, .max_seek_bytes = 32 << 20};
-    NJ_ASSIGN_OR_RETURN(const std::vector<Rows> more, ReadPlaces(request.input, larger));
-    ChooseValueScales(input.sums_repeats() ? merged(JoinRows(more)) : JoinRows(more), input);
-  } else {
-    ChooseValueScales(sample, input);
-  }
-  return absl::OkStatus();
-}
-
 class Logistic : public ModelKind {
  public:
   ModelTraits traits() const override {
@@ -84,6 +56,34 @@ class Logistic : public ModelKind {
 };
 
 }  // namespace
+
+// Repeats that were scaled one by one would count as many features, and pair with each other. Only
+// a series whose first night shows any pays for the search for them.
+absl::Status ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
+  ValueScaler merger(input);
+  const auto merged = [&](Rows rows) {
+    const Rows& once = merger.MergeRepeats(rows, /*sums=*/true);
+    rows.row_ends = once.row_ends;
+    rows.features = once.features;
+    rows.values = once.values;
+    return rows;
+  };
+  const Rows& given = request.input.sample;
+  input.set_sums_repeats(request.previous != nullptr
+                             ? request.previous->input().sums_repeats()
+                             : merged(given).features.size() < given.features.size());
+  const Rows sample = input.sums_repeats() ? merged(given) : given;
+  if (request.previous != nullptr) {
+    ExtendValueScales(sample, request.previous->input(), input);
+  } else if (HasUnitsOfTheirOwn(sample)) {
+    const Sampling larger{.bytes = 1 << 20, .max_seek_bytes = 32 << 20};
+    NJ_ASSIGN_OR_RETURN(const std::vector<Rows> more, ReadPlaces(request.input, larger));
+    ChooseValueScales(input.sums_repeats() ? merged(JoinRows(more)) : JoinRows(more), input);
+  } else {
+    ChooseValueScales(sample, input);
+  }
+  return absl::OkStatus();
+}
 
 const ModelKind& LogisticKind() {
   static const Logistic kind;
