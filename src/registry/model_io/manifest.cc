@@ -72,6 +72,7 @@ Json IndexToJson(const pb::ModelIndex& index) {
   for (const char* field : {"averages", "series"}) {
     if (job.contains(field)) kept[field] = job[field];
   }
+  if (index.job().cross_layers() > 0) kept["cross_layers"] = job["cross_layers"];
   job = kept;
   for (Json& part : json["parts"]) {
     part.erase("others");
