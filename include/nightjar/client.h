@@ -19,6 +19,7 @@
 
 #include <chrono>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -48,9 +49,10 @@ struct JobInfo {
   uint32_t step_rows = 0;
   uint64_t seed = 0;
   std::vector<MatrixInfo> matrices;
-  std::vector<std::string> feature_columns;  // The names of Rows::columns.
-  std::vector<std::string> numeric_columns;  // The names of Rows::numbers.
-  std::string spec;                          // Every setting, as a serialized nightjar.pb.JobSpec.
+  std::vector<std::string> feature_columns;   // The names of Rows::columns.
+  std::vector<std::string> numeric_columns;   // The names of Rows::numbers.
+  std::map<std::string, std::string> params;  // From --param KEY=VALUE.
+  std::string spec;                           // Every setting, as a serialized nightjar.pb.JobSpec.
 };
 
 // How floats travel. kBfloat16 halves their size and keeps 8 significant bits. kInt8 is only for

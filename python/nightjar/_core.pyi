@@ -68,6 +68,7 @@ class JobInfo:
     matrices: list[MatrixInfo]
     feature_columns: list[str]  # The names of Rows.columns.
     numeric_columns: list[str]  # The names of Rows.numbers.
+    params: dict[str, str]  # From --param KEY=VALUE.
 
 class Pace:
     others_parked: int

@@ -57,6 +57,7 @@ void BindJob(py::module_& module) {
       .def_readonly("seed", &JobInfo::seed)
       .def_readonly("feature_columns", &JobInfo::feature_columns)
       .def_readonly("numeric_columns", &JobInfo::numeric_columns)
+      .def_readonly("params", &JobInfo::params)
       .def_readonly("matrices", &JobInfo::matrices);
   py::class_<Pace>(module, "Pace")
       .def_readonly("others_parked", &Pace::others_parked)

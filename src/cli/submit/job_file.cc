@@ -1,5 +1,6 @@
 #include "cli/submit/job_file.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <toml++/toml.h>
 
@@ -175,6 +176,15 @@ absl::StatusOr<JobFile> ReadJobTable(const toml::table& root) {
     }
     if (file.options.contains(name)) {
       return ErrorAt(key.source(), absl::StrCat("'", name, "' is given twice"));
+    }
+    if (name == "param" && node.is_table()) {
+      for (const auto& [param, value] : *node.as_table()) {
+        const std::string word(param.str());
+        if (absl::StrContains(word, '=')) return ErrorAt(param.source(), "this key has a '='");
+        NJ_ASSIGN_OR_RETURN(const std::string text, ScalarText(value));
+        file.options[name].push_back(absl::StrCat(word, "=", text));
+      }
+      continue;
     }
     const bool is_list = option->kind == OptionInfo::kNames ||
                          option->kind == OptionInfo::kRepeated ||

@@ -15,6 +15,7 @@
 #include "cli/submit/paths.h"
 #include "cluster/records/names.h"
 #include "cluster/store/job_store.h"
+#include "core/protocol/utf8.h"
 #include "core/table/idleness.h"
 #include "core/table/matrix_spec.h"
 #include "data/input/plan/listing.h"
@@ -137,6 +138,20 @@ absl::Status SetPriority(const std::string& text, JobRequest& request) {
   return Assign(request.priority, ParseWhole(text, 0, 1000));
 }
 
+absl::Status AddParam(const std::string& text, JobRequest& request) {
+  constexpr size_t kMostBytes = 16 << 10;  // They travel with every launch.
+  const size_t equals = text.find('=');
+  if (equals == 0 || equals == std::string::npos) {
+    return absl::InvalidArgumentError(absl::StrCat("must be KEY=VALUE, not '", text, "'"));
+  }
+  if (AsUtf8(text, text.size()) != text) return absl::InvalidArgumentError("must be UTF-8");
+  request.job.params[text.substr(0, equals)] = text.substr(equals + 1);
+  size_t bytes = 0;
+  for (const auto& [key, value] : request.job.params) bytes += key.size() + value.size();
+  if (bytes <= kMostBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError("takes at most 16 KiB in all. Put more in a file of --code");
+}
+
 // Options are applied in this order, so --model overrides the model that --format implies.
 std::vector<OptionInfo> MakeTable() {
   using enum OptionInfo::Kind;
@@ -196,6 +211,9 @@ std::vector<OptionInfo> MakeTable() {
        Whole(&O::step_rows, 1, 1 << 20)},
       {"Learning", "seed", "N", "For initial values", kValue,
        Whole(&O::seed, 0, std::numeric_limits<uint64_t>::max())},
+
+      {kWorkerGroup, "param", "KEY=VALUE", "For the worker's task.job.params; may be repeated",
+       kRepeated, AddParam},
 
       {kWhereGroup, "state", "DIR", "Where a local cluster keeps its state and logs", kPath,
        Text([](JobRequest& r) { return &r.state; })},
@@ -356,6 +374,11 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
       }
     }
   }
+  // The command line wins key by key.
+  if (command_line.contains("param")) {
+    const std::vector<std::string>& earlier = file.options["param"];
+    command_line["param"].insert(command_line["param"].begin(), earlier.begin(), earlier.end());
+  }
 
   JobRequest request;
   request.owner = UserName();
@@ -380,6 +403,15 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   const auto given = [&](const char* name) {
     return command_line.contains(name) || file.options.contains(name);
   };
+  // Their order makes no other job.
+  request.given.erase("param");
+  for (const auto& [key, value] : request.job.params) request.given["param " + key] = value;
+  for (const OptionInfo& option : OptionTable()) {
+    if (option.group == kWorkerGroup && worker_kind == WorkerKind::kBuiltIn &&
+        given(option.name.c_str())) {
+      return absl::InvalidArgumentError(absl::StrCat("--", option.name, " is only for `run`"));
+    }
+  }
   // With a weight, one damaged line may stand for most of a night's clicks.
   if (!given("max-damaged") && !given("weight") && !given("trials")) {
     request.job.input.set_max_damaged_share(0.01);

@@ -55,6 +55,8 @@ struct OptionInfo {
 
 // These options say where a job runs, not what it is.
 inline constexpr char kWhereGroup[] = "Where it runs";
+// These are only for `run`.
+inline constexpr char kWorkerGroup[] = "Your own worker";
 
 std::span<const OptionInfo> OptionTable();
 

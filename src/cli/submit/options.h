@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -31,6 +32,7 @@ struct JobOptions : ModelChoices {
   std::optional<uint32_t> step_rows;
   std::optional<uint32_t> threads;
   std::optional<uint64_t> seed;
+  std::map<std::string, std::string> params;  // For a custom worker.
 
   // The quality gate: a model that fails it does not replace the one in `out`.
   std::optional<double> max_loss;  // Held-out log loss, or RMSE.

@@ -323,6 +323,7 @@ class Submitter {
     job.set_no_worse(options.no_worse);
     job.set_no_publish(options.no_publish);
     job.set_replayed(request_.replayed);
+    job.mutable_params()->insert(options.params.begin(), options.params.end());
     job.set_report_interval_ms(options.report_interval_ms.value_or(kDefaultReportIntervalMs));
     if (options.keep) job.set_keep(*options.keep);
     *job.mutable_inputs() = night_->Summary(input_->eval);

@@ -8,6 +8,7 @@
 #include "data/input/read/packing.h"
 #include "data/input/read/tallying_reader.h"
 #include "io/blob/parallel.h"
+#include "io/os/logins.h"
 #include "io/os/process.h"
 #include "job/carried.h"
 #include "job/label_totals.h"
@@ -32,6 +33,8 @@ JobInfo Describe(const pb::JobSpec& job) {
     info.matrices.push_back(
         {matrix.name(), matrix.rows(), matrix.width(), ExactEncoding(matrix) == Encoding::kInt64});
   }
+  // The job's record and its model have URLs without their passwords.
+  for (const auto& [key, value] : job.params()) info.params[key] = WithLogin(value);
   return info;
 }
 

@@ -257,6 +257,14 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
                {"eval", report.eval ? Json::parse(ToJson(*report.eval)) : Json()}};
   if (job.has_expected_job()) json["continues"] = true;
   if (job.has_keep()) json["keep"] = job.keep();
+  if (job.has_code()) {
+    json["code"] = {
+        {"sha256", job.code().sha256()},
+        {"command", std::vector(job.code().command().begin(), job.code().command().end())}};
+  }
+  if (!job.params().empty()) {
+    json["params"] = std::map<std::string, std::string>(job.params().begin(), job.params().end());
+  }
   if (job.replayed()) json["replayed"] = true;
   if (job.no_publish()) json["no_publish"] = true;
   if (std::ranges::any_of(job.matrices(), IsEmbedding)) {
