@@ -215,9 +215,10 @@ class Task {
 
   // Retires the task once its steps are saved, and returns when the master lets the process go.
   // Until then `score` is called for each held-out split that the master sends; it may Pull.
-  // Only the built-in trainers have a `compare`, which gives a serialized pb::Comparison.
+  // Only the built-in trainers have a `compare`, which scores with an earlier model. It takes a
+  // pb::Split::Purpose, and gives serialized pb::EvalSums.
   void Finish(const std::function<Scores(const RowSource&)>& score = nullptr,
-              const std::function<std::string()>& compare = nullptr);
+              const std::function<std::string(int)>& compare = nullptr);
   // For the built-in trainers, within Finish: what the exported model adds to the servers' bias.
   float bias_shift() const;
   const std::string& column_averages() const;  // Likewise: a serialized pb::ColumnAverages.

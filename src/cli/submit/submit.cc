@@ -14,7 +14,7 @@
 #include "cli/submit/offer.h"
 #include "cli/submit/option_values.h"
 #include "cli/submit/overview.h"
-#include "cli/submit/parent_fit.h"
+#include "cli/submit/parent_sample.h"
 #include "cli/submit/paths.h"
 #include "cli/submit/queue_place.h"
 #include "cli/submit/same_out.h"
@@ -341,7 +341,8 @@ class Submitter {
         options.snapshot_log_bytes.value_or(DefaultSnapshotLogBytes(job, offer)));
     NJ_RETURN_IF_ERROR(PrepareModelFolders(job));
     if (previous && KindOf(job.model()).traits().has_network && job.has_level_sample()) {
-      NJ_ASSIGN_OR_RETURN(*job.mutable_parent_fit(), FitParent(job, input_->train));
+      NJ_ASSIGN_OR_RETURN(*job.mutable_parent_sample(),
+                          PlanParentSample(previous->index, input_->train));
     }
     return job;
   }

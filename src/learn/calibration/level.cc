@@ -146,6 +146,7 @@ FoundBias FindBias(const pb::JobSpec& job, const pb::EvalSums& sample,
 pb::InputPlan WithLevelOrders(const pb::JobSpec& job, pb::InputPlan plan) {
   if (!job.has_level_sample()) return plan;
   for (uint32_t number = 0; pb::Split & split : *plan.mutable_train()) split.set_number(number++);
+  if (job.has_parent_sample()) plan.add_eval()->set_purpose(pb::Split::PARENT_SAMPLE);
   if (job.level_sample().reread()) {
     for (const pb::Split& split : plan.train()) {
       pb::Split& order = *plan.add_eval() = split;

@@ -124,11 +124,11 @@ void AddSums(const Scores& scores, pb::EvalSums& sums) {
 
 pb::EvalSums Evaluate(Worker& worker, const pb::InputSpec& input, const pb::Split& split,
                       const std::function<Scores(const RowSource&)>& score,
-                      const std::function<std::string()>& compare) {
+                      const std::function<std::string(int)>& compare) {
   pb::EvalSums result;
   pb::EvalSums* sums = &result;
-  if (split.purpose() == pb::Split::COMPARISON) {
-    if (compare) sums->mutable_comparison()->ParseFromString(compare());
+  if (split.purpose() == pb::Split::COMPARISON || split.purpose() == pb::Split::PARENT_SAMPLE) {
+    if (compare) result.ParseFromString(compare(split.purpose()));
     return result;
   }
   if (split.purpose() == pb::Split::TRAINING_SAMPLE) sums = sums->mutable_training_sample();
@@ -310,7 +310,7 @@ Grant Task::AwaitGrant(uint64_t split) {
 }
 
 void Task::Finish(const std::function<Scores(const RowSource&)>& score,
-                  const std::function<std::string()>& compare) {
+                  const std::function<std::string(int)>& compare) {
   if (!state_->step.Ticked().empty()) throw Error("the open step must be committed before Finish");
   Worker& worker = *state_->worker;
   worker.Use(std::mem_fn(&Session::Finish));

@@ -45,9 +45,10 @@ WorkPlan PlanWork(const pb::JobSpec& job, pb::InputPlan plan) {
   WorkPlan work{.estimated_rows = plan.estimated_rows()};
   for (const pb::Split& split : plan.train()) work.splits.push_back(split.SerializeAsString());
   for (const pb::Split& split : plan.eval()) {
+    const bool is_parents = split.purpose() == pb::Split::PARENT_SAMPLE;
     work.scoring.push_back({.split = split.SerializeAsString(),
-                            .settles = split.purpose() == pb::Split::LEVEL,
-                            .compares = split.purpose() == pb::Split::COMPARISON});
+                            .settles = split.purpose() == pb::Split::LEVEL || is_parents,
+                            .compares = split.purpose() == pb::Split::COMPARISON || is_parents});
   }
   return work;
 }

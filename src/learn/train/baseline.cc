@@ -1,31 +1,19 @@
 #include "learn/train/baseline.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/strings/str_format.h>
-#include <spdlog/spdlog.h>
+#include <cmath>
 
-#include "core/protocol/shard_map.h"
-#include "core/table/row_block.h"
+#include "data/input/encode/column_encoder.h"
+#include "data/input/plan/sampler.h"
 #include "data/input/read/split_reader.h"
 #include "io/blob/parallel.h"
-#include "learn/models/column_averages.h"
 #include "learn/models/model_kind.h"
+#include "learn/train/earlier_weights.h"
 #include "learn/train/paired_losses.h"
-#include "registry/model_io/export.h"
-#include "registry/model_io/manifest.h"
-#include "registry/model_io/parent.h"
-#include "registry/model_io/part_file.h"
 
 namespace nightjar {
 namespace {
 
 constexpr uint64_t kComparedAtOnce = 8192;
-
-// Named like a part, so that publishing clears away any that a killed task leaves.
-std::string ExtractUrl(const pb::JobSpec& job, size_t shard) {
-  return JoinUrl(JoinUrl(job.out(), kPartsFolder),
-                 absl::StrFormat("%d-%s-shard%d-previous", job.generation(), job.id(), shard));
-}
 
 // Reads the compared records: short runs, evenly spaced.
 class ComparedReader {
@@ -47,127 +35,6 @@ class ComparedReader {
   const uint64_t skipped_for_each_;
 };
 
-// The baseline's weights that the compared rows use.
-class BaselineWeights {
- public:
-  BaselineWeights(const pb::JobSpec& job, const BatchMaker& make_batch)
-      : job_(job),
-        model_(job.baseline().model().job()),
-        batch_(make_batch(model_)),
-        shards_(model_.servers(), std::vector<Slice>(model_.matrices_size())) {}
-
-  // Notes the keys in the shards that `wanted` picks. Their weights are then 0.
-  absl::Status FindKeys(const std::function<bool(size_t shard)>& wanted,
-                        const std::stop_token& stop) {
-    ComparedReader reader(model_.input(), job_.baseline());
-    for (Rows rows; !stop.stop_requested(); rows.clear()) {
-      NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(rows));
-      if (records == 0) return absl::OkStatus();
-      ForEachKey(rows, [&](size_t shard, Slice& slice, Key stored, std::span<float> values) {
-        if (!wanted(shard) || !slice.places.emplace(stored, slice.values.size()).second) return;
-        slice.values.resize(slice.values.size() + values.size());
-      });
-    }
-    return absl::CancelledError("the task has ended");
-  }
-
-  absl::Status LoadPart(size_t shard, const std::stop_token& stop) {
-    const pb::ModelPart& part = job_.baseline().model().parts(static_cast<int>(shard));
-    const auto take = [&](const RowBatch& rows) {
-      Take(shard, rows);
-      return stop.stop_requested() ? absl::CancelledError("the task has ended") : absl::OkStatus();
-    };
-    const PartFile file = job_.baseline().is_init() ? FileOfParent(job_, part, PartKind::kWeights)
-                                                    : FileOf(job_.out(), part, PartKind::kWeights);
-    return ReadWeightsFile(file, model_, part.shard(), take);
-  }
-
-  std::string Extract(size_t shard) const {
-    pb::Extract extract;
-    for (const Slice& slice : shards_[shard]) {
-      pb::Extract::Matrix& matrix = *extract.add_matrices();
-      std::vector<std::pair<size_t, Key>> keys;
-      for (const auto& [key, place] : slice.places) keys.emplace_back(place, key);
-      std::ranges::sort(keys);
-      for (const auto& [place, key] : keys) matrix.add_keys(key);
-      matrix.mutable_values()->Add(slice.values.begin(), slice.values.end());
-    }
-    return extract.SerializeAsString();
-  }
-
-  // False if the extract is missing or cut short.
-  bool LoadExtract(size_t shard) {
-    pb::Extract extract;
-    if (!extract.ParseFromString(ReadBlob(ExtractUrl(job_, shard)).value_or("")) ||
-        extract.matrices_size() != model_.matrices_size()) {
-      return false;
-    }
-    for (int id = 0; id < extract.matrices_size(); ++id) {
-      const pb::Extract::Matrix& matrix = extract.matrices(id);
-      const Slice& slice = shards_[shard][id];
-      if (static_cast<size_t>(matrix.keys_size()) != slice.places.size() ||
-          static_cast<size_t>(matrix.values_size()) != slice.values.size()) {
-        return false;
-      }
-      Take(shard, {static_cast<MatrixId>(id),
-                   {matrix.keys().data(), slice.places.size()},
-                   AsBytes<float>({matrix.values().data(), slice.values.size()})});
-    }
-    return true;
-  }
-
-  // For rows whose keys were noted.
-  std::vector<float> Score(const Rows& rows) {
-    ForEachKey(rows, [](size_t, Slice& slice, Key stored, std::span<float> values) {
-      std::copy_n(&slice.values[slice.places.at(stored)], values.size(), values.begin());
-    });
-    const std::span<const float> stored = batch_->Score();
-    std::vector<float> scores(stored.begin(), stored.end());
-    ApplyAverages(model_.input(), model_.averages(), *batch_, rows, scores);
-    return scores;
-  }
-
- private:
-  // One shard's share of one matrix, by the keys that its part stores.
-  struct Slice {
-    absl::flat_hash_map<Key, size_t> places;
-    std::vector<float> values;
-  };
-
-  template <typename Visit>
-  void ForEachKey(const Rows& rows, Visit visit) {
-    if (rows.size() == 0) return;
-    const ShardMap map(model_);
-    for (const KeyedValues& part : batch_->Hold(rows)) {
-      const pb::MatrixSpec& matrix = model_.matrices(static_cast<int>(part.matrix));
-      const auto values = std::get<std::span<float>>(part.values);
-      for (size_t i = 0; i < part.keys.size(); ++i) {
-        const Key key = part.keys[i];
-        const auto shard = map.ShardOf(matrix, key).value();
-        visit(shard, shards_[shard][part.matrix], map.LocalKey(matrix, key),
-              values.subspan(i * matrix.width(), matrix.width()));
-      }
-    }
-  }
-
-  // `rows` hold floats or bfloat16.
-  void Take(size_t shard, const RowBatch& rows) {
-    Slice& slice = shards_[shard][rows.matrix];
-    const size_t width = model_.matrices(static_cast<int>(rows.matrix)).width();
-    for (size_t i = 0; i < rows.keys.size(); ++i) {
-      const auto found = slice.places.find(rows.keys[i]);
-      if (found == slice.places.end()) continue;
-      const size_t bytes = rows.values.size() / rows.keys.size();
-      WidenValues(rows.values.substr(i * bytes, bytes), {&slice.values[found->second], width});
-    }
-  }
-
-  const pb::JobSpec& job_;
-  const pb::JobSpec& model_;
-  std::unique_ptr<Batch> batch_;
-  std::vector<std::vector<Slice>> shards_;  // [shard][matrix]
-};
-
 // For each record of the last read, its row, or -1 if it was damaged.
 std::vector<int64_t> RowsOfRecords(const ComparedReader& reader, const Rows& rows) {
   std::vector<int64_t> places;
@@ -182,7 +49,7 @@ std::vector<int64_t> RowsOfRecords(const ComparedReader& reader, const Rows& row
 }
 
 // Each model reads the records in its own way, and may find other ones damaged.
-absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, BaselineWeights& baseline,
+absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, EarlierWeights& baseline,
                                          const RowScorer& score) {
   const ScoreType type = KindOf(job.model()).traits().score.value();
   ComparedReader reader(job.input(), job.baseline());
@@ -208,46 +75,90 @@ absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, BaselineWeights
   }
 }
 
+absl::Status NoteComparedKeys(const pb::Baseline& baseline, EarlierWeights& weights,
+                              const std::stop_token& stop) {
+  ComparedReader reader(baseline.model().job().input(), baseline);
+  for (Rows rows; !stop.stop_requested(); rows.clear()) {
+    NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(rows));
+    if (records == 0) return absl::OkStatus();
+    weights.NoteKeys(rows);
+  }
+  return absl::CancelledError("the task has ended");
+}
+
+// Tonight's rows with the parent's columns. One that is gone has a feature that no model has seen.
+Rows WithColumnsOf(const pb::InputSpec& parent, const pb::InputSpec& tonight, Rows rows) {
+  const std::vector<std::vector<Feature>> columns = std::exchange(rows.columns, {});
+  for (const std::string& name : parent.columns()) {
+    const size_t place = std::ranges::find(tonight.columns(), name) - tonight.columns().begin();
+    rows.columns.push_back(place < columns.size() ? columns[place]
+                                                  : std::vector<Feature>(rows.size()));
+  }
+  if (!HasLists(parent)) {
+    rows.row_ends.clear();
+  } else if (rows.row_ends.empty()) {
+    rows.row_ends.resize(rows.size());
+  }
+  return rows;
+}
+
+absl::StatusOr<Rows> ReadParentSample(const pb::JobSpec& job) {
+  const auto& places = job.parent_sample().rows().pieces();
+  std::vector<Rows> rows(places.size());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(rows.size(), [&](size_t i) {
+    return ReadPlace(job.input(), places[static_cast<int>(i)], Labels::kRequired, rows[i]);
+  }));
+  return WithColumnsOf(job.parent_sample().model().job().input(), job.input(), JoinRows(rows));
+}
+
 }  // namespace
 
 absl::Status WriteExtracts(const pb::JobSpec& job, const BatchMaker& make_batch, TaskId task,
                            const std::stop_token& stop) {
-  const size_t shards = job.baseline().model().parts_size();
-  const auto first = static_cast<size_t>(task);
-  if (!job.baseline().extracts() || first >= shards) return absl::OkStatus();
-  BaselineWeights baseline(job, make_batch);
-  NJ_RETURN_IF_ERROR(
-      baseline.FindKeys([&](size_t shard) { return shard % job.workers() == first; }, stop));
-  for (size_t shard = first; shard < shards; shard += job.workers()) {
-    if (baseline.LoadExtract(shard)) continue;  // An earlier attempt wrote it.
-    NJ_RETURN_IF_ERROR(baseline.LoadPart(shard, stop));
-    NJ_RETURN_IF_ERROR(WriteBlob(ExtractUrl(job, shard), baseline.Extract(shard)));
+  const auto has_share = [&](const pb::Baseline& earlier) {
+    return earlier.extracts() && std::cmp_less(task, earlier.model().parts_size());
+  };
+  if (has_share(job.parent_sample())) {  // It is needed first.
+    EarlierWeights parent(job, EarlierWeights::kParent, make_batch, task);
+    NJ_ASSIGN_OR_RETURN(const Rows rows, ReadParentSample(job));
+    parent.NoteKeys(rows);
+    NJ_RETURN_IF_ERROR(parent.WriteExtracts(stop));
   }
-  return absl::OkStatus();
+  if (!has_share(job.baseline())) return absl::OkStatus();
+  EarlierWeights baseline(job, EarlierWeights::kBaseline, make_batch, task);
+  NJ_RETURN_IF_ERROR(NoteComparedKeys(job.baseline(), baseline, stop));
+  return baseline.WriteExtracts(stop);
+}
+
+absl::StatusOr<pb::ParentFit> FitParent(const pb::JobSpec& job, const BatchMaker& make_batch) {
+  EarlierWeights parent(job, EarlierWeights::kParent, make_batch);
+  NJ_ASSIGN_OR_RETURN(const Rows rows, ReadParentSample(job));
+  pb::ParentFit fit;
+  if (rows.size() == 0) return fit;
+  parent.NoteKeys(rows);
+  NJ_RETURN_IF_ERROR(parent.Load());
+  double weight = 0;
+  double rate = 0;
+  double slope = 0;
+  for (size_t row = 0; const float margin : parent.Score(rows)) {
+    const double own = rows.weights.empty() ? 1 : rows.weights[row++];
+    const double chance = 1 / (1 + std::exp(-double{margin}));
+    weight += own;
+    rate += own * chance;
+    slope += own * chance * (1 - chance);
+  }
+  if (weight == 0) return fit;
+  fit.set_rate(rate / weight);
+  fit.set_slope(slope / weight);
+  return fit;
 }
 
 absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job,
                                                    const BatchMaker& make_batch,
                                                    const RowScorer& score) {
-  const size_t shards = job.baseline().model().parts_size();
-  const bool extracts = job.baseline().extracts();
-  BaselineWeights baseline(job, make_batch);
-  NJ_RETURN_IF_ERROR(baseline.FindKeys([](size_t) { return true; }, {}));
-  std::vector<char> loaded(shards);
-  NJ_RETURN_IF_ERROR(ForEachInParallel(extracts ? shards : 0, [&](size_t shard) {
-    loaded[shard] = static_cast<char>(baseline.LoadExtract(shard));
-    return absl::OkStatus();
-  }));
-  int parts_read = 0;
-  for (size_t shard = 0; shard < shards; ++shard) {
-    // The others go on writing extracts while this task reads a part.
-    if (loaded[shard] != 0 || (extracts && baseline.LoadExtract(shard))) continue;
-    NJ_RETURN_IF_ERROR(
-        OutwaitStorage("reading the previous model", [&] { return baseline.LoadPart(shard, {}); }));
-    ++parts_read;
-  }
-  spdlog::info("read {} of the previous model's {} parts, and extracts of the rest", parts_read,
-               shards);
+  EarlierWeights baseline(job, EarlierWeights::kBaseline, make_batch);
+  NJ_RETURN_IF_ERROR(NoteComparedKeys(job.baseline(), baseline, {}));
+  NJ_RETURN_IF_ERROR(baseline.Load());
   NJ_ASSIGN_OR_RETURN(pb::Comparison comparison, ScoreBoth(job, baseline, score));
   comparison.set_previous_job(job.baseline().model().job().id());
   return comparison;

@@ -1,6 +1,7 @@
-// Scores the model that the job would replace, JobSpec.baseline, beside the new one.
+// Scores rows with an earlier model: JobSpec.baseline, which the job would replace, and
+// JobSpec.parent_sample, which it starts from.
 //
-// That model may be too large for any one machine to hold, or to read in time. But the compared
+// Such a model may be too large for any one machine to hold, or to read in time. But the compared
 // rows use few of its weights. So while the job trains, each of its parts is read by one task,
 // which leaves those weights in storage as an extract. Extracts only save time: the task that
 // compares reads the part itself if one is missing.
@@ -30,5 +31,8 @@ using RowScorer = std::function<std::span<const float>(const Rows&)>;
 absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job,
                                                    const BatchMaker& make_batch,
                                                    const RowScorer& score);
+
+// What the parent predicts for its sample of tonight's rows.
+absl::StatusOr<pb::ParentFit> FitParent(const pb::JobSpec& job, const BatchMaker& make_batch);
 
 }  // namespace nightjar

@@ -86,21 +86,34 @@ class Trainer {
             {sums.covariances().begin(), sums.covariances().end()}};
   }
 
+  std::string ScoreEarlierModel(int purpose) {
+    pb::EvalSums sums;
+    if (purpose == pb::Split::COMPARISON) {
+      *sums.mutable_comparison() = Compare();
+    } else {
+      const absl::StatusOr<pb::ParentFit> fit = FitParent(job_, make_batch_);
+      if (IsTransient(fit.status())) throw Error(fit.status().ToString());
+      if (!fit.ok()) task_.Fail(std::string(fit.status().message()));
+      *sums.mutable_parent_fit() = *fit;
+    }
+    return sums.SerializeAsString();
+  }
+
   // A previous model that cannot be read is no reason to fail the job that would replace it.
-  std::string Compare() {
+  pb::Comparison Compare() {
     pb::EvalSums unused;
     auto comparison = CompareWithBaseline(job_, make_batch_,
                                           [&](const Rows& rows) { return Score(rows, unused); });
-    if (comparison.ok()) return comparison->SerializeAsString();
+    if (comparison.ok()) return *comparison;
     if (IsTransient(comparison.status())) throw Error(comparison.status().ToString());
     pb::Comparison failure;
     failure.set_error(std::string(comparison.status().message()));
-    return failure.SerializeAsString();
+    return failure;
   }
 
   // Works until it is done, or destroyed.
   std::jthread StartExtracting() const {
-    if (!job_.baseline().extracts()) return {};
+    if (!job_.baseline().extracts() && !job_.parent_sample().extracts()) return {};
     return std::jthread(
         [job = job_, make = make_batch_, id = task_.id()](const std::stop_token& stop) {
           const absl::Status status = WriteExtracts(job, make, id, stop);
@@ -291,7 +304,7 @@ void RunTrainer(Task& task, const BatchMaker& make_batch) {
   const std::jthread extracting = trainer.StartExtracting();
   if (!task.retired()) trainer.Train();
   task.Finish([&](const RowSource& source) { return trainer.Evaluate(source); },
-              [&] { return trainer.Compare(); });
+              [&](int purpose) { return trainer.ScoreEarlierModel(purpose); });
 }
 
 }  // namespace nightjar

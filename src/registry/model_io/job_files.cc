@@ -53,7 +53,7 @@ std::optional<FolderFile> ParseFolderFile(const std::string& name) {
       R"((\d+)-(\w+)-(?:(shard\d+-server\d+-attempt\d+(?:-[0-9a-f]{16})?\.(?:weights|state)))"
       R"(|(trained\.inputs)|(repeated\.inputs)|from-(\w+)\.hold|run(\d{1,9})\.withdrawn)"
       R"(|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
-      R"(|from\d+\.pieces?|probe|previous|parent\.(?:weights|state|json))))");
+      R"(|from\d+\.pieces?|probe|previous|sampled|parent\.(?:weights|state|json))))");
   constexpr int kFirstKind = 3;
   const std::string whole = WithoutDraftMarks(name);
   std::smatch match;

@@ -106,14 +106,18 @@ absl::StatusOr<std::vector<Rows>> ReadPlaces(const InputSurvey& survey,
   pb::InputSpec spec = survey.spec;
   for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) encoding.clear_passing();
   std::vector<Rows> rows(places.size());
-  NJ_RETURN_IF_ERROR(ForEachInParallel(places.size(), [&](size_t i) {
-    pb::Split split;
-    *split.add_pieces() = places[i];
-    // The last place in an archive runs to its real end, which may lie far beyond the estimate.
-    const uint64_t most_records = places[i].text_bytes();
-    return SplitReader(spec, std::move(split), labels).Read(most_records, rows[i]).status();
-  }));
+  NJ_RETURN_IF_ERROR(ForEachInParallel(
+      places.size(), [&](size_t i) { return ReadPlace(spec, places[i], labels, rows[i]); }));
   return rows;
+}
+
+absl::Status ReadPlace(const pb::InputSpec& spec, const pb::Piece& place, Labels labels,
+                       Rows& rows) {
+  pb::Split split;
+  *split.add_pieces() = place;
+  // The last place in an archive runs to its real end, which may lie far beyond the estimate.
+  const uint64_t most_records = place.text_bytes();
+  return SplitReader(spec, std::move(split), labels).Read(most_records, rows).status();
 }
 
 Rows JoinRows(std::span<const Rows> parts) {

@@ -28,6 +28,10 @@ absl::StatusOr<std::vector<Rows>> ReadPlaces(const InputSurvey& survey, Sampling
 absl::StatusOr<std::vector<Rows>> ReadPlaces(const InputSurvey& survey,
                                              std::span<const pb::Piece> places, Labels labels);
 
+// Appends those at one place, just as `spec` reads them.
+absl::Status ReadPlace(const pb::InputSpec& spec, const pb::Piece& place, Labels labels,
+                       Rows& rows);
+
 Rows JoinRows(std::span<const Rows> parts);
 
 }  // namespace nightjar

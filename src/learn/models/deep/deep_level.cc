@@ -33,7 +33,7 @@ pb::Calibration CalibrateNetwork(const pb::JobSpec& job, const pb::EvalSums& sam
   const auto day_level = [&] { return MeanDayLevel(job.input(), averages, job.day_columns()); };
   const double trained_with = day_level();
   const double level =
-      averages.level().bias() + trained_with + MissOfParent(job.parent_fit(), rate);
+      averages.level().bias() + trained_with + MissOfParent(sample.parent_fit(), rate);
   pb::Stretch night;
   *night.mutable_columns() = job.day_columns();
   night.set_level(static_cast<float>(level));
@@ -43,8 +43,8 @@ pb::Calibration CalibrateNetwork(const pb::JobSpec& job, const pb::EvalSums& sam
 
   const double to_night = BiasShift(sample, totals);
   pb::Level published;  // Its bias is a shift. The last rows' level has no known variance.
-  if (job.shifts_level() && averages.level().variance() > 0 && job.parent_fit().slope() > 0) {
-    published = WeighAgainstRate(job.parent_fit().rate(), averages.level().variance(), sample,
+  if (job.shifts_level() && averages.level().variance() > 0 && sample.parent_fit().slope() > 0) {
+    published = WeighAgainstRate(sample.parent_fit().rate(), averages.level().variance(), sample,
                                  totals, impressions);
   } else if (job.shifts_level()) {
     published.set_bias(static_cast<float>(to_night));

@@ -1,0 +1,60 @@
+// Those weights of an earlier model that some rows use. baseline.h says what extracts are for.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <stop_token>
+
+#include "core/table/weights.h"
+#include "learn/models/batch.h"
+
+namespace nightjar {
+
+// Use: NoteKeys, and then WriteExtracts, or Load and Score.
+class EarlierWeights {
+ public:
+  enum Role { kBaseline, kParent };  // JobSpec.baseline, or JobSpec.parent_sample.
+
+  // Given `extractor`, it holds only the parts whose extracts fall to that task.
+  EarlierWeights(const pb::JobSpec& job, Role role, const BatchMaker& make_batch,
+                 std::optional<TaskId> extractor = {});
+
+  // Their weights are then 0.
+  void NoteKeys(const Rows& rows);
+
+  // These two block on storage.
+  absl::Status WriteExtracts(const std::stop_token& stop);
+  absl::Status Load();
+
+  // For rows whose keys were noted.
+  std::vector<float> Score(const Rows& rows);
+
+ private:
+  // One shard's share of one matrix, by the keys that its part stores.
+  struct Slice {
+    absl::flat_hash_map<Key, size_t> places;
+    std::vector<float> values;
+  };
+
+  bool Holds(size_t shard) const { return !extractor_ || shard % job_.workers() == *extractor_; }
+  template <typename Visit>
+  void ForEachKey(const Rows& rows, Visit visit);
+  // `rows` hold floats or bfloat16.
+  void Take(size_t shard, const RowBatch& rows);
+  absl::Status LoadPart(size_t shard, const std::stop_token& stop);
+  std::string ExtractUrl(size_t shard) const;
+  std::string Extract(size_t shard) const;
+  // False if the extract is missing or cut short.
+  bool LoadExtract(size_t shard);
+
+  const pb::JobSpec& job_;
+  const Role role_;
+  const std::optional<TaskId> extractor_;
+  const pb::Baseline& source_ = role_ == kBaseline ? job_.baseline() : job_.parent_sample();
+  const pb::JobSpec& model_ = source_.model().job();
+  std::unique_ptr<Batch> batch_;
+  std::vector<std::vector<Slice>> shards_;  // [shard][matrix]
+};
+
+}  // namespace nightjar
