@@ -7,6 +7,7 @@
 #include "core/table/id_counts.h"
 #include "core/table/key_index.h"
 #include "core/table/noise.h"
+#include "core/table/position_order.h"
 #include "core/table/rate_schedule.h"
 #include "core/table/row_kernels.h"
 #include "core/table/rowwise_adagrad.h"
@@ -124,13 +125,23 @@ class EmbeddingTable final : public Table {
     if (plane == Plane::kCounts) return counts_.Export(visit);
     const size_t bytes = RowBytes(spec_, plane);
     std::vector<char*> rows(RowsPerBlock(std::max(bytes, sizeof(Key))));
+    const std::vector<uint32_t> places = OrderByPosition(index_.keys());
+    std::vector<Key> keys;
     Bytes block;
     for (size_t first = 0; first < index_.size(); first += rows.size()) {
       rows.resize(std::min(rows.size(), index_.size() - first));
-      for (size_t i = 0; i < rows.size(); ++i) rows[i] = index_.RowAt(first + i);
+      keys.resize(rows.size());
+      // A block's rows fit in the cache, so all are asked for before the first is copied.
+      for (size_t i = 0; i < rows.size(); ++i) {
+        rows[i] = index_.RowAt(places[first + i]);
+        PrefetchFar(rows[i] + OffsetOf(plane));
+        PrefetchFar(rows[i] + OffsetOf(plane) + bytes - 1);
+        PrefetchFar(&index_.keys()[places[first + i]]);
+      }
+      for (size_t i = 0; i < rows.size(); ++i) keys[i] = index_.KeyAt(places[first + i]);
       block.Resize(rows.size() * bytes);
       GatherBytes({rows, OffsetOf(plane)}, bytes, block.data());
-      NJ_RETURN_IF_ERROR(visit({matrix_, index_.keys().subspan(first, rows.size()), block.view()}));
+      NJ_RETURN_IF_ERROR(visit({matrix_, keys, block.view()}));
     }
     return absl::OkStatus();
   }

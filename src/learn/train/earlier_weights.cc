@@ -7,6 +7,7 @@
 #include "core/table/row_block.h"
 #include "io/blob/parallel.h"
 #include "learn/models/column_averages.h"
+#include "learn/models/served_matrix.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/job_files.h"
 #include "registry/model_io/parent.h"
@@ -21,27 +22,28 @@ EarlierWeights::EarlierWeights(const pb::JobSpec& job, Role role, const BatchMak
       batch_(make_batch(model_)),
       shards_(model_.servers(), std::vector<Slice>(model_.matrices_size())) {}
 
-template <typename Visit>
-void EarlierWeights::ForEachKey(const Rows& rows, Visit visit) {
+// It also leaves the batch with the weights that are known so far.
+void EarlierWeights::NoteKeys(const Rows& rows) {
   if (rows.size() == 0) return;
   const ShardMap map(model_);
   for (const KeyedValues& part : batch_->Hold(rows)) {
     const pb::MatrixSpec& matrix = model_.matrices(static_cast<int>(part.matrix));
     const auto values = std::get<std::span<float>>(part.values);
+    const std::optional<Noise> noise = NoiseOf(model_, part.matrix);
     for (size_t i = 0; i < part.keys.size(); ++i) {
       const Key key = part.keys[i];
       const auto shard = map.ShardOf(matrix, key).value();
-      visit(shard, shards_[shard][part.matrix], map.LocalKey(matrix, key),
-            values.subspan(i * matrix.width(), matrix.width()));
+      if (!Holds(shard)) continue;
+      Slice& slice = shards_[shard][part.matrix];
+      const size_t width = matrix.width();
+      const auto [entry, is_new] =
+          slice.places.emplace(map.LocalKey(matrix, key), slice.values.size());
+      if (is_new) slice.values.resize(slice.values.size() + width);
+      const std::span<float> own(&slice.values[entry->second], width);
+      if (is_new && noise) noise->Fill(key, own);
+      std::ranges::copy(own, &values[i * width]);
     }
   }
-}
-
-void EarlierWeights::NoteKeys(const Rows& rows) {
-  ForEachKey(rows, [&](size_t shard, Slice& slice, Key stored, std::span<float> values) {
-    if (!Holds(shard) || !slice.places.emplace(stored, slice.values.size()).second) return;
-    slice.values.resize(slice.values.size() + values.size());
-  });
 }
 
 absl::Status EarlierWeights::WriteExtracts(const std::stop_token& stop) {
@@ -66,9 +68,7 @@ absl::Status EarlierWeights::Load() {
 }
 
 std::vector<float> EarlierWeights::Score(const Rows& rows) {
-  ForEachKey(rows, [](size_t, Slice& slice, Key stored, std::span<float> values) {
-    std::copy_n(&slice.values[slice.places.at(stored)], values.size(), values.begin());
-  });
+  NoteKeys(rows);
   const std::span<const float> stored = batch_->Score();
   std::vector<float> scores(stored.begin(), stored.end());
   ApplyAverages(model_.input(), model_.averages(), *batch_, rows, scores);

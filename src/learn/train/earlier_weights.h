@@ -20,7 +20,7 @@ class EarlierWeights {
   EarlierWeights(const pb::JobSpec& job, Role role, const BatchMaker& make_batch,
                  std::optional<TaskId> extractor = {});
 
-  // Their weights are then 0.
+  // Their weights are then those of rows that the model does not store.
   void NoteKeys(const Rows& rows);
 
   // These two block on storage.
@@ -38,8 +38,6 @@ class EarlierWeights {
   };
 
   bool Holds(size_t shard) const { return !extractor_ || shard % job_.workers() == *extractor_; }
-  template <typename Visit>
-  void ForEachKey(const Rows& rows, Visit visit);
   // `rows` hold floats or bfloat16.
   void Take(size_t shard, const RowBatch& rows);
   absl::Status LoadPart(size_t shard, const std::stop_token& stop);

@@ -117,7 +117,7 @@ std::vector<Plane> PlanesIn(PartKind kind) {
 
 struct WrittenFile {
   PartFile file;
-  uint64_t rows = 0;         // Counted in one plane of each matrix.
+  uint64_t rows = 0;         // In kValues or kSquares.
   uint64_t ids = 0;          // Those of embedding tables.
   std::vector<double> used;  // By matrix.
 };
@@ -138,7 +138,7 @@ absl::StatusOr<std::vector<WrittenFile>> WriteFiles(const pb::JobSpec& job, cons
     const pb::MatrixSpec& matrix = job.matrices(static_cast<int>(id));
     const auto add = [&](const RowBatch& all) -> absl::Status {
       for (size_t i = 0; const RowBatch& rows : dealer.Deal(all)) {
-        if (plane != Plane::kUnshrunk && plane != Plane::kCounts) files[i].rows += rows.keys.size();
+        if (plane == Plane::kValues || plane == Plane::kSquares) files[i].rows += rows.keys.size();
         if (plane == Plane::kValues && IsEmbedding(matrix)) files[i].ids += rows.keys.size();
         if (plane == Plane::kSquares) files[i].used[id] += UsedWeights(matrix, rows);
         if (!rows.keys.empty()) NJ_RETURN_IF_ERROR(writers[i]->Add(plane, rows));

@@ -44,11 +44,11 @@ struct Piece {
   std::unique_ptr<PartWriter> writer;
 };
 
-void SortRows(const pb::JobSpec& old, const pb::JobSpec& job, ShardId old_shard,
+void SortRows(const pb::JobSpec& old, const pb::JobSpec& job, ShardId old_shard, Plane plane,
               const RowBatch& rows, uint64_t copies, std::span<Piece> pieces) {
   const pb::MatrixSpec& matrix = old.matrices(static_cast<int>(rows.matrix));
   const pb::MatrixSpec& heir = job.matrices(Heirs(old, job)[rows.matrix]);
-  const size_t row_bytes = RowBytes(matrix);
+  const size_t row_bytes = RowBytes(matrix, plane);
   const ShardMap old_map(old), map(job);
   // Rows that change their keys are few, so every shard gets them all, and picks its own.
   if (!MovedRows(old, job, static_cast<int>(rows.matrix)).empty()) {
@@ -87,7 +87,7 @@ absl::Status Resharder::WritePieces(const pb::ModelIndex& old, const pb::ModelPa
   std::vector<Piece> pieces(job_.servers());
   const std::vector<uint64_t> copies = CopiesOfRows(old.job(), job_);
   const auto sort = [&](Plane plane, const RowBatch& rows) -> absl::Status {
-    SortRows(old.job(), job_, part.shard(), rows, copies[rows.matrix], pieces);
+    SortRows(old.job(), job_, part.shard(), plane, rows, copies[rows.matrix], pieces);
     for (ShardId shard = 0; shard < pieces.size(); ++shard) {
       Piece& piece = pieces[shard];
       if (piece.keys.empty()) continue;

@@ -88,20 +88,17 @@ bool RowImporter::NeedsRowsOf(int old_matrix, ShardId old_shard) const {
 }
 
 bool RowImporter::NeedsEmbeddings(ShardId old_shard) const {
-  const auto first_slot = [shards = old_map_.shards()](uint64_t shard) {
-    return static_cast<uint32_t>(((shard << kSlotBits) + shards - 1) / shards);
-  };
-  return HasSlotAmong(first_slot(old_shard.value()), first_slot(old_shard.value() + 1) - 1);
+  // Shard s of n has the slots from s / n up to (s + 1) / n of all.
+  const uint64_t old_first = uint64_t{old_shard.value()} * map_.shards();
+  const uint64_t first = uint64_t{shard_.value()} * old_map_.shards();
+  return old_first < first + old_map_.shards() && first < old_first + map_.shards();
 }
 
 bool RowImporter::NeedsBlock(const ListedBlock& block) const {
-  constexpr int kBitsBelowSlot = 64 - kSlotBits;
-  return HasSlotAmong(block.lowest >> kBitsBelowSlot, block.highest >> kBitsBelowSlot);
-}
-
-bool RowImporter::HasSlotAmong(uint32_t first, uint32_t last) const {
-  return ShardOfSlot(first, map_.shards()) <= shard_.value() &&
-         shard_.value() <= ShardOfSlot(last, map_.shards());
+  const auto shard_at = [this](uint64_t position) {
+    return ShardOfSlot(position >> (64 - kSlotBits), map_.shards());
+  };
+  return shard_at(block.lowest) <= shard_.value() && shard_.value() <= shard_at(block.highest);
 }
 
 absl::Status RowImporter::Import(ShardId old_shard, Plane plane, const RowBatch& rows) {

@@ -26,7 +26,6 @@ class RowImporter {
 
  private:
   bool NeedsRowsOf(int old_matrix, ShardId old_shard) const;
-  bool HasSlotAmong(uint32_t first, uint32_t last) const;
   // In these, `rows` are of one of the old matrices.
   RowBatch Pick(ShardId old_shard, Plane plane, const RowBatch& rows);
   absl::Status ImportSquares(const RowBatch& rows);
