@@ -289,7 +289,7 @@ TEST(EmbeddingsTest, ARowOfSeventeenValuesTakesAtMost72Bytes) {
 
 TEST(EmbeddingsTest, ASnapshotAndDeltasTakenUnderLoadRestoreEveryBit) {
   const pb::MatrixSpec matrix = Embeddings(17, 3);
-  ShardedTable busy(1, matrix), calm(1, matrix), restored(1, matrix);
+  ShardedTable busy(2, matrix), calm(2, matrix), restored(2, matrix);
   const auto step = [](ShardedTable& table, Key number) {
     table.Occur(IdRange(number * 9000, 40'000));
   };

@@ -236,7 +236,9 @@ class ShardWeights final : public Weights {
     }
     for (std::vector<Key> keys; !reader.done();) {
       NJ_ASSIGN_OR_RETURN(const RowBlock block, TakeRowBlock(reader, keys));
-      NJ_RETURN_IF_ERROR(CheckStoredKeys(block.rows));
+      // Lines of counts have numbers in the place of keys.
+      NJ_RETURN_IF_ERROR(
+          CheckStoredKeys(block.content == kCountLines ? RowBatch{block.rows.matrix} : block.rows));
       Table& table = *tables_[block.rows.matrix];
       NJ_RETURN_IF_ERROR(
           UpgradeSnapshotBlock(slices_[block.rows.matrix].spec, block,
