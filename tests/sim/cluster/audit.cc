@@ -243,6 +243,8 @@ std::string Audit::Export(ShardId shard, const Weights& weights) {
     for (size_t i = 0; i < rows.keys.size(); ++i) {
       if (rows.matrix == kRecordMatrix) {
         part.records[rows.keys[i]] = AsSpan<int64_t>(rows.values)[i];
+      } else if (rows.matrix == scenario_.embeddings()) {
+        part.admitted.insert(rows.keys[i]);
       } else if (rows.matrix >= kFirstTally) {
         part.tallies[{rows.matrix, rows.keys[i]}] = AsSpan<Tally>(rows.values)[i];
       }
@@ -265,6 +267,7 @@ void Audit::Published(const pb::JobResults& publication) {
     return Require(false, "model is exact", "shard ", parts.size(), " has no part");
   }
   CheckRecords(parts, publication.status());
+  if (scenario_.has_embeddings()) CheckAdmitted(parts);
   for (TaskIndex task = 0; task < tasks_.size(); ++task) CheckTallies(task, parts);
 
   const std::string level_error = level.Violation(scenario_);
@@ -300,6 +303,21 @@ void Audit::CheckRecords(const std::vector<const Part*>& parts, const pb::JobSta
   Require(status.rows_trained() == rows && status.rows_skipped() == skipped, "model is exact",
           "the report counts ", status.rows_trained(), "+", status.rows_skipped(), " rows, not ",
           rows, "+", skipped);
+}
+
+void Audit::CheckAdmitted(const std::vector<const Part*>& parts) {
+  const pb::JobShape& job = scenario_.job;
+  const pb::MatrixSpec& matrix = job.matrices(static_cast<int>(scenario_.embeddings()));
+  std::map<Key, uint32_t> counts;
+  for (Key record = 0; record < scenario_.records; ++record) {
+    counts[scenario_.IdOf(record)] += IsDamaged(record) ? 0 : job.epochs();
+  }
+  for (const auto& [id, count] : counts) {
+    const bool admitted = parts[ShardMap(job).ShardOf(matrix, id)]->admitted.contains(id);
+    Require(admitted == (count >= matrix.min_count()), "model is exact", "id ", id, " occurred ",
+            count, " times, and has ", admitted ? "a row" : "no row");
+    probes.Hit(Probe::kIdAdmitted, admitted);
+  }
 }
 
 void Audit::CheckTallies(TaskIndex task, const std::vector<const Part*>& parts) {

@@ -94,6 +94,7 @@ class Audit {
   };
   struct Part {
     std::map<Key, int64_t> records;
+    std::set<Key> admitted;
     std::map<std::pair<MatrixId, TaskIndex>, Tally> tallies;
   };
 
@@ -103,6 +104,7 @@ class Audit {
   void CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tally& tally);
   void CheckRise(const char* role, const pb::ProcessStatus& now, const pb::ProcessStatus& before);
   void CheckRecords(const std::vector<const Part*>& parts, const pb::JobStatus& status);
+  void CheckAdmitted(const std::vector<const Part*>& parts);
   void CheckTallies(TaskIndex task, const std::vector<const Part*>& parts);
 
   World& world_;

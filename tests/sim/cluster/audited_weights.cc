@@ -8,7 +8,7 @@ namespace {
 class AuditedWeights : public Weights {
  public:
   AuditedWeights(const pb::JobShape& job, ShardId shard, Audit& audit)
-      : real_(*Weights::Create(job, shard)), shard_(shard), audit_(audit) {}
+      : job_(job), real_(*Weights::Create(job, shard)), shard_(shard), audit_(audit) {}
 
   void SetOffload(Offload offload) override { real_->SetOffload(offload); }
 
@@ -16,6 +16,7 @@ class AuditedWeights : public Weights {
     real_->Apply(sections, rows);
     for (const Section& section : sections) Mix(section.values);
     Mix(Floats().view());
+    MixEmbeddings(sections);
     audit_.Applied(shard_, history_.steps++, history_.digest, sections);
   }
 
@@ -80,6 +81,26 @@ class AuditedWeights : public Weights {
     history_.digest = Mix64(history_.digest + std::hash<ByteView>()(bytes));
   }
 
+  // The rows that were pushed to, and now and then all rows, sums and counts.
+  void MixEmbeddings(std::span<const Section> sections) {
+    for (Section section : sections) {
+      if (!IsEmbedding(job_.matrices(section.matrix))) continue;
+      section.encoding = Encoding::kFloat32;
+      Bytes values;
+      real_->Read({&section, 1}, values);
+      Mix(values.view());
+      if (history_.steps % 32 != 0) continue;
+      for (const Plane plane : {Plane::kValues, Plane::kRowState, Plane::kCounts}) {
+        const auto mix = [this](const RowBatch& rows) {
+          Mix(AsBytes(rows.keys));
+          Mix(rows.values);
+          return absl::OkStatus();
+        };
+        NJ_CHECK(real_->ExportRows(plane, section.matrix, mix).ok());
+      }
+    }
+  }
+
   Bytes Floats() const {
     std::array<uint32_t, kFloatRowsPerShard> rows;
     std::iota(rows.begin(), rows.end(), 0);
@@ -90,6 +111,7 @@ class AuditedWeights : public Weights {
     return values;
   }
 
+  const pb::JobShape job_;
   const std::unique_ptr<Weights> real_;
   const ShardId shard_;
   Audit& audit_;

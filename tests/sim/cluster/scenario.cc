@@ -56,6 +56,18 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
   return job;
 }
 
+// Its min_count is what most ids reach with their last record, so one lost count shows.
+void AddEmbeddingTable(pb::JobShape& job) {
+  pb::MatrixSpec& matrix = AddMatrix(job, /*rows=*/0, /*width=*/3);
+  matrix.set_rule(pb::MatrixSpec::ROWWISE_ADAGRAD);
+  matrix.set_learning_rate(0.1F);
+  matrix.set_bias_values(1);
+  matrix.set_bfloat16(job.seed() % 4 != 0);
+  matrix.set_init_scale(static_cast<float>(job.seed() % 3));
+  matrix.set_min_count(3 * job.epochs());
+  matrix.mutable_schedule()->set_rising_rows(50 * job.window_rows());
+}
+
 }  // namespace
 
 Scenario::Scenario(uint64_t seed, const Overrides& overrides)
@@ -125,6 +137,8 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   // Half of the small clusters report as seldom as those of hundreds or thousands of machines.
   reports_per_second =
       !trial && job.workers() < 100 && random.OneIn(2) ? 1 : kOtherReportsPerSecond;
+  // The audit expects exact counts, and among many more ids some would share one.
+  if (!trial && records < 3000 && Mix64(job.seed()) % 3 == 0) AddEmbeddingTable(job);
   if (trial) SetUpTrial(overrides);
   if (trial || overrides.with_costs) world.costs = overrides.costs;
   if (overrides.spread) SpreadReplicas(random);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "core/protocol/shard_map.h"
 #include "core/replica/server.h"
@@ -89,6 +90,11 @@ struct Scenario {
     return (step + periods[matrix] - 1) / periods[matrix];
   }
   MatrixId matrices() const { return periods.size(); }
+  // Some jobs have an embedding table after those matrices. Each record names one of its ids, and
+  // about three records share an id.
+  bool has_embeddings() const { return std::cmp_less(matrices(), job.matrices_size()); }
+  MatrixId embeddings() const { return matrices(); }
+  Key IdOf(Key record) const { return record % (records / 3 + 1); }
   Key TallyKey(TaskIndex task, ShardId shard) const {
     return Key{task} * ShardMap(job).shards() + shard;
   }

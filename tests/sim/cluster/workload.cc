@@ -114,6 +114,14 @@ void Workload::StartReads(StepNumber through_step) {
     if (next_read_ % 2 == 0) {
       parts.push_back({*RouteKeys(scenario_.job, kFloatMatrix, FloatKeys(scenario_, next_read_))});
     }
+    if (scenario_.has_embeddings()) {
+      std::vector<Key> ids(random_.Below(kMostKeysInARead));
+      for (Key& id : ids) id = scenario_.IdOf(random_.Next());
+      // They are pushed to as well, but only records count.
+      read.ids =
+          *RouteKeys(scenario_.job, scenario_.embeddings(), ids, std::vector<uint32_t>(ids.size()));
+      parts.push_back({read.ids, next_read_, Encoding::kBfloat16});
+    }
     read.id = session_->StartRead(std::move(parts)).value();
     reads_.push_back(std::move(read));
   }
@@ -127,6 +135,7 @@ bool Workload::FinishReads(StepNumber through_step) {
       return false;
     }
     const Read read = session_->TakeRead(open.id);
+    pulled_ids_ = open.ids;
     audit_.probes.Hit(Probe::kReadParked, read.parked_micros() > 0);
     for (size_t part = 0; part < open.keys.size(); ++part) {
       std::vector<int64_t> values(open.keys[part].size() * kTallyWidth);
@@ -189,6 +198,21 @@ void Workload::Push(MatrixId matrix, const std::vector<Key>& keys,
   NJ_CHECK(step_.Push(**RouteKeys(scenario_.job, matrix, keys), std::span(values)).ok());
 }
 
+void Workload::PushEmbeddings(StepNumber step) {
+  const MatrixId matrix = scenario_.embeddings();
+  std::vector<Key> ids = records_;
+  for (Key& id : ids) id = scenario_.IdOf(id);
+  for (const auto& keys :
+       {*RouteKeys(scenario_.job, matrix, ids), std::exchange(pulled_ids_, {})}) {
+    if (keys == nullptr) continue;
+    std::vector<float> gradients(keys->size() *
+                                 scenario_.job.matrices(static_cast<int>(matrix)).width());
+    for (float& gradient : gradients) gradient = static_cast<float>(random_.Below(1000)) / 300 - 1;
+    constexpr std::array kEncodings = {Encoding::kInt8, Encoding::kBfloat16, Encoding::kFloat32};
+    NJ_CHECK(step_.Push(*keys, gradients, kEncodings[step % kEncodings.size()]).ok());
+  }
+}
+
 void Workload::Commit() {
   const StepSummary summary = feed_->EndStep();
   audit_.probes.Hit(Probe::kEmptyStep, summary.cursor.begin == summary.cursor.end);
@@ -199,6 +223,7 @@ void Workload::Commit() {
     const double rows = summary.rows;
     step_.SetCounters({.weighed_rows = summary.rows, .weight = rows, .sums = {rows / 4}});
   }
+  if (scenario_.has_embeddings()) PushEmbeddings(step);
   records_.clear();
   const Key float_key = random_.Below(scenario_.job.matrices(kFloatMatrix).rows());
   float gradient = static_cast<float>(random_.Below(1000)) / 300 - 1;

@@ -32,6 +32,7 @@ class Workload : public Node {
     ReadId id;
     StepNumber for_step;
     std::vector<std::vector<Key>> keys;  // For each tally matrix.
+    std::shared_ptr<const RoutedKeys> ids;
   };
 
   bool Advance(Time now);
@@ -44,6 +45,7 @@ class Workload : public Node {
   void Commit();
   template <typename Value>
   void Push(MatrixId matrix, const std::vector<Key>& keys, const std::vector<Value>& values);
+  void PushEmbeddings(StepNumber step);
   void Score();
   std::optional<double> ScoreSample(ShardId shard);
 
@@ -64,6 +66,7 @@ class Workload : public Node {
   std::optional<ReadId> turn_;
   std::map<ShardId, ReadId> sample_reads_;
   std::deque<OpenRead> reads_;
+  std::shared_ptr<const RoutedKeys> pulled_ids_;
   std::optional<FeedState> feed_;  // Once joined.
   Records piece_;                  // Of the open split.
   std::optional<Time> seek_ends_;
