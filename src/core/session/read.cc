@@ -62,7 +62,8 @@ void Read::AppendRequest(ShardId shard, ReadId id, Bytes& frame) const {
 
 bool Read::Accept(const ReplyHeader& header, Bytes values) {
   Share& share = shards_[header.shard];
-  if (share.has_embeddings && share.awaited && !FindParts(header.shard, values.view()))
+  if (!wants_kept_ && share.has_embeddings && share.awaited &&
+      !FindParts(header.shard, values.view()))
     return false;
   std::optional<Bytes> whole =
       wants_kept_ || share.has_embeddings || values.size() == share.reply_bytes
