@@ -42,8 +42,9 @@ MACHINES = ["server"] * 4 + ["master,worker"] * 2
 SERVERS = 3  # So each has a replica of every shard.
 NETWORK = {"model": "deep", "width": 8, "layers": "32,16", "servers": SERVERS, "accept": "all"}
 CSV = {"format": "csv", "label": "click", "categorical": ",".join(COLUMNS), "snapshot_bytes": 20000}
-# Larger steps are cut short by the worker's speed.
-IN_TURN = {"workers": 1, "staleness": 0, "step_rows": 1}
+# Larger steps are cut short by the worker's speed. Shampoo's updates depend on how long the primary
+# has led, so only `replicas` can compare its bits.
+IN_TURN = {"workers": 1, "staleness": 0, "step_rows": 1, "optimizer": "adam"}
 TRACER_RATE = 1e-5
 LAST_FAULT = 0.6  # As a share of the rows. A step there still has 0.4 of the full rate.
 MOST_NETWORK_GAP = 0.1  # In steps at the full rate.
@@ -188,7 +189,7 @@ class DeepJobs(Cluster):
         calm = self.model([], draw, **options)
         rounds = [["halve-step", *names] for names in self.plan(draw, FAULTS, HALVE_STEPS)]
         struck = self.model(rounds, draw, **options)
-        gap = deep_model.network_gap(struck, calm, SERVERS) / TRACER_RATE
+        gap = deep_model.network_gap(struck, calm) / TRACER_RATE
         print(f"the network is within {gap:.3f} steps of the calm one")
         assert not (found := list(deep_model.wrong_tracers(struck, keys))), found
         assert gap < MOST_NETWORK_GAP, "the network missed a step, or took one twice"

@@ -2,6 +2,7 @@
 
 import json
 import struct
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from tracers import COLUMNS, U64, mix
 WEIGHTS, SQUARES = 0, 2  # Planes.
 EMBEDDINGS, FIRST_DENSE_LAYER = 0, 2  # Matrices.
 BIAS = 0  # A key.
+BAND_ROWS = 64  # These lie on one shard.
 # Of a row's gradient, over the median one. Twice the least is well above the most.
 GRADIENT_RANGE = (0.8, 1.25)
 # Gradients fade over the last 5% of the rows. And if an attempt's first steps have one row, the
@@ -32,7 +34,9 @@ def read_blocks(file: Path, job: dict, shard: int, model: Model) -> None:
         else:
             keys = np.frombuffer(data, "<u8", count, at + 24).tolist()
         if int(job["matrices"][matrix]["rows"]):
-            keys = [key * job["servers"] + shard for key in keys]
+            spec = job["matrices"][matrix]
+            band, turn = 1 << spec["band_bits"], (shard - spec["first_shard"]) % job["servers"]
+            keys = [(key // band * job["servers"] + turn) * band + key % band for key in keys]
         at += 24 + -(-key_bytes // 8) * 8
         values = np.frombuffer(data, "<f4", value_bytes // 4, at).reshape(count, -1)
         at += -(-value_bytes // 8) * 8
@@ -103,14 +107,14 @@ def different_bits(model: Model, other: Model) -> Iterator[str]:
             yield f"plane {name[0]} of matrix {name[1]} differs in {len(keys)} rows"
 
 
-def network_gap(model: Model, other: Model, shards: int) -> float:
-    """How far the tenth of a shard's dense weights that differ most are apart, at the worst shard.
+def network_gap(model: Model, other: Model) -> float:
+    """How far the tenth of a band's dense weights that differ most are apart, in the worst band.
 
     A step moves about a quarter of them, those between active units. A single unit may turn off a
     step sooner in one job, so the largest difference would prove nothing.
     """
-    gaps: list[list[float]] = [[] for _ in range(shards)]
+    gaps: dict[tuple[int, int], list[float]] = defaultdict(list)
     for (plane, matrix), rows in model.items():
         for key in rows if plane == WEIGHTS and matrix >= FIRST_DENSE_LAYER else ():
-            gaps[key % shards] += np.abs(rows[key] - other[plane, matrix][key]).tolist()
-    return max(float(np.quantile(shard, 0.9)) for shard in gaps)
+            gaps[matrix, key // BAND_ROWS] += np.abs(rows[key] - other[plane, matrix][key]).tolist()
+    return max(float(np.quantile(band, 0.9)) for band in gaps.values())

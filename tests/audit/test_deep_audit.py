@@ -33,14 +33,14 @@ def honest_model():
     return {
         (WEIGHTS, EMBEDDINGS): rows(KEYS, -0.1),
         (SQUARES, EMBEDDINGS): rows(KEYS, 0.25),
-        LAYER: rows(range(12), 0.5),
+        LAYER: rows([*range(12), *range(64, 128)], 0.5),
     }
 
 
 def test_an_honest_model_passes():
     assert not list(wrong_tracers(honest_model(), KEYS))
     assert not list(different_bits(honest_model(), honest_model()))
-    assert network_gap(honest_model(), honest_model(), shards=3) == 0
+    assert network_gap(honest_model(), honest_model()) == 0
 
 
 def test_a_lost_or_invented_id_is_caught():
@@ -65,5 +65,6 @@ def test_one_bit_is_caught():
 
 def test_a_step_that_one_shard_took_twice_is_caught():
     model = honest_model()
-    model[LAYER][5] += 0.25  # A quarter of that shard's weights.
-    assert network_gap(model, honest_model(), shards=3) == 0.25
+    for key in range(3):  # A quarter of that shard's weights.
+        model[LAYER][key] += 0.25
+    assert network_gap(model, honest_model()) == 0.25

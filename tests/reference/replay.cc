@@ -11,6 +11,7 @@
 
 #include "cli/submit/defaults.h"
 #include "core/table/arithmetic.h"
+#include "core/table/dense_window.h"
 #include "core/table/weights.h"
 #include "data/input/read/level_sample.h"
 #include "data_set.h"
@@ -71,9 +72,11 @@ class Frame {
   }
 
   // Returns how many rows it covers.
-  uint32_t Push(Weights& weights) const {
+  uint32_t Push(Weights& weights, DenseWindow& window) {
     NJ_CHECK(weights.Check(sections_).ok());
+    window.Take(sections_);
     weights.Apply(sections_, rows_);
+    if (window.full()) weights.Apply(window.Close(), 0);
     return rows_;
   }
 
@@ -99,6 +102,8 @@ class Replay {
     std::vector<std::unique_ptr<Batch>> batches(job_.workers());
     for (auto& batch : batches) batch = NewBatch(job_);
     for (size_t task = 0; task < batches.size(); ++task) samplers_.emplace_back(job_);
+    const pb::JobShape shape = ShapeOf(job_);
+    DenseWindow window(shape, 0, RunWhenAwaited);
     std::deque<Frame> in_flight;
     for (uint64_t step = 0, idle = 0; idle < job_.workers();) {
       std::vector<std::future<std::optional<Frame>>> frames;
@@ -114,10 +119,10 @@ class Replay {
         if (frame) in_flight.push_back(*std::move(frame));
       }
       for (; in_flight.size() > delay; in_flight.pop_front()) {
-        rows_pushed_ += in_flight.front().Push(*weights_);
+        rows_pushed_ += in_flight.front().Push(*weights_, window);
       }
     }
-    for (const Frame& frame : in_flight) frame.Push(*weights_);
+    for (Frame& frame : in_flight) frame.Push(*weights_, window);
     pb::EvalSums sums;
     SampledRows sample = OrThrow(SampledRows::Join(job_, sample_.view()));
     for (Rows rows; sample.Take(kScoredRows, rows);) Score(rows, *batches[0], sums);
@@ -225,6 +230,7 @@ int Main(int argc, char** argv) {
   std::optional<double> delay;
   std::optional<float> beta;
   std::optional<float> least_push;
+  bool plain_adam = false;
   size_t lanes = 1;
   uint32_t cores = 32;
   std::optional<double> in_flight;
@@ -233,6 +239,7 @@ int Main(int argc, char** argv) {
   AddJobOptions(app, options);
   fresh.AddOptions(app);
   app.add_option("--beta", beta);
+  app.add_flag("--adam", plain_adam, "In place of Shampoo");
   app.add_option("--least-push", least_push, "0 turns thinning off");
   app.add_option("--delay", delay, "In windows. Default: the most that turns and the bound allow");
   app.add_option("--cores", cores, "Of the cluster whose defaults the job gets");
@@ -245,6 +252,7 @@ int Main(int argc, char** argv) {
   InputSurvey train = data.train();
   if (fresh.rows > 0) train.estimated_rows = fresh.rows;
   options.model = data.model();
+  if (plain_adam) options.optimizer = pb::MatrixSpec::WINDOW_ADAM;
   pb::JobSpec job;
   const absl::Status status =
       CompleteJob(options, train, {cores, uint64_t{cores} << 31}, nullptr, job);
@@ -256,7 +264,9 @@ int Main(int argc, char** argv) {
   job.set_servers(1);
   job.set_id(absl::StrCat("replay-", getpid()));
   job.set_out(std::filesystem::temp_directory_path());  // For the restart points of archives.
-  for (auto& matrix : *job.mutable_matrices()) matrix.set_beta(beta.value_or(matrix.beta()));
+  for (auto& matrix : *job.mutable_matrices()) {
+    matrix.set_beta(beta.value_or(matrix.beta()));
+  }
 
   const double windows = delay.value_or(static_cast<double>(RowsInFlight(job)) /
                                         static_cast<double>(job.window_rows()));

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "core/protocol/data_frames.h"
+#include "core/table/matrix_spec.h"
 #include "job/shape.h"
 #include "learn/models/inherited_matrices.h"
 #include "learn/models/model_kind.h"
@@ -37,6 +38,9 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   if ((options.width || !options.layers.empty() || options.cross_layers) &&
       !kind.traits().has_network) {
     return absl::InvalidArgumentError("--width, --layers and --cross-layers are for --model deep");
+  }
+  if (options.optimizer && !kind.traits().has_network) {
+    return absl::InvalidArgumentError("--optimizer is for --model deep");
   }
   if (options.epochs > 1 && kind.traits().has_network && options.eval.empty()) {
     return absl::InvalidArgumentError(
@@ -213,6 +217,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));
   if (kind.traits().hashes_features) RenewTable(request, job);
   SettleAges(request, job);
+  DealBands(job.servers(), *job.mutable_matrices());
   return SettleNoise(previous, job);
 }
 

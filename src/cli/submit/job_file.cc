@@ -65,11 +65,17 @@ absl::Status SetMatrixKey(const std::string& key, const std::string& text, Matri
   if (key == "learning-rate") {
     return Assign(matrix.learning_rate, ParseReal(text, kLeastLearningRate, kMostRate));
   }
+  if (key == "schedule") {
+    return Assign(matrix.rate_falls,
+                  ParseChoice<bool>(text, {{"constant", false}, {"linear", true}}));
+  }
   if (key == "rule") {
     return Assign(matrix.rule, ParseChoice<pb::MatrixSpec::Rule>(
                                    text, {{"sum", pb::MatrixSpec::FLOAT_SUM},
                                           {"count", pb::MatrixSpec::INTEGER_SUM},
                                           {"rowwise-adagrad", pb::MatrixSpec::ROWWISE_ADAGRAD},
+                                          {"adam", pb::MatrixSpec::WINDOW_ADAM},
+                                          {"shampoo", pb::MatrixSpec::SHAMPOO},
                                           {"adagrad", pb::MatrixSpec::WINDOW_ADAGRAD}}));
   }
   return absl::InvalidArgumentError("is not a key of [[matrix]]");

@@ -32,7 +32,7 @@ void KeepLearningSettings(const JobOptions& options, const Manifest& parent, pb:
   const float growth = GradientGrowth(old, job);
   const auto keep = [&](const pb::MatrixSpec& before, int heir) {
     pb::MatrixSpec& matrix = *job.mutable_matrices(heir);
-    if (matrix.rule() != before.rule()) return;  // Refused later.
+    if (matrix.rule() != before.rule()) return;  // Its settings would not suit.
     const NamedSettings named = NamedFor(options, job, heir);
     if (!named.learning_rate) matrix.set_learning_rate(before.learning_rate());
     if (!named.l1) matrix.set_l1(growth * before.l1());

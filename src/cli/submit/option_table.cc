@@ -88,6 +88,12 @@ absl::Status SetLevel(const std::string& text, JobRequest& request) {
                 ParseChoice<bool>(text, {{"night", false}, {"latest", true}}));
 }
 
+absl::Status SetOptimizer(const std::string& text, JobRequest& request) {
+  return Assign(request.job.optimizer,
+                ParseChoice<pb::MatrixSpec::Rule>(text, {{"shampoo", pb::MatrixSpec::SHAMPOO},
+                                                         {"adam", pb::MatrixSpec::WINDOW_ADAM}}));
+}
+
 absl::Status AddAccepted(const std::string& text, JobRequest& request) {
   NJ_RETURN_IF_ERROR(CheckAccepted(text));
   request.job.accept.push_back(text);
@@ -203,7 +209,9 @@ std::vector<OptionInfo> MakeTable() {
        "Calibrate to the whole night, or to its latest rows: night or latest (night; for deep, "
        "only if the rows have a time of day)",
        kValue, SetLevel},
-      {"Learning", "learning-rate", "X", "AdaGrad's rate; deep: Adam's, for the network", kValue,
+      {"Learning", "optimizer", "NAME", "deep: the network's rule, shampoo or adam", kValue,
+       SetOptimizer},
+      {"Learning", "learning-rate", "X", "AdaGrad's rate; deep: the network's", kValue,
        Real(&O::learning_rate, kLeastLearningRate)},
       {"Learning", "l1", "X", "L1 penalty; makes the model smaller", kValue, Real(&O::l1, 0)},
       {"Learning", "l2", "X", "L2 penalty", kValue, Real(&O::l2, 0)},

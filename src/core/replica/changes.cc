@@ -138,6 +138,13 @@ void AddChange(Bytes& entry, RowMerger& sums, Weights& weights) {
   AddChange(entry, ChangeHeader::kRowSums, [&] { sums.MoveTo(weights, entry); });
 }
 
+void AddChange(Bytes& entry, DenseWindow& sums) {
+  if (sums.bytes() == 0) return;
+  AddChange(entry, ChangeHeader::kRowSums, [&] {
+    for (const Section& section : sums.Close()) AppendSection(section, entry);
+  });
+}
+
 void AddChange(Bytes& entry, const Step& step, PushMerger& sums) {
   if (sums.bytes() == 0) return AddChange(entry, step);
   AddChange(entry, ChangeHeader::kStepAndSums, [&] {

@@ -6,6 +6,7 @@
 #include "core/replica/push_merger.h"
 #include "core/replica/row_merger.h"
 #include "core/storage/log_entry.h"
+#include "core/table/dense_window.h"
 #include "core/table/weights.h"
 
 namespace nightjar {
@@ -15,6 +16,7 @@ void AddChange(Bytes& entry, const TaskFence& fence);
 // Moves the merger's sums into the entry, and leaves the merger empty.
 void AddChange(Bytes& entry, PushMerger& sums);
 void AddChange(Bytes& entry, RowMerger& sums, Weights& weights);
+void AddChange(Bytes& entry, DenseWindow& sums);
 // Both, for a step that closes the optimizer's window. The sums are then the window's last pushes,
 // so a table can add and fold them in one visit to each row.
 void AddChange(Bytes& entry, const Step& step, PushMerger& sums);

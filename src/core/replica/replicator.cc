@@ -27,7 +27,8 @@ Replicator::Replicator(ServerContext& context, ReplicaStorage& storage,
       term_(config.term()),
       first_index_(open_index()),
       merger_(context.job()),
-      row_merger_(context.job(), context.setup.limits.least_keys_to_sum) {
+      row_merger_(context.job(), context.setup.limits.least_keys_to_sum),
+      dense_(context.job(), storage.shard(), context.setup.offload) {
   Reconfigure(config);
   // As in Raft, entries of earlier terms are committed only by committing one of this term.
   OpenEntry();
@@ -66,6 +67,7 @@ void Replicator::OnClosed(ConnectionId connection) {
 }
 
 Bytes& Replicator::OpenEntry() {
+  if (dense_.full()) AddChange(open_, dense_);
   if (OpenIsFull()) Seal();
   if (open_.empty()) {
     open_ = StartEntry();
@@ -82,6 +84,7 @@ void Replicator::AddStep(const Step& step) {
     weights.CancelNumbers();
   }
   unmerged_ = step;
+  dense_.Take(unmerged_.sections);
   for (Section& section : unmerged_.sections) {
     if (!merger_.Take(section) && !row_merger_.Take(section)) continue;
     section.count = 0;
@@ -108,6 +111,7 @@ bool Replicator::OpenIsFull() const {
 }
 
 void Replicator::Seal() {
+  AddChange(open_, dense_);
   AddChange(open_, merger_);
   AddChange(open_, row_merger_, *storage_.state().weights);
   open_ends_window_ = false;

@@ -10,6 +10,7 @@
 #include "core/replica/push_merger.h"
 #include "core/replica/row_merger.h"
 #include "core/replica/stall_watch.h"
+#include "core/table/dense_window.h"
 
 namespace nightjar {
 
@@ -61,7 +62,9 @@ class Replicator {
     }
   };
 
-  size_t open_bytes() const { return open_.size() + merger_.bytes() + row_merger_.bytes(); }
+  size_t open_bytes() const {
+    return open_.size() + merger_.bytes() + row_merger_.bytes() + dense_.bytes();
+  }
   bool OpenIsFull() const;
   void Seal();
   void AdvanceJoin(Progress& backup);
@@ -84,6 +87,7 @@ class Replicator {
   Bytes open_;
   PushMerger merger_;     // The open entry's summed pushes, which are added when it is sealed.
   RowMerger row_merger_;  // Likewise.
+  DenseWindow dense_;     // Likewise, and also whenever it is full.
   bool open_ends_window_ = false;
   Step unmerged_;
   std::vector<Bytes> numbered_;          // For each of its sections.

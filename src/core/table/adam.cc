@@ -4,6 +4,7 @@
 
 #include "base/vectorize.h"
 #include "core/table/arithmetic.h"
+#include "core/table/rate_schedule.h"
 
 namespace nightjar {
 namespace {
@@ -11,41 +12,9 @@ namespace {
 // Short memories suit gradients that come late: see journal/deep-model.md.
 constexpr float kMomentumDecay = 0.8F;
 constexpr float kSquaresDecay = 0.97F;
-// The job's size is an estimate, so rows beyond it must still teach something.
-constexpr float kLeastShareOfRate = 0.02F;
 
 // The means of a unit that gets no gradient decay for ever, and subnormal numbers are slow.
 constexpr float WithoutDust(float x) { return x < 1e-30F && x > -1e-30F ? 0 : x; }
-
-// One row's update, up to the point where its results are stored.
-class AdamUpdate {
- public:
-  struct Result {
-    float value;
-    float square;
-    float momentum;
-  };
-
-  AdamUpdate(const float* state, size_t width, float rate, float epsilon)
-      : squares_weight(kSquaresDecay * state[3 * width] + (1 - kSquaresDecay)),
-        momentum_weight(kMomentumDecay * state[3 * width + 1] + (1 - kMomentumDecay)),
-        rate_(rate * std::sqrt(squares_weight) / momentum_weight),
-        epsilon_(epsilon * std::sqrt(squares_weight)) {}
-
-  [[gnu::always_inline]] Result Of(float sum, float value, float square, float momentum) const {
-    sum = Saturate(sum, 1e15F);  // A window's sum may have overflowed to infinity.
-    square = WithoutDust(kSquaresDecay * square + (1 - kSquaresDecay) * sum * sum);
-    momentum = WithoutDust(kMomentumDecay * momentum + (1 - kMomentumDecay) * sum);
-    return {Saturate(value - rate_ * momentum / (std::sqrt(square) + epsilon_)), square, momentum};
-  }
-
-  const float squares_weight;
-  const float momentum_weight;
-
- private:
-  const float rate_;
-  const float epsilon_;
-};
 
 }  // namespace
 
@@ -66,36 +35,29 @@ bool Adam::IsPossible(std::span<const float> state) {
          std::ranges::all_of(state.last(2), [](float x) { return x >= 0 && x <= 1; });
 }
 
-void Adam::SetJobRows(uint64_t rows) {
-  const auto ratio = [](uint64_t part, uint64_t whole) {
-    return part >= whole ? 1 : static_cast<float>(part) / static_cast<float>(whole);
-  };
-  const uint64_t end = schedule_.job_rows();
-  const float share = std::min(ratio(rows, schedule_.rising_rows()),
-                               ratio(end - std::min(rows, end), schedule_.falling_rows()));
-  rate_ = full_rate_ * std::max(share, kLeastShareOfRate);
-}
+void Adam::SetJobRows(uint64_t rows) { rate_ = full_rate_ * ShareOfRate(schedule_, rows); }
 
-NJ_VECTORIZED void Adam::Fold(const float* __restrict sums, float* state) const {
-  const AdamUpdate update(state, width_, rate_, epsilon_);
+NJ_VECTORIZED void Adam::Fold(const float* __restrict sums, float share, float* state) const {
+  const size_t width = width_;
+  const float squares_kept = 1 - (1 - kSquaresDecay) * share;
+  const float momentum_kept = 1 - (1 - kMomentumDecay) * share;
+  const float squares_weight = state[3 * width] = 1 - squares_kept * (1 - state[3 * width]);
+  const float momentum_weight = state[3 * width + 1] =
+      1 - momentum_kept * (1 - state[3 * width + 1]);
+  const float rate = rate_ * share * std::sqrt(squares_weight) / momentum_weight;
+  const float epsilon = epsilon_ * std::sqrt(squares_weight);
   float* __restrict values = state;
-  float* __restrict squares = state + width_;
-  float* __restrict momenta = state + 2 * width_;
-  for (size_t i = 0, width = width_; i < width; ++i) {
-    const AdamUpdate::Result result = update.Of(sums[i], values[i], squares[i], momenta[i]);
-    values[i] = result.value;
-    squares[i] = result.square;
-    momenta[i] = result.momentum;
-  }
-  state[3 * width_] = update.squares_weight;
-  state[3 * width_ + 1] = update.momentum_weight;
-}
-
-NJ_VECTORIZED void Adam::Preview(const float* sums, const float* state,
-                                 float* __restrict values) const {
-  const AdamUpdate update(state, width_, rate_, epsilon_);
-  for (size_t i = 0, width = width_; i < width; ++i) {
-    values[i] = update.Of(sums[i], state[i], state[width + i], state[2 * width + i]).value;
+  float* __restrict squares = state + width;
+  float* __restrict momenta = state + 2 * width;
+  // The means of short windows fade slowly, so their sums are cut lower.
+  const float largest_sum = 1e15F * share;
+  for (size_t i = 0; i < width; ++i) {
+    const float sum = Saturate(sums[i], largest_sum);
+    const float square = WithoutDust(squares_kept * squares[i] + (1 - kSquaresDecay) * sum * sum);
+    const float momentum = WithoutDust(momentum_kept * momenta[i] + (1 - kMomentumDecay) * sum);
+    values[i] = Saturate(values[i] - rate * momentum / (std::sqrt(square) + epsilon));
+    squares[i] = square;
+    momenta[i] = momentum;
   }
 }
 

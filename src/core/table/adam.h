@@ -9,8 +9,8 @@
 namespace nightjar {
 
 // A row's state is its values, the running means of its squared sums and of its sums, and then the
-// weight that each of those two means has gathered. The weights start at 0 with the row, so a row
-// that joins late gets its own correction for a short history.
+// weight that each of those two means has gathered. The weights start at 0, so a row that is first
+// pushed to late gets its own correction for a short history.
 class Adam {
  public:
   explicit Adam(const pb::MatrixSpec& matrix);
@@ -21,10 +21,9 @@ class Adam {
 
   // Sets the rate to that of the matrix's schedule, once the job has applied this many rows.
   void SetJobRows(uint64_t rows);
-  // Takes in one row's sums of a window.
-  void Fold(const float* sums, float* state) const;
-  // The values that Fold would leave.
-  void Preview(const float* sums, const float* state, float* values) const;
+  // Takes in one row's sums. If they cover only a `share` of a window, the step and the fading of
+  // the means shrink to that share.
+  void Fold(const float* sums, float share, float* state) const;
 
  private:
   size_t width_;

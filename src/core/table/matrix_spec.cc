@@ -6,6 +6,7 @@
 #include "core/table/adam.h"
 #include "core/table/idleness.h"
 #include "core/table/rowwise_adagrad.h"
+#include "core/table/shampoo.h"
 
 namespace nightjar {
 namespace {
@@ -13,6 +14,9 @@ namespace {
 constexpr uint32_t kMaxWidth = 1 << 20;
 constexpr uint64_t kMaxShardRows = uint64_t{1} << 32;
 constexpr float kLargestSetting = 1e9F;
+constexpr uint32_t kBandBits = 6;
+// A window's sums go into one log entry, which must fit in a frame beside the largest step.
+constexpr uint64_t kMostDenseBytes = uint64_t{64} << 20;
 
 const char* FindFault(const pb::MatrixSpec& matrix, uint32_t shards) {
   if (!pb::MatrixSpec::Rule_IsValid(matrix.rule())) return "its rule is unknown";
@@ -30,6 +34,13 @@ const char* FindFault(const pb::MatrixSpec& matrix, uint32_t shards) {
   if ((TakesGradients(matrix) || IsEmbedding(matrix)) &&
       matrix.learning_rate() < 1 / kLargestSetting) {
     return "its learning rate must be at least 1e-9";
+  }
+  if (UsesAdam(matrix) && IsSparse(matrix)) return "Adam and Shampoo need its size";
+  if (UsesAdam(matrix) && (matrix.l1() > 0 || matrix.l2() > 0 || matrix.summed_rows() > 0)) {
+    return "Adam and Shampoo have no l1 or l2";
+  }
+  if (HasBands(matrix) && (!UsesAdam(matrix) || matrix.band_bits() > kBandBits)) {
+    return "it cannot have such bands";
   }
   if (matrix.rule() == pb::MatrixSpec::INTEGER_SUM && matrix.init_scale() > 0) {
     return "integer sums cannot start as noise";
@@ -72,8 +83,11 @@ size_t RowBytes(const pb::MatrixSpec& matrix, Plane plane) {
 size_t BytesBeforeStamp(const pb::MatrixSpec& matrix) {
   if (IsEmbedding(matrix)) return RowBytes(matrix) + offsetof(EmbeddingState, age);
   if (!TakesGradients(matrix)) return RowBytes(matrix);
-  if (matrix.rule() == pb::MatrixSpec::WINDOW_ADAM) {
-    return sizeof(uint32_t) + Adam::StateValues(matrix.width()) * sizeof(float);
+  if (UsesAdam(matrix)) {  // With what only a primary has: the window's sums, and Shampoo's blocks.
+    const size_t band_rows = size_t{1} << matrix.band_bits();
+    const bool whitens = matrix.rule() == pb::MatrixSpec::SHAMPOO;
+    return sizeof(Key) + Adam::StateValues(matrix.width()) * sizeof(float) + 2 * RowBytes(matrix) +
+           (whitens ? Shampoo::BandBytes(band_rows, matrix.width()) / band_rows : 0);
   }
   return 2 * RowBytes(matrix) + (IsPacked(matrix) ? 0 : sizeof(uint32_t));
 }
@@ -102,6 +116,25 @@ bool IsPacked(const pb::MatrixSpec& matrix) {
          matrix.width() == 1 && matrix.init_scale() == 0;
 }
 
+uint64_t StepsInDenseWindow(const pb::JobShape& job) {
+  if (job.window_rows() == 0 || job.step_rows() == 0) return std::max(job.workers(), 1U);
+  return (job.window_rows() + job.step_rows() - 1) / job.step_rows();
+}
+
+void DealBands(uint32_t shards, google::protobuf::RepeatedPtrField<pb::MatrixSpec>& matrices) {
+  pb::JobShape job;
+  job.set_servers(shards);
+  std::vector<uint64_t> weights(shards);
+  for (pb::MatrixSpec& matrix : matrices) {
+    if (!UsesAdam(matrix)) continue;
+    matrix.set_band_bits(kBandBits);
+    matrix.set_first_shard(std::ranges::min_element(weights) - weights.begin());
+    for (ShardId shard = 0; shard < shards; ++shard) {
+      weights[shard] += ShardMap(job).RowsIn(matrix, shard) * matrix.width();
+    }
+  }
+}
+
 absl::Status CheckMatrices(const pb::JobShape& job) {
   if (job.servers() == 0 || job.matrices().empty() || job.matrices_size() > kMaxMatrices) {
     return absl::InvalidArgumentError(
@@ -111,6 +144,18 @@ absl::Status CheckMatrices(const pb::JobShape& job) {
     if (const char* fault = FindFault(matrix, ShardMap(job).shards())) {
       return absl::InvalidArgumentError(absl::StrCat("matrix ", matrix.name(), ": ", fault));
     }
+  }
+  for (ShardId shard = 0; shard < job.servers(); ++shard) {
+    uint64_t bytes = 0;
+    for (const pb::MatrixSpec& matrix : job.matrices()) {
+      if (UsesAdam(matrix))
+        bytes += ShardMap(job).RowsIn(matrix, shard) * (RowBytes(matrix) + sizeof(uint32_t));
+    }
+    if (bytes <= kMostDenseBytes) continue;
+    return absl::InvalidArgumentError(
+        absl::StrCat("the matrices under Adam and Shampoo would have ", (bytes >> 20) + 1,
+                     " MiB of weights in one shard, and the limit is ", kMostDenseBytes >> 20,
+                     ": use more servers, or AdaGrad for a large table"));
   }
   return absl::OkStatus();
 }

@@ -61,6 +61,13 @@ bool HasExpired(const pb::MatrixSpec& matrix, uint16_t pushed_at);
 // Whether these are logistic weights, which are held at 8 bytes each.
 bool IsPacked(const pb::MatrixSpec& matrix);
 
+// How many steps' gradients make one whole update of a dense table. Steps are counted, since a
+// custom worker's may have any number of rows, or none.
+uint64_t StepsInDenseWindow(const pb::JobShape& job);
+
+// Cuts the matrices that UsesAdam into bands, and spreads those evenly over the shards.
+void DealBands(uint32_t shards, google::protobuf::RepeatedPtrField<pb::MatrixSpec>& matrices);
+
 // Refuses shapes and learning settings that no shard could hold or compute with.
 absl::Status CheckMatrices(const pb::JobShape& job);
 

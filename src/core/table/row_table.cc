@@ -1,15 +1,13 @@
-// Rows of any width under any rule.
+// Rows of any width that are plain sums, or under AdaGrad.
 //
 // A row is its values. Under AdaGrad it is a mark, then its unshrunk values and its squares as of
-// the last closed window. Under Adam it is a mark, then the state of adam.h. Only rows that were
-// pushed to since then have sums: those lie end to end in the open window, where the mark leads.
-// A matrix that HasStamps has one at the end of each row.
+// the last closed window. Only rows that were pushed to since then have sums: those lie end to end
+// in the open window, where the mark leads. A matrix that HasStamps has one at the end of each row.
 
 #include <absl/container/fixed_array.h>
 
 #include <deque>
 
-#include "core/table/adam.h"
 #include "core/table/arithmetic.h"
 #include "core/table/row_kernels.h"
 #include "core/table/row_store.h"
@@ -58,7 +56,6 @@ class RowTable final : public Table {
         tracked_(state_bytes(), /*stamped=*/store_.indexed() || width_ > 1) {
     if (has_memory()) tracked_.Grow(store_.size());
     if (slice.adagrad()) adagrad_.emplace(slice.spec);
-    if (slice.spec.rule() == pb::MatrixSpec::WINDOW_ADAM) adam_.emplace(slice.spec);
   }
 
   bool has_memory() const { return store_.has_memory(); }
@@ -130,17 +127,11 @@ class RowTable final : public Table {
       store_.PrefetchBatch({places, window_.size}, batch.first + batch.count, row_bytes_);
       for (char* row : batch.addresses()) MarkOf(row) = 0;
       auto* sums = reinterpret_cast<float*>(SumsAt(batch.first));
-      if (adam_) {
-        for (size_t i = 0; i < batch.count; ++i) {
-          adam_->Fold(sums + i * width_, ValuesOf(batch.rows[i]));
-        }
-      } else {
-        GatherRows({batch.addresses(), values_at_}, width_, values.data());
-        GatherRows({batch.addresses(), squares_at_}, width_, squares.data());
-        adagrad_->Fold(batch.count * width_, sums, values.data(), squares.data());
-        ScatterRows(values.data(), width_, {batch.addresses(), values_at_});
-        ScatterRows(squares.data(), width_, {batch.addresses(), squares_at_});
-      }
+      GatherRows({batch.addresses(), values_at_}, width_, values.data());
+      GatherRows({batch.addresses(), squares_at_}, width_, squares.data());
+      adagrad_->Fold(batch.count * width_, sums, values.data(), squares.data());
+      ScatterRows(values.data(), width_, {batch.addresses(), values_at_});
+      ScatterRows(squares.data(), width_, {batch.addresses(), squares_at_});
       std::fill_n(sums, batch.count * width_, 0.0F);
     }
     window_.size = 0;
@@ -148,10 +139,6 @@ class RowTable final : public Table {
 
   TableUsage Usage() const override {
     return {store_.size(), store_.bytes() + window_.places.size() + window_.sums.size()};
-  }
-
-  void SetJobRows(uint64_t rows) override {
-    if (adam_) adam_->SetJobRows(rows);
   }
 
   void StartGeneration(Generation generation) override { tracked_.StartGeneration(generation); }
@@ -408,13 +395,6 @@ class RowTable final : public Table {
     }
     char* open_sums[kBatchRows];
     for (size_t i = 0; i < count; ++i) open_sums[i] = SumsAt(MarkOf(rows[i]) - 1);
-    if (adam_) {
-      for (size_t i = 0; i < count; ++i) {
-        adam_->Preview(reinterpret_cast<float*>(open_sums[i]), ValuesOf(rows[i]),
-                       reinterpret_cast<float*>(results[i]));
-      }
-      return;
-    }
     Floats sums(batch_values_);
     Floats values(batch_values_);
     Floats squares(batch_values_);
@@ -456,7 +436,6 @@ class RowTable final : public Table {
       return false;
     }
     state = state.substr(0, stamp_at_ - values_at_);
-    if (adam_) return state.empty() || Adam::IsPossible(AsSpan<float>(state));
     const ByteView values = state.substr(0, value_bytes_);
     return std::ranges::all_of(AsSpan<float>(values), IsValue) &&
            std::ranges::all_of(AsSpan<float>(state.substr(values.size())), IsSquares);
@@ -472,7 +451,6 @@ class RowTable final : public Table {
   const size_t stamp_at_;
   const bool noisy_;
   std::optional<Adagrad> adagrad_;
-  std::optional<Adam> adam_;
 
   RowStore store_;
   const size_t batch_values_;

@@ -23,6 +23,7 @@ struct Slice {
   uint64_t summed_below = 0;    // Keys below this, as sections give them, are plain sums.
   uint64_t most_unindexed = 0;  // A table with more rows keeps its index complete.
   uint64_t most_queued = 0;     // Sums that a packed table may hold back in whole windows.
+  uint64_t window_steps = 1;    // See StepsInDenseWindow.
 
   bool adagrad() const { return spec.rule() == pb::MatrixSpec::WINDOW_ADAGRAD; }
   bool HoldsAll(std::span<const Key> keys) const {
@@ -35,7 +36,7 @@ struct Slice {
 // RowBlock::content in snapshots.
 constexpr uint8_t kRowState = 16;
 constexpr uint8_t kWindowSums = 17;
-constexpr uint8_t kClosedRows = 18;  // The state of AdaGrad or Adam, without the open window.
+constexpr uint8_t kClosedRows = 18;  // The state of AdaGrad, without the open window.
 constexpr uint8_t kEmbeddingRows = 20;
 constexpr uint8_t kCountLines = 21;  // See id_counts.h.
 
@@ -104,6 +105,8 @@ std::unique_ptr<Table> MakePackedTable(const Slice& slice, uint64_t* slots);
 std::unique_ptr<Table> MakeEmbeddingTable(const Slice& slice);
 // Whether such a table could have exported these rows, which have the plane's size.
 bool ArePossibleEmbeddings(const pb::MatrixSpec& matrix, Plane plane, const RowBatch& rows);
+// For a matrix that UsesAdam. Null if the system refuses the memory.
+std::unique_ptr<Table> MakeDenseTable(const Slice& slice);
 
 // For any other. Null if the system refuses the memory.
 std::unique_ptr<Table> MakeRowTable(const Slice& slice);

@@ -35,6 +35,7 @@ Slice SliceOf(const pb::JobShape& job, MatrixId matrix, ShardId shard) {
               IsSparse(spec)};
   slice.summed_below = spec.summed_rows();
   slice.most_unindexed = kMostUnindexedRows / job.matrices_size();
+  slice.window_steps = StepsInDenseWindow(job);
   if (!slice.sparse) {
     slice.rows = slice.map.RowsIn(spec, shard);
     slice.summed_below = std::min(slice.rows, slice.map.KeysBelow(slice.summed_below, shard));
@@ -77,6 +78,7 @@ class ShardWeights final : public Weights {
       slice.most_queued = slice.rows / RowsPerQueuedSum(packed_rows);
       tables_.push_back(IsPacked(slice.spec)      ? MakePackedTable(slice, slots)
                         : IsEmbedding(slice.spec) ? MakeEmbeddingTable(slice)
+                        : UsesAdam(slice.spec)    ? MakeDenseTable(slice)
                                                   : MakeRowTable(slice));
       if (tables_.back() == nullptr) return false;
       if (IsPacked(slice.spec)) slots += slice.rows;

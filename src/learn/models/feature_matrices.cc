@@ -142,6 +142,18 @@ pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& i
   return matrix;
 }
 
+pb::RateSchedule LinearSchedule(const ModelRequest& request, const pb::JobSpec& job) {
+  const uint64_t rows = request.input.estimated_rows * job.epochs();
+  pb::RateSchedule schedule;
+  schedule.set_job_rows(rows);
+  // A fresh Adam moves every weight by the whole rate, which a small night would not make up for.
+  constexpr uint64_t kWindowsOfWarmUp = 30;
+  const uint64_t window = std::max<uint64_t>(job.window_rows(), job.step_rows());
+  schedule.set_rising_rows(std::max(rows / 100, request.previous ? kWindowsOfWarmUp * window : 0));
+  schedule.set_falling_rows(rows);
+  return schedule;
+}
+
 absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototype,
                       pb::JobSpec& job) {
   pb::MatrixSpec& matrix = *job.add_matrices() = prototype;

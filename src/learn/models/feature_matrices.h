@@ -37,4 +37,7 @@ absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototyp
 absl::Status AddFeatureMatrices(const ModelRequest& request, const pb::MatrixSpec& prototype,
                                 uint64_t default_weights, pb::JobSpec& job);
 
+// A rate that rises briefly, and then falls to near 0 at the job's last row.
+pb::RateSchedule LinearSchedule(const ModelRequest& request, const pb::JobSpec& job);
+
 }  // namespace nightjar

@@ -19,6 +19,7 @@ struct MatrixOptions {
 
   // For custom workers only.
   uint32_t width = 1;
+  bool rate_falls = false;  // See LinearSchedule.
   pb::MatrixSpec::Rule rule = pb::MatrixSpec::FLOAT_SUM;
   float init_scale = 0;
   bool bfloat16 = false;
@@ -39,6 +40,7 @@ struct ModelChoices {
   std::optional<uint32_t> width;
   std::vector<uint32_t> layers;
   std::optional<uint32_t> cross_layers;
+  std::optional<pb::MatrixSpec::Rule> optimizer;  // Of a network.
   std::optional<uint32_t> expire_after;
   std::optional<bool> latest_level;  // See JobSpec.
 

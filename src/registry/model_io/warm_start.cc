@@ -29,9 +29,12 @@ std::string DescribeKind(pb::JobSpec::Model model, const pb::JobSpec& job) {
 }
 
 std::string DescribeShape(const pb::MatrixSpec& matrix) {
+  // These two store only values, so either can start from the other.
+  const std::string rule = UsesAdam(matrix)
+                               ? "adam or shampoo"
+                               : absl::AsciiStrToLower(pb::MatrixSpec::Rule_Name(matrix.rule()));
   return absl::StrCat(IsSparse(matrix) ? "sparse" : absl::StrCat(matrix.rows()), " rows of width ",
-                      matrix.width(), matrix.bfloat16() ? " in bfloat16" : "", " under ",
-                      absl::AsciiStrToLower(pb::MatrixSpec::Rule_Name(matrix.rule())));
+                      matrix.width(), matrix.bfloat16() ? " in bfloat16" : "", " under ", rule);
 }
 
 absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {

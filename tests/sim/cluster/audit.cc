@@ -4,6 +4,9 @@
 
 #include "base/numbers.h"
 
+#include "core/table/arithmetic.h"
+#include "core/table/matrix_spec.h"
+
 namespace nightjar::sim {
 namespace {
 
@@ -34,7 +37,8 @@ Audit::Audit(World& world, const Scenario& scenario)
       scenario_(scenario),
       tasks_(scenario.job.workers(), {.lines = std::vector<Line>(ShardMap(scenario.job).shards())}),
       digests_(ShardMap(scenario.job).shards()),
-      owed_(ShardMap(scenario.job).shards()) {}
+      owed_(ShardMap(scenario.job).shards()),
+      unsummed_steps_(owed_.size()) {}
 
 bool Audit::MayBeReplaced(const pb::ProcessId& slot, AttemptNumber attempt,
                           const Place& place) const {
@@ -108,6 +112,8 @@ void Audit::Acknowledged(TaskIndex task, ShardId shard, StepNumber steps) {
   Require(steps <= line.applied.size() || !history_holds_, "acknowledged survives", "shard ", shard,
           " acknowledged ", steps, " steps of task ", task, " and applied ", line.applied.size());
   // Entries are applied whole, and sums lie in the entry of their steps.
+  Require(unsummed_steps_[shard] == 0 || !history_holds_, "exactly once", "shard ", shard,
+          " applied dense windows that do not cover its steps");
   for (const float owed : owed_[shard]) {
     Require(owed == 0 || !history_holds_, "exactly once", "shard ", shard,
             " applied sums that differ from its steps' pushes by ", -owed);
@@ -149,10 +155,15 @@ void Audit::Read(MatrixId matrix, TaskClock clock, Key key, const Tally& tally) 
 
 void Audit::NoteRounded(ShardId shard, std::span<const Section> sections) {
   for (const Section& section : sections) {
-    if (section.matrix != kFloatMatrix || section.encoding != Encoding::kBfloat16) continue;
+    if (section.matrix != kFloatMatrix || section.count == 0) continue;
+    const pb::MatrixSpec& floats = scenario_.job.matrices(kFloatMatrix);
+    if (UsesAdam(floats))
+      unsummed_steps_[shard] -= StepsInDenseWindow(scenario_.job) - section.clock;
+    if (!HasAuditedSums(floats, section.encoding)) continue;
+    std::vector<float> sums(section.count);
+    DecodeFloats(section.encoding, section.values.data(), sums.size(), sums.data());
     for (uint32_t i = 0; i < section.count; ++i) {
-      owed_[shard][AsSpan<uint32_t>(section.keys)[i]] -=
-          FromBfloat16(AsSpan<uint16_t>(section.values)[i]);
+      owed_[shard][AsSpan<uint32_t>(section.keys)[i]] -= sums[i];
     }
   }
 }
@@ -190,6 +201,7 @@ void Audit::NoteStep(ShardId shard, TaskIndex id, const Tally& tally) {
           " of task ", id, " from attempt ", attempt, " after attempt ", task.attempt,
           " took over");
   applied.push_back(attempt);
+  if (UsesAdam(scenario_.job.matrices(kFloatMatrix))) ++unsummed_steps_[shard];
   if (const auto push = task.rounded.find({attempt, step}); push != task.rounded.end()) {
     const auto [key, gradient] = push->second;
     const uint32_t shards = ShardMap(scenario_.job).shards();

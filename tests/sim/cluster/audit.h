@@ -14,6 +14,13 @@
 
 namespace nightjar::sim {
 
+// Whether such pushes are small whole numbers, whose logged sums must add up to them exactly.
+// Shampoo logs other values than the sums.
+inline bool HasAuditedSums(const pb::MatrixSpec& floats, Encoding encoding) {
+  if (floats.rule() == pb::MatrixSpec::SHAMPOO) return false;
+  return floats.rule() == pb::MatrixSpec::WINDOW_ADAM || encoding == Encoding::kBfloat16;
+}
+
 class Audit {
  public:
   struct Floor {
@@ -116,6 +123,7 @@ class Audit {
   std::vector<std::vector<uint64_t>> digests_;  // [shard][index]
   // [shard][row] The rounded pushes of applied steps, less what has reached the weights.
   std::vector<std::array<float, kFloatRowsPerShard>> owed_;
+  std::vector<uint64_t> unsummed_steps_;  // By shard: applied, and in no dense window so far.
   std::map<std::pair<int, uint32_t>, std::map<AttemptNumber, Place>> started_;
   std::set<std::string> struck_;
   std::set<MachineId> struck_machines_;

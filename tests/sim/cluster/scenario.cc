@@ -44,10 +44,16 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
   floats.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
   floats.set_learning_rate(0.1F);
   floats.set_beta(1);
-  if (job.seed() % 5 ==
-      0) {  // Replicas must then also agree on momentum, and on the job's progress.
+  if (job.seed() % 5 == 0) {  // Replicas must also agree on momentum, and on the job's rows.
     floats.set_rule(pb::MatrixSpec::WINDOW_ADAM);
     floats.mutable_schedule()->set_rising_rows(100 * job.window_rows());
+  }
+  if (job.seed() % 5 == 1 && !overrides.trial) {
+    floats.set_rule(pb::MatrixSpec::SHAMPOO);
+    floats.set_width(3);
+    floats.set_band_bits(2);
+    floats.set_first_shard(1);
+    floats.set_init_scale(0.1F);
   }
   const auto matrices = static_cast<int>(overrides.matrices.value_or(random.Between(3, 5)));
   while (job.matrices_size() < matrices) {

@@ -229,13 +229,15 @@ void Workload::Commit() {
   float gradient = static_cast<float>(random_.Below(1000)) / 300 - 1;
   // Primaries merge the rounded ones.
   const Encoding encoding = step % 3 == 0 ? Encoding::kFloat32 : Encoding::kBfloat16;
-  if (encoding == Encoding::kBfloat16) {
+  const pb::MatrixSpec& floats = scenario_.job.matrices(kFloatMatrix);
+  if (HasAuditedSums(floats, encoding)) {
     gradient = gradient < 0 ? -1 : std::ceil(gradient);
     audit_.PushedRounded(task_, attempt_, step, float_key, gradient);
   }
   const std::vector<Key> float_keys = FloatKeys(scenario_, step);
-  std::vector<float> gradients(float_keys.size());
-  gradients[std::ranges::find(float_keys, float_key) - float_keys.begin()] = gradient;
+  std::vector<float> gradients(float_keys.size() * floats.width());
+  const size_t place = std::ranges::find(float_keys, float_key) - float_keys.begin();
+  gradients[place * floats.width() + step % floats.width()] = gradient;
   const auto routed = *RouteKeys(scenario_.job, kFloatMatrix, float_keys);
   NJ_CHECK(step_.Push(*routed, gradients, encoding).ok());
   for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {

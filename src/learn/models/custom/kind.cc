@@ -1,9 +1,30 @@
 #include "learn/models/custom/kind.h"
 
+#include "core/protocol/shard_map.h"
+#include "core/table/matrix_spec.h"
 #include "learn/models/feature_matrices.h"
 
 namespace nightjar {
 namespace {
+
+// The job's --l1 and --l2 are for its AdaGrad matrices.
+void SetAdamDefaults(const ModelRequest& request, pb::MatrixSpec& matrix) {
+  matrix.set_learning_rate(request.options.learning_rate.value_or(0.001F));
+  matrix.set_beta(1e-8F);
+  matrix.clear_l1();
+  matrix.clear_l2();
+}
+
+absl::Status Schedule(const ModelRequest& request, const pb::JobSpec& job, const std::string& name,
+                      pb::MatrixSpec& matrix) {
+  if ((!UsesAdam(matrix) && !IsEmbedding(matrix)) || request.input.estimated_rows == 0) {
+    return absl::InvalidArgumentError(
+        "matrix " + name +
+        ": a schedule needs --data, and the rule adam, shampoo or rowwise-adagrad");
+  }
+  *matrix.mutable_schedule() = LinearSchedule(request, job);
+  return absl::OkStatus();
+}
 
 class Custom : public ModelKind {
  public:
@@ -27,6 +48,8 @@ class Custom : public ModelKind {
         return absl::InvalidArgumentError("matrix " + table.name +
                                           ": only a matrix without a size has expire-after");
       }
+      if (UsesAdam(matrix)) SetAdamDefaults(request, matrix);
+      if (table.rate_falls) NJ_RETURN_IF_ERROR(Schedule(request, job, table.name, matrix));
       NJ_RETURN_IF_ERROR(AddTable(table, matrix, job));
     }
     if (!job.matrices().empty()) return absl::OkStatus();

@@ -94,17 +94,10 @@ void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
                           ? EmbeddingsInRow(request.input) * static_cast<float>(EmbeddingWidth(job))
                           : static_cast<float>(inputs);
   matrix.set_init_scale(1.15F / std::sqrt(terms));
-  matrix.set_rule(pb::MatrixSpec::WINDOW_ADAM);
+  matrix.set_rule(request.options.optimizer.value_or(pb::MatrixSpec::WINDOW_ADAM));
   matrix.set_learning_rate(request.options.learning_rate.value_or(0.0015F));
   matrix.set_beta(1e-6F);
-  const uint64_t rows = request.input.estimated_rows * job.epochs();
-  pb::RateSchedule& schedule = *matrix.mutable_schedule();
-  schedule.set_job_rows(rows);
-  // A fresh Adam moves every weight by the whole rate, which a small night would not make up for.
-  constexpr uint64_t kWindowsOfWarmUp = 30;
-  const uint64_t window = std::max<uint64_t>(job.window_rows(), job.step_rows());
-  schedule.set_rising_rows(std::max(rows / 100, request.previous ? kWindowsOfWarmUp * window : 0));
-  schedule.set_falling_rows(rows);
+  *matrix.mutable_schedule() = LinearSchedule(request, job);
 }
 
 // A cross layer learns as the first layer does. It has a low rank, since a full one would cost
