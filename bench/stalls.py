@@ -2,7 +2,8 @@
 """Measures how long a training job stalls for each kind of fault, on real processes.
 
 Every machine is an agent on loopback, around a real etcd. The stall is seen from outside: the
-longest time in which a worker that the fault spared read no input, by /proc/PID/io.
+longest time in which a worker that the fault spared read no input, by /proc/PID/io. The steps'
+times are the workers' own, from the job's status, and are rounded up by as much as a fifth.
 """
 
 import argparse
@@ -53,6 +54,9 @@ def choose_victims(fault: str, status: Status, draw: random.Random) -> list[int]
     server = draw.choice(status["servers"])["pid"]
     if "master" in fault:
         return [status["master"]["pid"]]
+    if "replicas" in fault:
+        lost = draw.sample(draw.choice(status["shards"])["in_sync"], 2)
+        return machines_of([status["servers"][each]["pid"] for each in lost])
     if "fifth" in fault:
         return machines_of([server, *draw.sample(workers, -(-len(workers) // 5))])
     victim = server if "server" in fault else draw.choice(workers)
@@ -69,6 +73,7 @@ FAULTS = {
     "frozen-worker-machine": (signal.SIGSTOP, 3),
     "frozen-server-machine": (signal.SIGSTOP, 3),
     "frozen-fifth": (signal.SIGSTOP, 5),
+    "frozen-two-replicas": (signal.SIGSTOP, 5),
     "killed-master": (signal.SIGKILL, 3),
     "master-outage": (signal.SIGSTOP, 10),
 }
@@ -97,6 +102,17 @@ def measure(job: Job, fault: str, draw: random.Random) -> tuple[float, int]:
     return stall, wronged
 
 
+def slowest_steps(before: Status, after: Status) -> tuple[float, float]:
+    """The time that 1% of the steps in between reached, and the longest."""
+    earlier = {bucket["up_to_seconds"]: bucket["steps"] for bucket in before["step_times"]}
+    times = sorted(
+        bucket["up_to_seconds"]
+        for bucket in after["step_times"]
+        for _ in range(bucket["steps"] - earlier.get(bucket["up_to_seconds"], 0))
+    )
+    return times[len(times) * 99 // 100], times[-1]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data", required=True, help="Criteo-layout logs, read over and over")
@@ -105,6 +121,8 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=10)
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--warm-rows", type=int, default=0, help="to train before the first fault")
+    parser.add_argument("train", nargs="*", help="after `--`: more options of `nightjar train`")
     options = parser.parse_args()
     draw = random.Random(options.seed)
     with temporary_lab() as lab:
@@ -113,6 +131,7 @@ def main() -> None:
         for index in range(options.workers + options.servers):
             lab.agent(store, f"machine-{index}", cores=1, roles="server,worker")
         job = lab.train(
+            *options.train,
             store=store,
             data=Path(options.data).resolve(),
             format="criteo",
@@ -120,13 +139,18 @@ def main() -> None:
             workers=options.workers,
             servers=options.servers,
         )
-        job.wait_for_progress()
+        while job.wait_for_progress()["rows_trained"] < options.warm_rows:
+            time.sleep(1)
         time.sleep(3)
-        print(f"{'fault':24}{'median s':>10}{'worst s':>10}{'wrongly replaced':>18}{'load':>8}")
+        heads = f"{'fault':24}{'median s':>10}{'worst s':>10}{'wrongly replaced':>18}"
+        print(f"{heads}{'slowest 1% s':>14}{'longest s':>11}{'load':>8}")
         for fault in options.faults:
+            before = job.wait_for_progress()
             runs = [measure(job, fault, draw) for _ in range(options.repeats)]
             stalls, wronged = zip(*runs, strict=True)
             row = f"{statistics.median(stalls):10.2f}{max(stalls):10.2f}{sum(wronged):18}"
+            slow, longest = slowest_steps(before, job.wait_for_progress())
+            row += f"{slow:14.2f}{longest:11.2f}"
             print(f"{fault:24}{row}{os.getloadavg()[0]:8.0f}", flush=True)
 
 

@@ -40,6 +40,7 @@ So no placement makes three replicas safe against a random fifth that never retu
 | **As many closed rings as the servers can form.** | Taken. The first rings take the one or two servers that are left over. Each is a ring of 3 to 5 servers, whose recovery the simulator already covers best. |
 
 A job stores which kind it has, so one that release 0.3.0 began resumes on its one ring. With up to five servers the two are the same.
+A ring of four needs two servers outside the largest domain, which `tight-layout-ignores-zones.py` showed: eight servers need four there, where one ring needs three. Where the other domains lack that room, the job keeps one ring.
 
 **The price.** Two lost machines of one ring leave three shards on one survivor, which must send them all. In one large ring, two lost neighbours leave two shards on two survivors.
 So such a stall is rarer in small clusters, and longer. We took that for less than half the chance of losing the night.

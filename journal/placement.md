@@ -90,13 +90,30 @@ The whole master's processor time, with 10,000 workers and 256 servers on 6,200 
 
 ## Room for sparse matrices
 
-They count as empty, so an accepted job can fill its disks (`tests/bugs/placement/sparse-matrices-need-no-room.py`). These ways were weighed, and none was built:
+They counted as empty, so an accepted job could fill its disks (`tests/bugs/placement/sparse-matrices-need-no-room.py`). These ways were weighed, and at first none was built:
 
 | Option | Why not |
 | --- | --- |
 | Count the ids in the sample | It has some thousands of rows, so the bound would refuse only jobs on disks of a few dozen MB. |
 | Extrapolate from the sample | A sample in which no user recurs fits a million users as well as a billion. An estimate that is too high refuses ordinary work. |
 | Count them in a pass over the input | It delays every start by a read of the whole input, and a custom worker's keys are not in the input at all. |
+
+The first objection was wrong for ratings: a megabyte of sample holds some 80,000 of them. `mf` now expects at least the ids of its sample, and `deep` has its own estimate. Beyond that, primaries report their tables' bytes, and the master saves them.
+
+| Rule | Why not otherwise |
+| --- | --- |
+| A server that its shards can spare goes only where its measured size fits, or back to its own files. | It was sent to a small spare, and ran out of memory again and again. |
+| One that they need prefers such a machine, and is otherwise tried anywhere. Workers likewise. | As a hard limit, the margins would stop jobs that fit. |
+| Crashes of a server that its shards can spare never fail the job. | Only bad disks and failed launches were excused, so seven deaths on that spare failed a healthy job. |
+| A server whose machine no longer has its size and a quarter moves to one that has. | All replicas of a shard grow alike, so they run out together. |
+| A resume after a lack of memory first has the agents hand their files to larger machines, as a drain does. | A shard that is down recalls its servers to their disks, where none can load. Loading one shard at a time would not help a shard that is too large by itself. |
+
+Agents do not report a copy that fails, so that resume waits at most 30 s more than a copy at 10 MB/s would take.
+
+## Workers with threads
+
+A worker counts as a core for each thread. Two machines were comparable only if one had no more workers and no more servers. After a preemption that would leave two workers of eight threads on one machine,
+while a new machine ran a lone server. A worker with several threads now outweighs a server.
 
 ## The rules of 0.3.0, in full
 

@@ -6,6 +6,6 @@
 
 **Fix.** A twin avoids only the peers in shards that cannot spare it.
 
-**Cost.** None. Four servers on four machines still get no twins (`four-servers-get-no-twins.py`): after one loss, every pair that is left is the last of some shard. A twin would have to lie beside the only disk that can check it, and servers would have to be moved apart again at the resume. That was not built.
+**Cost.** None. Four servers on four machines still got no twins (`four-servers-get-no-twins.py`): after one loss, every pair that is left is the last of some shard. A twin with no other place now lies beside such a peer. The master could already read both disks on one machine, and move their servers apart. Three servers on three machines gain nothing from that, since one machine cannot commit.
 
 **Test.** `tests/bugs/handover/full-ring-gets-no-twins.py`, which fails without the fix.

@@ -6,6 +6,6 @@
 
 **Fix.** [That fix](zone-never-regained.md) is undone.
 
-**Cost.** Its bug is open again.
+**Cost.** Its bug was open again, until a second fix.
 
 **Test.** `tests/bugs/placement/zone-move-stops-job.py` and `tests/bugs/placement/slow-zone-takes-server-back.py`, which fail without the fix.

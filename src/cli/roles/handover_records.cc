@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "cli/submit/outgrown.h"
 #include "cli/submit/roster.h"
 #include "cluster/records/names.h"
 #include "cluster/store/earlier_jobs.h"
@@ -22,6 +23,8 @@ struct Search {
   bool for_twin = false;
   std::set<std::string> away;  // Machines that cannot be counted on.
   std::set<uint32_t> moved;    // They shared the asker's machine, so sharing another loses nothing.
+  uint64_t outgrown_memory = 0;  // A recipient must have more.
+  bool beside_any_peer = false;  // For a twin that has no other place.
 };
 
 bool IsForTwin(const pb::HandoverQuestion& question) {
@@ -66,7 +69,7 @@ bool IsNeededByPeer(const pb::JobSpec& job, const pb::MasterState& state, const 
   return std::ranges::any_of(map.PeersOf(search.server), [&](ServerId peer) {
     // A small ring may have no machine without a peer.
     if (search.for_twin && map.PeersMayShare(peer) &&
-        !ShareExposedShard(state, search.server, peer, search.away)) {
+        (search.beside_any_peer || !ShareExposedShard(state, search.server, peer, search.away))) {
       return false;
     }
     return !search.moved.contains(peer) && ExpectsFilesOn(state, peer, agent) &&
@@ -114,7 +117,8 @@ std::vector<pb::AgentReport> FindRecipients(const pb::JobSpec& job, const pb::Ma
       beside_peer.insert(name);
       if (!machine.domain().empty()) ++peers_in[machine.domain()];
     }
-    if (machine.disk_bytes() < least_disk) continue;
+    if (machine.disk_bytes() < least_disk || machine.memory_bytes() <= search.outgrown_memory)
+      continue;
     // The servers that it has are counted below, so their files must not be counted too.
     machine.set_disk_bytes(machine.disk_bytes() + BytesOfJob(machine, job.id()));
     if (servers_on[name].size() < needs.ServersOn(machine) &&
@@ -122,12 +126,19 @@ std::vector<pb::AgentReport> FindRecipients(const pb::JobSpec& job, const pb::Ma
       recipients.push_back(machine);
     }
   }
+  if (recipients.empty() && search.for_twin && !search.beside_any_peer) {
+    Search wider = search;
+    wider.beside_any_peer = true;
+    return FindRecipients(job, state, roster, wider);
+  }
+  const Needs measured(ShapeOf(job), state);
   // Peers that drain together should not choose the same one.
   if (!recipients.empty())
     std::rotate(recipients.begin(), recipients.begin() + server % std::ssize(recipients),
                 recipients.end());
   std::ranges::stable_sort(recipients, {}, [&](const pb::AgentReport& machine) {
-    return std::tuple(beside_peer.contains(machine.name()), peers_in[machine.domain()],
+    return std::tuple(servers_on[machine.name()].size() >= measured.ServersOn(machine),
+                      beside_peer.contains(machine.name()), peers_in[machine.domain()],
                       servers_on[machine.name()].size(), machine.runs_workers());
   });
   return recipients;
@@ -173,6 +184,7 @@ absl::Status ListRecipients(const JobStore& store, const MasterLog& log,
   NJ_ASSIGN_OR_RETURN(const pb::JobRecord record, store.ReadJob(question.job()));
   NJ_ASSIGN_OR_RETURN(const Roster roster, ReadRoster(store));
   AddLeavers(*state, roster, search.away);
+  search.outgrown_memory = OutgrownMemory(*state, roster, question.agent());
   for (const pb::AgentReport& machine : FindRecipients(record.spec(), *state, roster, search)) {
     pb::HandoverAnswer::Recipient& recipient = *answer.add_recipients();
     *recipient.mutable_machine() = machine;
@@ -209,7 +221,8 @@ absl::Status RecordCopy(const JobStore& store, MasterLog& log,
   }
   if (log.sequence() != question.sequence()) return absl::AbortedError("the state has changed");
   NJ_ASSIGN_OR_RETURN(const pb::JobRecord record, store.ReadJob(question.job()));
-  NJ_ASSIGN_OR_RETURN(const Search search, SearchFor(store, question));
+  NJ_ASSIGN_OR_RETURN(Search search, SearchFor(store, question));
+  search.beside_any_peer = true;
   if (HoldsShardOf(record.spec(), state, search, question.to().name())) {
     return absl::FailedPreconditionError("another copy of its shards has gone to that machine");
   }

@@ -4,6 +4,7 @@
 #include <absl/strings/str_format.h>
 
 #include <iostream>
+#include <map>
 #include <thread>
 
 #include "cli/submit/queue_place.h"
@@ -127,7 +128,7 @@ absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, bool with_dis
       with_disk ? Needs(ShapeOf(job)).server_disk : Needs(ShapeOf(job)).server_memory;
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the model is too large: with %d copies, each of %d servers needs %.1f GB of %s, and %s "
-      "%.1f GB, with room for %d. Lower --weights, or use more machines",
+      "%.1f GB, with room for %d. Lower --weights or --rank, or use more machines",
       job.replicas(), ShardMap(job).servers(), static_cast<double>(per_server) / 1e9,
       with_disk ? "disk" : "memory",
       offer.size() == 1 ? "this machine has" : "the machines together have",
@@ -294,6 +295,19 @@ bool CanSpreadReplicas(const pb::JobSpec& job, const Offer& offer) {
     machines += machine.runs_workers() ? kShareOfWorkersMachines : 1;
   }
   return machines >= job.servers() * job.replicas() + kSpareMachines;
+}
+
+// A ring needs one server outside the largest domain, and two if it has more servers than replicas.
+bool CanUseSmallRings(const pb::JobSpec& job, const Offer& offer) {
+  std::map<std::string, uint64_t> room;
+  uint64_t total = 0, largest = 0;
+  for (const pb::AgentReport& machine : offer) {
+    const uint64_t servers = ServersThatFit(job, machine, /*with_disk=*/true);
+    total += servers;
+    largest = std::max(largest, room[machine.domain()] += servers);
+  }
+  return total == largest ||
+         total - largest >= job.servers() / job.replicas() + job.servers() % job.replicas();
 }
 
 uint64_t DefaultSnapshotLogBytes(const pb::JobSpec& job, const Offer& offer) {

@@ -31,11 +31,13 @@ Capacity CapacityOf(const Offer& offer);
 
 // Whether there are machines enough to give each replica a server of its own.
 bool CanSpreadReplicas(const pb::JobSpec& job, const Offer& offer);
+// False where small rings would leave a shard wholly in one domain, and one ring might not.
+bool CanUseSmallRings(const pb::JobSpec& job, const Offer& offer);
 // The usual length of a log between snapshots, or less if some machine's disk could not hold that.
 uint64_t DefaultSnapshotLogBytes(const pb::JobSpec& job, const Offer& offer);
 
 // Refuses a job whose replicas cannot fit in the servers' memory or on their disks. Sparse matrices
-// grow with the input, and are not counted.
+// count by their expected rows.
 absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer);
 
 }  // namespace nightjar

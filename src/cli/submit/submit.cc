@@ -13,6 +13,7 @@
 #include "cli/submit/learning_settings.h"
 #include "cli/submit/offer.h"
 #include "cli/submit/option_values.h"
+#include "cli/submit/outgrown.h"
 #include "cli/submit/overview.h"
 #include "cli/submit/parent_sample.h"
 #include "cli/submit/paths.h"
@@ -271,6 +272,10 @@ class Submitter {
 
   absl::StatusOr<Submission> Resume() {
     NJ_RETURN_IF_ERROR(CheckWebServerSyncs(JoinUrl(request_.job.out, kManifestName)));
+    if (!local_ && own_->ended()) {
+      NJ_RETURN_IF_ERROR(LeaveOutgrownMachines(store_, stored_.spec(),
+                                               [&] { return place_->CheckStillWanted(); }));
+    }
     NJ_ASSIGN_OR_RETURN(MasterLog master, store_.ReadMaster(own_->job()));
     NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, master.State());
     NJ_RETURN_IF_ERROR(CommitTo(own_->job()));
@@ -334,7 +339,7 @@ class Submitter {
     NJ_RETURN_IF_ERROR(CompleteJob(options, input_->train, CapacityOf(offer),
                                    previous ? &previous->job() : nullptr, job));
     if (previous) KeepLearningSettings(options, *previous, job);
-    job.set_small_rings(true);
+    job.set_small_rings(CanUseSmallRings(job, offer));
     job.set_spread_replicas(CanSpreadReplicas(job, offer));
     NJ_RETURN_IF_ERROR(CheckFits(job, offer));
     job.set_snapshot_log_bytes(

@@ -73,11 +73,13 @@ Time Agent::Poll(Time now) {
   if (session_) wake = std::min(wake, session_->Poll(now));
   const bool idle = !session_ || session_->processes().active() == 0;
   if (idle && current_.job.ended()) RetireJob();
-  if (machine().draining() && !exit_) {
+  if (exit_) return Time::max();
+  const bool handed_over = HandOver(now);
+  if (now < next_handover_) wake = std::min(wake, next_handover_);
+  if (machine().draining()) {
     // Until a server's successor has caught up, the files here may become a shard's last copy.
-    const bool needed = !HandOver(now) || !idle || (session_ && session_->HoldsReplicas());
+    const bool needed = !handed_over || !idle || (session_ && session_->HoldsReplicas());
     if (!needed || now >= drain_deadline_) exit_.emplace();
-    if (now < next_handover_) wake = std::min(wake, next_handover_);
   }
   if (exit_) return Time::max();
   if (member_) wake = std::min({wake, WatchSuspended(now), MakeTwins(now)});
@@ -125,11 +127,16 @@ bool Agent::ReleaseClaim(pb::CurrentJob& current) const {
 }
 
 // No master moves the replicas of a job that is suspended, or waits to be resumed. Returns whether
-// none of those is left here.
+// none is left here that should go, because the machine drains or the job has outgrown it.
 bool Agent::HandOver(Time now) {
+  const auto should_go = [this](const pb::CurrentJob& job) {
+    return machine().draining() || std::ranges::count(job.outgrown(), machine().name()) > 0;
+  };
+  if (!should_go(current_.job) && std::ranges::none_of(current_.job.earlier(), should_go))
+    return true;
   std::vector<pb::CurrentJob> jobs = JobRecords(current_.job);
-  std::erase_if(jobs, [this](const pb::CurrentJob& job) {
-    return !NeedsReplicas(job) || (session_ && session_->IsFor(job)) ||
+  std::erase_if(jobs, [&](const pb::CurrentJob& job) {
+    return !should_go(job) || !NeedsReplicas(job) || (session_ && session_->IsFor(job)) ||
            handed_over_.contains({job.job(), job.run()});
   });
   if (jobs.empty() || handing_over_ || now < next_handover_) return jobs.empty();

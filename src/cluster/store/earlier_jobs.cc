@@ -64,6 +64,7 @@ pb::CurrentJob NextRun(pb::CurrentJob job) {
   job.clear_last_crash();
   job.clear_silent();
   job.clear_copiers();
+  job.clear_outgrown();
   return job;
 }
 

@@ -74,15 +74,27 @@ TEST(Liveness, StepsWhileSeekingAreNoProgress) {
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("4 times without progress"));
 }
 
-TEST(Liveness, RunningOutOfMemoryIsNoPreemption) {
-  RunningCluster cluster;
+void StarveServer(FakeCluster& cluster, ServerId id) {
   cluster.RunUntil([&] {
-    if (auto* server = cluster.Find(kServer, 1)) {
+    if (auto* server = cluster.Find(kServer, id)) {
       server->kernel.set_out_of_memory(true);
       cluster.Exit(*server, SIGKILL);
     }
     return cluster.master->outcome().has_value();
   });
+}
+
+TEST(Liveness, AServerThatItsShardsCanSpareNeverFailsTheJob) {
+  RunningCluster cluster;
+  StarveServer(cluster, 1);
+  EXPECT_GT(cluster.Status().replaced_by_cause(pb::Replacement::CRASHED), 7);
+  EXPECT_EQ(cluster.Status().state(), pb::JobStatus::RUNNING);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Whole(); }), 10s);
+}
+
+TEST(Liveness, RunningOutOfMemoryIsNoPreemption) {
+  RunningCluster cluster({.replicas = 2});
+  StarveServer(cluster, 1);
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("server 1 failed 7 times"));
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("out of memory"));
 }

@@ -178,6 +178,151 @@ TEST(Placement, ServersLeaveRoomForTheWorkersWhereverThatIsPossible) {
   }
 }
 
+constexpr uint64_t kGigabyte = 1'000'000'000;
+
+// Three servers on three machines of 8 GB. Each holds three shards.
+class GrowingCluster : public RunningCluster {
+ public:
+  GrowingCluster() : RunningCluster({.workers = 1, .servers = 3, .machines = 3, .cores = 8}) {
+    for (Machine& machine : machines) machine.report.set_memory_bytes(8 * kGigabyte);
+  }
+  void GrowShardsTo(uint64_t bytes) {
+    edit = [bytes](pb::Control& message) {
+      if (!message.has_server_report()) return;
+      for (pb::ReplicaReport& replica : *message.mutable_server_report()->mutable_replicas()) {
+        replica.add_tables()->set_bytes(bytes);
+      }
+    };
+    Run(2s);
+  }
+};
+
+TEST(Placement, ASpareReplicaWaitsForAMachineThatFitsItsMeasuredSize) {
+  GrowingCluster cluster;
+  cluster.GrowShardsTo(kGigabyte);
+  cluster.AddMachine().report.set_memory_bytes(3 * kGigabyte);
+  cluster.AddMachine().report.set_disk_bytes(3 * kGigabyte);
+  cluster.Freeze(cluster.Server(0).machine);
+  cluster.Run(20s);
+  EXPECT_FALSE(cluster.stored->servers(0).attempt().has_machine());
+  cluster.AddMachine().report.set_memory_bytes(4 * kGigabyte);
+  cluster.Run(2s);
+  EXPECT_EQ(cluster.Server(0).machine, 5);
+}
+
+TEST(Placement, ANeededReplicaIsTriedWhereItLacksItsMargin) {
+  GrowingCluster cluster;
+  cluster.GrowShardsTo(kGigabyte);
+  cluster.AddMachine().report.set_memory_bytes(7 * kGigabyte / 2);
+  for (const ServerId id : {0, 1}) cluster.Freeze(cluster.Server(id).machine);
+  cluster.Run(20s);
+  EXPECT_TRUE(EveryShardCommits(cluster));
+  EXPECT_EQ(cluster.machines[3].disks.size(), 1);
+}
+
+TEST(Placement, ServersLeaveMachinesThatTheyOutgrow) {
+  GrowingCluster cluster;
+  for (int added = 0; added < 3; ++added)
+    cluster.AddMachine().report.set_memory_bytes(16 * kGigabyte);
+  cluster.GrowShardsTo(2 * kGigabyte);
+  cluster.Run(20s);
+  EXPECT_EQ(cluster.Replaced(), 0);
+  cluster.GrowShardsTo(5 * kGigabyte / 2);
+  EXPECT_EQ(cluster.RunUntil([&] { return !EveryShardCommits(cluster); }, 20s), Duration::max());
+  for (const ServerId id : {0, 1, 2}) EXPECT_GE(cluster.Server(id).machine, 3);
+  EXPECT_EQ(cluster.Replaced(), 3);
+}
+
+TEST(Placement, SparseMatricesCountByTheirExpectedRows) {
+  pb::JobShape job = FakeCluster({.servers = 3}).setup.job;
+  job.mutable_matrices(0)->set_width(250);
+  job.mutable_matrices(0)->set_expected_rows(1'000'000);
+  EXPECT_NEAR(static_cast<double>(Needs(job).server_memory), 1.25 * kGigabyte, 0.1 * kGigabyte);
+}
+
+TEST(Placement, ReplicasReturnToADomainThatComesBack) {
+  for (const bool spread : {false, true}) {
+    FakeCluster cluster({.servers = 6, .machines = 36, .cores = 4, .spread = spread});
+    cluster.setup.job.set_small_rings(true);
+    cluster.StartMaster();
+    for (size_t id = 0; id < 36; ++id)
+      cluster.machines[id].report.set_domain(std::to_string(id % 3));
+    const auto expect_domains = [&](size_t count) {
+      cluster.Run(20s);
+      for (ShardId shard = 0; shard < 6; ++shard) {
+        std::set<size_t> domains;
+        for (const pb::Member& member : cluster.Config(shard).in_sync()) {
+          domains.insert(cluster.Server(member.server()).machine % 3);
+        }
+        EXPECT_EQ(cluster.Config(shard).in_sync_size(), 3);
+        EXPECT_EQ(domains.size(), count) << shard << (spread ? " spread" : "");
+      }
+    };
+    expect_domains(3);
+    for (size_t id = 0; id < 36; id += 3) cluster.Freeze(id);
+    expect_domains(2);
+    for (size_t id = 0; id < 36; id += 3) cluster.Freeze(id, false);
+    expect_domains(3);
+    const uint32_t replaced = cluster.Replaced();
+    cluster.Run(20s);
+    EXPECT_EQ(cluster.Replaced(), replaced);
+  }
+}
+
+// Three servers and the workers' one machine are in a domain, and then machines join in another.
+class SecondDomain : public FakeCluster {
+ public:
+  static constexpr size_t kWorkersMachine = 3;
+
+  SecondDomain() : FakeCluster({.workers = 1, .servers = 3, .machines = 4}) {
+    for (size_t id = 0; id < 7; ++id) {
+      if (id == 4) Run(5s);
+      pb::AgentReport& report = (id < 4 ? machines[id] : AddMachine()).report;
+      report.set_domain(id < 4 ? "a" : "b");
+      report.set_runs_workers(id == kWorkersMachine);
+      report.set_runs_servers(id != kWorkersMachine);
+    }
+  }
+};
+
+TEST(Placement, AServerLeadsInANewDomainOnlyOnceAWorkersMachineHasReachedIt) {
+  SecondDomain cluster;
+  cluster.machines[SecondDomain::kWorkersMachine].links_work = false;
+  cluster.Run(20s);
+  EXPECT_GE(cluster.Server(2).machine, 4);
+  EXPECT_EQ(cluster.Config(2).in_sync_size(), 3);
+  EXPECT_NE(cluster.Config(2).primary().server(), 2);
+  cluster.machines[SecondDomain::kWorkersMachine].links_work = true;
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Whole(); }), 3s);
+}
+
+TEST(Placement, AServerThatTheOnlyWorkersMachineCannotReachMoves) {
+  SecondDomain cluster;
+  cluster.Run(10s);
+  cluster.machines[SecondDomain::kWorkersMachine].links_work = false;
+  const AttemptNumber before = cluster.Running(kServer, 2);
+  const auto has_moved = [&] {
+    auto* worker = cluster.Find(kWorker, 0);
+    if (worker != nullptr && worker->cut_from.empty()) cluster.Cut(*worker, 2);
+    return cluster.Running(kServer, 2) > before;
+  };
+  EXPECT_LT(cluster.RunUntil(has_moved), 10s);
+}
+
+TEST(Placement, AWorkerTakesACoreForEachThread) {
+  FakeCluster cluster({.workers = 6, .servers = 6, .machines = 6, .cores = 8});
+  cluster.setup.job.set_threads(7);
+  cluster.setup.job.set_small_rings(true);
+  cluster.StartMaster();
+  cluster.Run(5s);
+  cluster.Freeze(0);
+  cluster.Run(5s);
+  cluster.AddMachine();
+  cluster.Run(10s);
+  for (size_t id = 1; id < 7; ++id) EXPECT_EQ(ProcessesOn(cluster, id), 2) << id;
+  EXPECT_EQ(cluster.Replaced(), 4);
+}
+
 TEST(Placement, MachinesThatCannotLaunchFailTheJobOnlyIfThereIsNoOther) {
   RunningCluster cluster({.machines = 20});
   std::set<size_t> sound{cluster.Server(0).machine};

@@ -11,17 +11,28 @@ namespace {
 uint64_t ReplicaBytes(const pb::JobShape& job) {
   uint64_t bytes = 0;
   for (const pb::MatrixSpec& matrix : job.matrices()) {
-    bytes += ShardMap(job).MostRowsInAShard(matrix) * HeldRowBytes(matrix);
+    bytes += ShardMap(job).MostRowsInAShard(matrix) * HeldRowBytes(matrix) +
+             ExpectedBytes(matrix) / ShardMap(job).shards();
   }
   return bytes;
+}
+
+uint64_t LargestShardBytes(const pb::MasterState& state) {
+  uint64_t largest = 0;
+  for (const pb::ShardState& shard : state.shards()) largest = std::max(largest, shard.bytes());
+  return largest;
 }
 
 constexpr uint64_t kLeastWorkerBytes = uint64_t{64} << 20;
 
 }  // namespace
 
-Needs::Needs(const pb::JobShape& job)
-    : server_memory(ReplicaBytes(job) * ShardMap(job).replicas_per_server() * 5 / 4),
+Needs::Needs(const pb::JobShape& job, const pb::MasterState& measured)
+    : Needs(job, LargestShardBytes(measured)) {}
+
+Needs::Needs(const pb::JobShape& job, uint64_t measured_shard_bytes)
+    : server_memory(std::max(ReplicaBytes(job), measured_shard_bytes) *
+                    ShardMap(job).replicas_per_server() * 5 / 4),
       server_disk(4 * server_memory),
       worker_memory(std::max(kLeastWorkerBytes, job.worker_bytes())) {}
 

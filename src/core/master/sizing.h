@@ -1,16 +1,20 @@
 // What the master will ask of the machines, for whoever checks a cluster before submitting a job.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "core/protocol/master.pb.h"
+#include "core/protocol/master_state.pb.h"
 #include "core/protocol/shape.pb.h"
 
 namespace nightjar {
 
-// What each process needs, in bytes. Sparse matrices count as empty.
+// What each process needs, in bytes. Sparse matrices count by their expected rows, unless a shard
+// has been measured at more.
 struct Needs {
-  explicit Needs(const pb::JobShape& job);
+  explicit Needs(const pb::JobShape& job, uint64_t measured_shard_bytes = 0);
+  Needs(const pb::JobShape& job, const pb::MasterState& measured);
 
   // For how many servers the machine has memory, disk and ports.
   uint64_t ServersOn(const pb::AgentReport& machine) const;
@@ -19,6 +23,8 @@ struct Needs {
   uint64_t server_disk;  // For two snapshots, and the shortest log that is kept between them.
   uint64_t worker_memory;
 };
+
+inline uint32_t CoresOfWorker(const pb::JobShape& job) { return std::max(job.threads(), 1U); }
 
 inline uint64_t PortsForServers(const pb::AgentReport& machine) {
   return machine.has_server_ports() ? machine.server_ports() : UINT32_MAX;

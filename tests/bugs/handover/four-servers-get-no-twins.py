@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The same as full-ring-gets-no-twins.py, with four servers on four machines."""
 
 import os

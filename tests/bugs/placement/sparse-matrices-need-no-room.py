@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """An `mf` model of 100,000 users cannot fit on the agents' disks of 24 MB. The job must be refused at once, or
-publish, but it is accepted and fills a disk. --control gives them 2 GB. Needs root."""
+publish, and not fill a disk. --control gives them 2 GB. Needs root."""
 
 import os
 import subprocess

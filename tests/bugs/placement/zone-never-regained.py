@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One of two zones is cut off for a few seconds. Every replica moves to the other zone, and none goes back, so that zone's loss then stops the job.
 
 --control: no cut. Needs root, for private namespaces.

@@ -145,6 +145,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
       !trial && job.workers() < 100 && random.OneIn(2) ? 1 : kOtherReportsPerSecond;
   // The audit expects exact counts, and among many more ids some would share one.
   if (!trial && records < 3000 && Mix64(job.seed()) % 3 == 0) AddEmbeddingTable(job);
+  if (!trial && weather >= Weather::kStorm && job.seed() % 11 < 2) domains = 2 + job.seed() % 11;
   if (trial) SetUpTrial(overrides);
   if (trial || overrides.with_costs) world.costs = overrides.costs;
   if (overrides.spread) SpreadReplicas(random);

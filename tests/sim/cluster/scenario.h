@@ -128,6 +128,7 @@ struct Scenario {
   bool workers_hold_replicas = false;  // Their machines may run servers too.
   uint32_t master_machines = 0;        // If none, every machine may run the master.
   uint32_t cores;
+  uint32_t domains = 0;  // Machines are dealt to them in turn.
   ServerLimits limits;
 
  private:

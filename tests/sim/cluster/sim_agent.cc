@@ -27,6 +27,7 @@ AgentSetup SetupFor(Machine& machine, const Process& self) {
   report.set_name(machine.name());
   report.set_host(machine.host());
   report.set_cores(scenario.cores);
+  if (scenario.domains > 0) report.set_domain(absl::StrCat(machine.id() % scenario.domains));
   report.set_memory_bytes(uint64_t{4} << 30);
   const bool for_servers = machine.id() < scenario.server_machines;
   report.set_runs_servers(for_servers || (scenario.workers_hold_replicas && !only_masters));

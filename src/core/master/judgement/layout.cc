@@ -25,7 +25,7 @@ std::vector<Site> FindSites(const Cluster& cluster) {
     if (machine.report.whole_cluster()) return {};
     if (!Accepts(cluster, machine, slot)) continue;
     Site site{id};
-    for (Occupancy after = Occupancy(machine).With(slot);
+    for (Occupancy after = Occupancy(cluster.job, machine).With(slot);
          site.room < cluster.servers.size() && HasRoom(machine, slot, after, needs);
          after = after.With(slot)) {
       ++site.room;

@@ -48,7 +48,8 @@ Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& memb
           OutlastsCutExport(cluster, member.server()),
           machine != nullptr && FoundSlow(cluster, *machine),
           (machine != nullptr && InTrouble(cluster, *machine)) ||
-              WritesSlowly(cluster.servers[member.server()]),
+              WritesSlowly(cluster.servers[member.server()]) ||
+              cluster.servers[member.server()].untried_by_workers,
           JoinsAnotherShard(cluster, shard, member),
           machine != nullptr && LeadsAnotherShard(cluster, *machine, member.server())};
 }

@@ -6,6 +6,8 @@
 #include <map>
 #include <tuple>
 
+#include "core/master/judgement/placement.h"
+
 namespace nightjar {
 namespace {
 
@@ -27,6 +29,13 @@ bool CommitsNeedLink(const Cluster& cluster, ServerId server, ServerId peer) {
     const Members& in_sync = cluster.config(shard).in_sync();
     return in_sync.size() < 2 ||
            (Contains(in_sync, cluster.Newest(server)) && Contains(in_sync, cluster.Newest(peer)));
+  });
+}
+
+// Each machine that runs workers has already lost one for it, so another move would be in vain.
+bool NoWorkerCanReach(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.machines, [&](const MachineView& machine) {
+    return !Accepts(cluster, machine, Slot::Worker(0)) || machine.cut_from == server;
   });
 }
 
@@ -170,7 +179,8 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
     if (cluster_.clock.Since(history.last) > kHistoryLasts) history.machines.clear();
     history.last = cluster_.clock.now();
     if (missing[task].size() == 1) history.machines.insert(machine_of(task));
-    if (Isolated(server, complaining[server])) {
+    if (Isolated(server, complaining[server]) ||
+        (missing[task].size() == 1 && NoWorkerCanReach(cluster_, server))) {
       history.machines.clear();
       return {{Slot::Server(server), {pb::Replacement::UNREACHABLE, "workers could not reach it"}}};
     }

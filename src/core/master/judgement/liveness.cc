@@ -1,6 +1,7 @@
 #include "core/master/judgement/liveness.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
@@ -25,6 +26,11 @@ bool IsPreemption(const pb::ProcessReport& process) {
 // The agent made no process, or got a shell's code for a program that is missing or may not run.
 bool CouldNotRun(const pb::ProcessReport& process) {
   return process.pid() == 0 || process.exit_code() == 126 || process.exit_code() == 127;
+}
+
+// The words are those of FailOutOfMemory.
+bool RanOutOfMemory(const pb::ProcessReport& process) {
+  return process.out_of_memory() || absl::StrContains(process.last_words(), "out of memory");
 }
 
 std::string DescribeExit(const pb::ProcessReport& process) {
@@ -180,7 +186,8 @@ std::optional<Verdict> Liveness::JudgeExit(Slot slot) const {
                                         : pb::Replacement::CRASHED,
                    .detail = DescribeExit(*view.seen),
                    .certain = true,
-                   .never_ran = never_ran || lacks_something};
+                   .never_ran = never_ran || lacks_something,
+                   .out_of_memory = RanOutOfMemory(*view.seen)};
   }
   if (cluster_.draft.machines(static_cast<int>(attempt.machine())).incarnation() !=
       attempt.incarnation()) {

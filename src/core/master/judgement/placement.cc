@@ -21,6 +21,8 @@ struct ServerCost {
   std::optional<Moment> launch_failed;  // The longer ago, the likelier that it has been mended.
   bool in_trouble;
   std::optional<Moment> disk_failed;  // Likewise. Set only while the machine is in trouble.
+  bool lacks_room;                    // See FitsAsMeasured.
+  bool outgrown;
   bool found_slow;
   bool lacks_latest_files;  // Those that the server's last attempt wrote.
   bool lacks_any_files;
@@ -51,6 +53,7 @@ struct CostBesidePeer {
 // Likewise, for a slow attempt that moves to a spare machine.
 struct SpareCost {
   bool found_slow;
+  bool in_suspect_domain;
   bool hosts_master;
   int speed_rank;
   double pressure;
@@ -133,14 +136,25 @@ bool WorkersFit(const MachineView& machine, uint32_t workers, double share) {
          busy * workers / machine.workers < share * machine.capacity();
 }
 
+// The margins in `measured` are no reason to keep a server from files that it can still load. Nor
+// do they stop a job: a server that its shards cannot spare is tried where it does not fit.
+bool FitsAsMeasured(const Cluster& cluster, MachineId id, Slot server, const Needs& measured) {
+  const MachineView& machine = cluster.machines[id];
+  return (machine.HasDisk(server.id) && !IsOutgrown(cluster, id)) ||
+         HasRoom(machine, server, Occupancy(cluster.job, machine).With(server), measured);
+}
+
 bool AnyMachineTakes(const Cluster& cluster, Slot slot,
                      const std::function<bool(const MachineView&)>& suits) {
   const auto peers = slot.is_server() ? std::optional(PeerSites(cluster, slot.id)) : std::nullopt;
   const Needs needs(cluster.job);
+  const Needs measured(cluster.job, cluster.draft);
+  const bool is_spare = slot.is_server() && CanSpare(cluster, slot.id);
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     const MachineView& machine = cluster.machines[id];
+    if (is_spare && !FitsAsMeasured(cluster, id, slot, measured)) continue;
     if (suits(machine) && Accepts(cluster, machine, slot) && !(peers && peers->Excludes(id)) &&
-        HasRoom(machine, slot, Occupancy(machine).With(slot), needs)) {
+        HasRoom(machine, slot, Occupancy(cluster.job, machine).With(slot), needs)) {
       return true;
     }
   }
@@ -218,8 +232,8 @@ Occupancy Occupancy::With(Slot slot) const {
 
 double Occupancy::Pressure(const Cluster& cluster) const {
   const double server =
-      std::max(1.0, kServersShare * cluster.job.workers() / cluster.job.servers());
-  return (workers + server * servers) / capacity;
+      std::max(1.0, kServersShare * cluster.job.workers() * threads / cluster.job.servers());
+  return (workers * threads + server * servers) / capacity;
 }
 
 PeerSites::PeerSites(const Cluster& cluster, ServerId server)
@@ -296,6 +310,8 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
                       .launch_failed = machine.launch_failed[slot.role],
                       .in_trouble = in_trouble,
                       .disk_failed = in_trouble ? machine.disk_failed : std::nullopt,
+                      .lacks_room = !FitsAsMeasured(cluster_, id, slot, measured_),
+                      .outgrown = IsOutgrown(cluster_, id),
                       .found_slow = FoundSlow(cluster_, machine),
                       .lacks_latest_files = !stays,
                       .lacks_any_files = !has_disk,
@@ -313,11 +329,13 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
   };
   std::optional<ServerCost> lowest;
   std::optional<MachineId> best, sound;
+  const bool is_spare = CanSpare(cluster_, server);
   for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
     const MachineView& machine = cluster_.machines[id];
     if (!Accepts(cluster_, machine, slot) || peers.Excludes(id)) continue;
-    const Occupancy after = Occupancy(machine).With(slot);
+    const Occupancy after = Occupancy(cluster_.job, machine).With(slot);
     if (!HasRoom(machine, slot, after, needs_) || ArePortsPromised(cluster_, id, after)) continue;
+    if (is_spare && !FitsAsMeasured(cluster_, id, slot, measured_)) continue;
     if (!sound && IsSound(cluster_, machine)) sound = id;
     if (const auto cost = cost_of(id, after); !lowest || cost < *lowest) {
       lowest = cost;
@@ -365,7 +383,7 @@ std::optional<MachineId> Placer::ChooseBesidePeer(ServerId server) const {
       };
       if (&machine != cluster_.MachineOf(Slot::Server(primary)) && !machine.servers.empty() &&
           !confines_a_shard(machine) && Accepts(cluster_, machine, slot) &&
-          HasRoom(machine, slot, Occupancy(machine).With(slot), needs_) &&
+          HasRoom(machine, slot, Occupancy(cluster_.job, machine).With(slot), needs_) &&
           (!best || cost(machine) < cost(cluster_.machines[*best]))) {
         best = id;
       }
@@ -376,20 +394,21 @@ std::optional<MachineId> Placer::ChooseBesidePeer(ServerId server) const {
 
 std::optional<WorkerCost> Placer::CostForWorker(Slot slot, MachineId id) const {
   const MachineView& machine = cluster_.machines[id];
-  const Occupancy after = Occupancy(machine).With(slot);
+  const Occupancy after = Occupancy(cluster_.job, machine).With(slot);
   if (!Accepts(cluster_, machine, slot) || !HasRoom(machine, slot, after, needs_)) return {};
-  return WorkerCost{
-      .launch_failed = machine.launch_failed[slot.role],
-      .in_trouble = InTrouble(cluster_, machine),
-      .found_slow = FoundSlow(cluster_, machine),
-      .cannot_join_waiting_workers = !WorkersFit(machine, after.workers, kShareToJoin),
-      .rationed = after.rationed(),
-      .has_core_beside_server = !after.rationed() && after.servers > 0,
-      .pressure = after.Pressure(cluster_),
-      .has_server = after.servers > 0,
-      .hosts_master = machine.hosts_master,
-      .silence = cluster_.draft.opened() ? cluster_.Silence(machine) : Duration{},
-      .machine = id};
+  return WorkerCost{.launch_failed = machine.launch_failed[slot.role],
+                    .lacks_room = !HasRoom(machine, slot, after, measured_),
+                    .in_trouble = InTrouble(cluster_, machine),
+                    .found_slow = FoundSlow(cluster_, machine),
+                    .cannot_join_waiting_workers =
+                        after.threads > 1 || !WorkersFit(machine, after.workers, kShareToJoin),
+                    .rationed = after.rationed(),
+                    .has_core_beside_server = !after.rationed() && after.servers > 0,
+                    .pressure = after.Pressure(cluster_),
+                    .has_server = after.servers > 0,
+                    .hosts_master = machine.hosts_master,
+                    .silence = cluster_.draft.opened() ? cluster_.Silence(machine) : Duration{},
+                    .machine = id};
 }
 
 // A machine's cost changes only when it is chosen, and so is at the top of the queue.
@@ -463,7 +482,7 @@ std::optional<MachineId> WayOutOfConfinement(const Cluster& cluster, ServerId se
     const MachineView& machine = cluster.machines[id];
     if (&machine != cluster.MachineOf(slot) && Accepts(cluster, machine, slot) &&
         IsSound(cluster, machine) && IsSteady(cluster, machine) &&
-        HasRoom(machine, slot, Occupancy(machine).With(slot), needs) &&
+        HasRoom(machine, slot, Occupancy(cluster.job, machine).With(slot), needs) &&
         (!best || machine.servers.size() < cluster.machines[*best].servers.size())) {
       best = id;
     }
@@ -489,6 +508,11 @@ bool HasRoom(const MachineView& machine, Slot slot, Occupancy after, const Needs
   }
   return !slot.is_server() || report.disk_bytes() == 0 || machine.HasDisk(slot.id) ||
          after.servers * needs.server_disk <= report.disk_bytes();
+}
+
+bool IsOutgrown(const Cluster& cluster, MachineId id) {
+  const uint64_t outgrown = cluster.draft.machines(static_cast<int>(id)).outgrown_memory();
+  return outgrown > 0 && cluster.machines[id].report.memory_bytes() <= outgrown;
 }
 
 bool IsSteady(const Cluster& cluster, const MachineView& machine) {
@@ -532,13 +556,30 @@ bool FoundSlow(const Cluster& cluster, const MachineView& machine) {
   return machine.found_slow && cluster.clock.Since(*machine.found_slow) < kSlownessLasts;
 }
 
+std::set<std::string> SuspectDomains(const Cluster& cluster,
+                                     absl::FunctionRef<bool(MachineId)> failed) {
+  std::set<std::string> suspect;
+  std::set<std::string> proven = {""};
+  const auto is_whole = [&](ServerId id) { return cluster.servers[id].whole_since.has_value(); };
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    const MachineView& machine = cluster.machines[id];
+    if (failed(id)) {
+      suspect.insert(machine.report.domain());
+    } else if (std::ranges::any_of(machine.servers, is_whole)) {
+      proven.insert(machine.report.domain());
+    }
+  }
+  for (const std::string& domain : proven) suspect.erase(domain);
+  return suspect;
+}
+
 std::vector<MachineId> SpareMachines(const Cluster& cluster, Slot slot) {
   const auto peers = slot.is_server() ? std::optional(PeerSites(cluster, slot.id)) : std::nullopt;
-  const Needs needs(cluster.job);
+  const Needs needs(cluster.job, cluster.draft);
   std::vector<MachineId> spares;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     const MachineView& machine = cluster.machines[id];
-    const Occupancy after = Occupancy(machine).With(slot);
+    const Occupancy after = Occupancy(cluster.job, machine).With(slot);
     if (Accepts(cluster, machine, slot) && &machine != cluster.MachineOf(slot) &&
         !after.overloaded() && machine.servers.empty() &&
         !(peers && (peers->Excludes(id) || peers->IsWorseKind(id))) &&
@@ -548,12 +589,17 @@ std::vector<MachineId> SpareMachines(const Cluster& cluster, Slot slot) {
     }
   }
   const MachineSpeeds speeds(cluster);
+  const std::set<std::string> suspect = SuspectDomains(cluster, [&](MachineId id) {
+    return FoundSlow(cluster, cluster.machines[id]) ||
+           (slot.is_server() && id == cluster.attempt(slot).machine());
+  });
   std::ranges::stable_sort(spares, {}, [&](MachineId id) {
     const MachineView& machine = cluster.machines[id];
     return SpareCost{.found_slow = FoundSlow(cluster, machine),
+                     .in_suspect_domain = suspect.contains(machine.report.domain()),
                      .hosts_master = machine.hosts_master,
                      .speed_rank = speeds.Rank(id),
-                     .pressure = Occupancy(machine).With(slot).Pressure(cluster)};
+                     .pressure = Occupancy(cluster.job, machine).With(slot).Pressure(cluster)};
   });
   return spares;
 }

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <queue>
+#include <set>
 
 #include "core/master/judgement/machine_speeds.h"
 #include "core/master/sizing.h"
@@ -12,23 +13,25 @@ namespace nightjar {
 
 // What runs on a machine.
 struct Occupancy {
-  explicit Occupancy(const MachineView& machine)
+  Occupancy(const pb::JobShape& job, const MachineView& machine)
       : workers(machine.workers),
         servers(static_cast<uint32_t>(machine.servers.size())),
+        threads(CoresOfWorker(job)),
         cores(machine.cores()),
         capacity(machine.capacity()) {}
 
   uint32_t& OfKind(Slot slot) { return slot.is_server() ? servers : workers; }
   Occupancy With(Slot slot) const;
-  uint32_t processes() const { return workers + servers; }
-  bool overloaded() const { return processes() > cores; }
-  // Each process gets less than a core's time, for lack of cores or of quota.
-  bool rationed() const { return processes() > capacity; }
-  // An estimate of the work for each core, in workers.
+  uint32_t cores_wanted() const { return workers * threads + servers; }
+  bool overloaded() const { return cores_wanted() > cores; }
+  // Each thread gets less than a core's time, for lack of cores or of quota.
+  bool rationed() const { return cores_wanted() > capacity; }
+  // An estimate of the work for each core, in workers' threads.
   double Pressure(const Cluster& cluster) const;
 
   uint32_t workers;
   uint32_t servers;
+  uint32_t threads;  // Of each worker.
   uint32_t cores;
   double capacity;
 };
@@ -70,10 +73,12 @@ class PeerSites {
 // include the new worker.
 struct WorkerCost {
   std::optional<Moment> launch_failed;  // The longer ago, the likelier that it has been mended.
+  bool lacks_room;                      // Beside its servers, at their measured size.
   bool in_trouble;
   bool found_slow;
   // It is idle, or its workers are too busy to share. A machine that is at work has a path to every
   // server, where an idle one's first packets can take seconds, while the job may be waiting.
+  // Threads that share a step wait for each other, so they never share cores by choice.
   bool cannot_join_waiting_workers;
   bool rationed;
   bool has_core_beside_server;  // While cores are free, workers leave servers' machines alone.
@@ -103,6 +108,7 @@ class Placer {
 
   const Cluster& cluster_;
   const Needs needs_{cluster_.job};
+  const Needs measured_{cluster_.job, cluster_.draft};
   std::optional<MachineSpeeds> speeds_;
   std::optional<std::vector<MachineId>> layout_;
   std::optional<std::priority_queue<WorkerCost, std::vector<WorkerCost>, std::greater<>>> queue_;
@@ -124,6 +130,8 @@ std::optional<MachineId> WayOutOfConfinement(const Cluster& cluster, ServerId se
 bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot);
 // The machine has the memory and disk for `after`, which includes the slot.
 bool HasRoom(const MachineView& machine, Slot slot, Occupancy after, const Needs& needs);
+// A server has run out of memory there, and the machine has no more than it had then.
+bool IsOutgrown(const Cluster& cluster, MachineId id);
 // The machine has reported steadily for long enough that healthy work may move there.
 bool IsSteady(const Cluster& cluster, const MachineView& machine);
 // The machine runs only workers, and they wait so much that sharing its cores costs them nothing.
@@ -138,6 +146,12 @@ bool BlocksAwaitedDisk(const Cluster& cluster, ServerId server);
 // Other machines with a free core and no server, to which a slow attempt could move, best first.
 // Those that were found slow themselves come last, since that verdict may have been wrong.
 std::vector<MachineId> SpareMachines(const Cluster& cluster, Slot slot);
+
+// The domains in which some machine `failed`, and no other has a server in sync. The fault may then
+// be the whole domain's, such as a slow link to it, so healthy servers do not try its other
+// machines.
+std::set<std::string> SuspectDomains(const Cluster& cluster,
+                                     absl::FunctionRef<bool(MachineId)> failed);
 
 // An attempt there has lately set the job's pace.
 bool FoundSlow(const Cluster& cluster, const MachineView& machine);

@@ -16,11 +16,13 @@ constexpr size_t kRoundsToMoveAll = 12;
 constexpr Duration kFirstTrial = kPromise / 2;
 
 // Whether `there` is less crowded than `here`, whatever the work of a server is to that of a
-// worker.
+// worker with one thread. One with several outweighs a server.
 bool LessCrowded(Occupancy there, Occupancy here) {
   if (!there.rationed()) return here.rationed();
   const auto workers = there.workers * here.capacity <=> here.workers * there.capacity;
   const auto servers = there.servers * here.capacity <=> here.servers * there.capacity;
+  if (here.threads > 1 && workers < 0)
+    return there.cores_wanted() * here.capacity < here.cores_wanted() * there.capacity;
   return workers <= 0 && servers <= 0 && (workers < 0 || servers < 0);
 }
 
@@ -28,7 +30,7 @@ bool LessCrowded(Occupancy there, Occupancy here) {
 // a smaller difference than twofold counts as none.
 double SpeedOfEach(Occupancy occupancy, double measured) {
   const double speed = measured < 0.5 || measured > 2 ? measured : 1;
-  return speed * std::min(1.0, occupancy.capacity / occupancy.processes());
+  return speed * std::min(1.0, occupancy.capacity / occupancy.cores_wanted());
 }
 
 // Reasons not to move a crowded server to a machine, gravest first. The lowest cost wins.
@@ -52,14 +54,18 @@ struct ServerMoveCost {
 class Rebalancer::Round {
  public:
   explicit Round(const Rebalancer& rebalancer) : cluster_(rebalancer.cluster_) {
+    suspect_domains_ = SuspectDomains(cluster_, [&](MachineId id) {
+      return cluster_.machines[id].found_slow || !rebalancer.MayTry(id);
+    });
     for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
       const MachineView& machine = cluster_.machines[id];
-      occupancy_.emplace_back(machine);
+      occupancy_.emplace_back(cluster_.job, machine);
       if (!IsSteady(cluster_, machine) || FoundSlow(cluster_, machine) || !rebalancer.MayTry(id)) {
         continue;
       }
       const bool bad_disk = machine.trouble && machine.disk_failed;
-      if (Accepts(cluster_, machine, Slot::Server(0)) && !bad_disk) for_servers_.push_back(id);
+      if (Accepts(cluster_, machine, Slot::Server(0)) && !bad_disk && !IsOutgrown(cluster_, id))
+        for_servers_.push_back(id);
       if (Accepts(cluster_, machine, Slot::Worker(0))) for_workers_.push_back(id);
     }
   }
@@ -67,10 +73,13 @@ class Rebalancer::Round {
   // Servers that share a machine have the first choice, even those that must wait for their turn.
   // One that shares only with workers moves last, since it has to be copied and they do not.
   std::vector<PlannedMove> Plan() && {
+    for (ServerId id = 0; id < cluster_.servers.size(); ++id) PlanMoreMemory(id);
+    // Spread backups have the highest numbers, and their moves cost no failover.
+    for (size_t id = cluster_.servers.size(); id-- > 0;) PlanOwnDomain(id);
     for (ServerId id = 0; cluster_.map.spread() && id < cluster_.servers.size(); ++id)
       PlanShelter(id);
     std::vector<ServerId> servers = CrowdedServers();
-    std::erase_if(servers, [&](ServerId id) { return sheltered_.contains(id); });
+    std::erase_if(servers, [&](ServerId id) { return made_safer_.contains(id); });
     for (const bool reserving : {false, true}) {
       std::erase_if(servers, [&](ServerId id) {
         return Here(Slot::Server(id)).servers > 1 && (reserving || IsFreeToMove(id)) &&
@@ -96,7 +105,8 @@ class Rebalancer::Round {
     for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
       const MachineView* machine = cluster_.MachineOf(Slot::Server(id));
       if (machine == nullptr || !machine->heard) continue;
-      const bool crowded = machine->servers.size() > 1 || Occupancy(*machine).overloaded();
+      const bool crowded =
+          machine->servers.size() > 1 || Occupancy(cluster_.job, *machine).overloaded();
       if (crowded && IsWorthCopying(cluster_, id)) crowded_peers[id] = 0;
     }
     std::vector<ServerId> servers;
@@ -137,27 +147,64 @@ class Rebalancer::Round {
     return best;
   }
 
-  // Gives a shard that is only on workers' machines one replica elsewhere, but no nearer to its
-  // peers.
-  void PlanShelter(ServerId server) {
+  // Moves the server to the best machine that `is_safer`, if there is one.
+  template <typename Test>
+  void PlanSaferPlace(ServerId server, const PeerSites& peers, const char* why, Test is_safer) {
+    if (!IsWorthCopying(cluster_, server)) return;
     const Slot slot = Slot::Server(server);
-    const MachineView* home = cluster_.MachineOf(slot);
-    if (home == nullptr || !home->report.runs_workers() || !IsFreeToMove(server)) return;
-    const ShardId shard = cluster_.map.ShardsOf(server)[0];
-    if (cluster_.config(shard).primary().server() == server || !IsWorthCopying(cluster_, server))
-      return;
-    const PeerSites peers(cluster_, server);
     const auto to = Cheapest(slot, for_servers_, [&](MachineId id, Occupancy there) {
-      return peers.Shelters(id, there) && !peers.Excludes(id) &&
-                     peers.Near(id) <= peers.Near(Home(slot))
-                 ? std::optional(std::tuple(peers.HoldsFiles(id), there.servers, peers.Near(id)))
+      return !peers.Excludes(id) && is_safer(id, there)
+                 ? std::optional(std::tuple(peers.HoldsFiles(id), peers.Near(id), there.servers,
+                                            !cluster_.machines[id].HasDisk(server),
+                                            there.Pressure(cluster_)))
                  : std::nullopt;
     });
     if (!to) return;
     Shift(slot, *to, /*now=*/true);
-    moves_.back().evidence = "all replicas of its shard were on machines that run workers";
-    moving_shards_.insert(shard);
-    sheltered_.insert(server);
+    moves_.back().evidence = why;
+    for (const ShardId shard : cluster_.map.ShardsOf(server)) moving_shards_.insert(shard);
+    made_safer_.insert(server);
+  }
+
+  void PlanMoreMemory(ServerId server) {
+    if (!IsFreeToMove(server)) return;
+    const Slot slot = Slot::Server(server);
+    const uint64_t memory = cluster_.MachineOf(slot)->report.memory_bytes();
+    if (memory == 0 || Here(slot).servers * needs_.server_memory <= memory) return;
+    PlanSaferPlace(server, PeerSites(cluster_, server), "it was outgrowing its machine's memory",
+                   [](MachineId, Occupancy) { return true; });
+  }
+
+  // Each such move leaves fewer pairs of peers in one domain, so they come to an end.
+  void PlanOwnDomain(ServerId server) {
+    const Slot slot = Slot::Server(server);
+    const auto has_domain = [&](MachineId id) {
+      return !cluster_.machines[id].report.domain().empty();
+    };
+    if (!IsFreeToMove(server) || !has_domain(Home(slot))) return;
+    const PeerSites peers(cluster_, server);
+    const int in_domain = peers.Near(Home(slot)).in_domain;
+    if (in_domain == 0) return;
+    PlanSaferPlace(server, peers, "it shared its domain with another replica",
+                   [&](MachineId id, Occupancy there) {
+                     return has_domain(id) &&
+                            !suspect_domains_.contains(cluster_.machines[id].report.domain()) &&
+                            peers.Near(id).in_domain < in_domain &&
+                            there.servers <= std::max(there.cores, Here(slot).servers);
+                   });
+  }
+
+  // Gives a shard that is only on workers' machines one replica elsewhere, but no nearer to its
+  // peers.
+  void PlanShelter(ServerId server) {
+    const Slot slot = Slot::Server(server);
+    if (!IsFreeToMove(server) || !cluster_.MachineOf(slot)->report.runs_workers()) return;
+    if (cluster_.config(cluster_.map.ShardsOf(server)[0]).primary().server() == server) return;
+    const PeerSites peers(cluster_, server);
+    PlanSaferPlace(server, peers, "all replicas of its shard were on machines that run workers",
+                   [&](MachineId id, Occupancy there) {
+                     return peers.Shelters(id, there) && peers.Near(id) <= peers.Near(Home(slot));
+                   });
   }
 
   // A server that is not free to move only keeps its place from being taken.
@@ -209,8 +256,8 @@ class Rebalancer::Round {
       if (cluster_.task(id).attempt().stalls() > 0) continue;
       Occupancy& here = left[Home(Slot::Worker(id))];
       // A new master has yet to see whether they wait.
-      const bool busy =
-          here.servers > 0 || (machine->busy_cores.measured() && !WorkersMostlyWait(*machine));
+      const bool busy = here.servers > 0 || here.threads > 1 ||
+                        (machine->busy_cores.measured() && !WorkersMostlyWait(*machine));
       if (!here.rationed() || !machine->heard || !busy ||
           !cluster_.Responsive(cluster_.workers[id]))
         continue;
@@ -264,12 +311,13 @@ class Rebalancer::Round {
 
   const Cluster& cluster_;
   const MachineSpeeds speeds_{cluster_};
-  const Needs needs_{cluster_.job};
+  const Needs needs_{cluster_.job, cluster_.draft};
   std::vector<Occupancy> occupancy_;
   std::vector<MachineId> for_servers_;
   std::vector<MachineId> for_workers_;
+  std::set<std::string> suspect_domains_;
   std::set<ShardId> moving_shards_;
-  std::set<ServerId> sheltered_;  // By this plan.
+  std::set<ServerId> made_safer_;  // By this plan.
   std::vector<PlannedMove> moves_;
 };
 

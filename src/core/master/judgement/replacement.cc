@@ -29,7 +29,7 @@ std::optional<Verdict> FailedReplica(const ServerView& server) {
 }
 
 // A job that has trained waits for a disk to be freed, as it would for an absent one.
-bool ShardsCanSpare(const Cluster& cluster, ServerId server) {
+bool ShardsCanWait(const Cluster& cluster, ServerId server) {
   return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
     const Members& in_sync = cluster.config(shard).in_sync();
     return in_sync.size() - (Contains(in_sync, cluster.Newest(server)) ? 1 : 0) >= 2 ||
@@ -228,7 +228,7 @@ bool AgentsAreStillArriving(const Cluster& cluster) {
     return true;
   }
   const bool enough = cores >= cluster.slots.size() && server_machines >= cluster.servers.size() &&
-                      worker_cores >= cluster.workers.size();
+                      worker_cores >= cluster.workers.size() * CoresOfWorker(cluster.job);
   const bool nearly_all =
       cluster.expected_agents > 0 && 10 * machines >= size_t{9} * cluster.expected_agents;
   // Among thousands, stragglers keep coming, and the job waits for the successors meanwhile.
@@ -297,11 +297,11 @@ bool BlamesMachine(const Cluster& cluster, Slot slot, const Verdict& verdict) {
 bool CrashedTooOften(const Cluster& cluster, Slot slot, const Verdict& verdict) {
   const bool started = cluster.phase() != pb::JobStatus::STARTING;
   const uint32_t limit = slot.is_server() && started ? kRunningServerCrashLimit : kCrashLimit;
-  // A bad disk costs the job one replica, and no more.
+  if (slot.is_server() && CanSpare(cluster, slot.id)) return false;
   const bool bad_machine =
       verdict.cause == pb::Replacement::DISK_FAILED || (slot.is_server() && verdict.never_ran);
   return cluster.attempt(slot).crashes() >= limit &&
-         !(bad_machine && ShardsCanSpare(cluster, slot.id));
+         !(bad_machine && ShardsCanWait(cluster, slot.id));
 }
 
 }  // namespace nightjar

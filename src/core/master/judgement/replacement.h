@@ -36,7 +36,8 @@ Duration LaunchDelay(const Cluster& cluster, Slot slot);
 bool IsOwnFault(const Cluster& cluster, Slot slot, const Verdict& verdict);
 // Whether the successor should avoid the machine.
 bool BlamesMachine(const Cluster& cluster, Slot slot, const Verdict& verdict);
-// Whether the slot has crashed so often without progress that the job should fail.
+// Whether the slot has crashed so often without progress that the job should fail. A server that
+// its shards can spare never has.
 bool CrashedTooOften(const Cluster& cluster, Slot slot, const Verdict& verdict);
 
 }  // namespace nightjar

@@ -32,7 +32,8 @@ std::string NeedsMachine(const Cluster& cluster, Slot slot) {
       "%s needs a machine with %d MiB of memory, four times that of disk, a port, and no other "
       "copy of its "
       "shards (agents: %d, copies of each shard: %d)",
-      slot.Name(), (Needs(cluster.job).server_memory >> 20) + 1, agents, cluster.job.replicas());
+      slot.Name(), (Needs(cluster.job, cluster.draft).server_memory >> 20) + 1, agents,
+      cluster.job.replicas());
 }
 
 // What keeps this attempt from working, if the master can see anything.

@@ -45,7 +45,10 @@ void Attempts::Replace(size_t scorers_wanted) {
   LeaveSlowMachine();
   if (gathering_) return;
   for (const PlannedMove& move : rebalancer_.Plan()) {
+    const bool changes_domain = cluster_.MachineOf(move.slot)->report.domain() !=
+                                cluster_.machines[move.to].report.domain();
     Apply(move.slot, Decision{{pb::Replacement::MOVED, move.evidence}, move.to});
+    if (move.slot.is_server() && changes_domain) state_.AwaitLinkTrial(move.slot.id);
   }
 }
 
@@ -116,6 +119,7 @@ void Attempts::LeaveSlowMachine() {
 void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   const pb::AttemptState& attempt = cluster_.attempt(slot);
   if (!attempt.has_machine()) return;
+  if (slot.is_server() && verdict.out_of_memory) state_.NoteOutgrown(attempt.machine());
   if (IsOwnFault(cluster_, slot, verdict)) {
     state_.CountCrash(slot);
     if (CrashedTooOften(cluster_, slot, verdict)) {

@@ -160,6 +160,14 @@ uint32_t Cluster::ReplicasWithout(ServerId server, Moment heard_since) const {
   return fewest;
 }
 
+bool CanSpare(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    return std::ranges::count_if(cluster.config(shard).in_sync(), [&](const pb::Member& member) {
+             return member.server() != server && cluster.IsCurrent(member);
+           }) >= 2;
+  });
+}
+
 bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
   const Members& in_sync = cluster.config(shard).in_sync();
   return std::any_of(in_sync.begin(), in_sync.end(), [&](const pb::Member& member) {

@@ -27,6 +27,7 @@ struct Verdict {
   std::optional<ServerId> cut_from;  // The server that it could not reach.
   bool in_export = false;            // That is where it stalled.
   bool never_ran = false;            // Its machine could not start the program.
+  bool out_of_memory = false;
 };
 
 // Nothing can be changed through it. StateEditor has the transitions.
@@ -119,6 +120,8 @@ inline uint64_t GrantCount(const pb::TaskState& task) {
   return task.first_sequence() + static_cast<uint64_t>(task.splits_size());
 }
 
+// Each of the server's shards has two other replicas in sync, and so commits without it.
+bool CanSpare(const Cluster& cluster, ServerId server);
 // Whether any in-sync replica of the shard reports on time.
 bool AnyMemberReports(const Cluster& cluster, ShardId shard);
 // The disk's machine reports, and still has the files.

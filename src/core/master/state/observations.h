@@ -72,6 +72,7 @@ struct MachineView : Contact {
 
   std::optional<Moment> trouble;     // When an attempt here last lost its disk or its peers.
   std::optional<ServerId> cut_from;  // Until its agent has reached that server.
+  std::optional<ServerId> trying;    // The server of its latest link trial.
   std::optional<Moment> disk_failed;
   std::array<std::optional<Moment>, 2> launch_failed;  // By role, until a launch works.
   bool ran_worker = false;                             // One has reported from here to this master.
@@ -115,6 +116,8 @@ struct ServerView : ProcessView {
   std::optional<Moment> disk_answered;      // To its agent, while its own write was overdue.
   Moment caught_up_more{};            // As a joiner, it last wrote something that a primary sent.
   std::optional<Moment> whole_since;  // In sync for all its shards.
+  // It was moved to another domain by choice, and no worker's agent has reached it there yet.
+  bool untried_by_workers = false;
 };
 
 // What the last review concluded about a shard that has no primary.

@@ -59,6 +59,17 @@ bool IsSpentDisk(const Cluster& cluster, MachineId machine, ServerId server) {
          });
 }
 
+// One that this machine should try to reach. The servers are dealt to the tasks in turn.
+std::optional<ServerId> UntriedServer(const Cluster& cluster, const MachineView& machine) {
+  for (const Slot slot : machine.listed) {
+    if (slot.is_server()) continue;
+    for (uint32_t id = slot.id; id < cluster.servers.size(); id += cluster.job.workers()) {
+      if (cluster.servers[id].untried_by_workers) return id;
+    }
+  }
+  return std::nullopt;
+}
+
 // In a job without input, a worker's cursors count whatever it likes.
 bool ExceedsGrants(const Cluster& cluster, TaskIndex id, uint64_t splits) {
   return !cluster.plan.splits.empty() && splits > GrantCount(cluster.saved_task(id));
@@ -227,12 +238,20 @@ void Reports::NoteMachine(MachineId id, pb::AgentReport report) {
   machine.report = std::move(report);
   CheckDisks(machine.report);
   if (machine.report.disk_answered()) NoteDiskAnswered(machine);
-  if (machine.report.link_answered()) machine.cut_from.reset();
-  if (machine.cut_from) outbox_.OrderLinkTrial(machine.connection, *machine.cut_from);
+  TryLinks(machine);
   NoteProcesses(id);
   for (const ServerId server : machine.report.server_disks()) {
     if (IsSpentDisk(cluster_, id, server)) outbox_.Discard(machine.connection, server);
   }
+}
+
+void Reports::TryLinks(MachineView& machine) {
+  if (machine.report.link_answered() && machine.trying) {
+    observed_.servers[*machine.trying].untried_by_workers = false;
+    if (machine.cut_from == machine.trying) machine.cut_from.reset();
+  }
+  machine.trying = machine.cut_from ? machine.cut_from : UntriedServer(cluster_, machine);
+  if (machine.trying) outbox_.OrderLinkTrial(machine.connection, *machine.trying);
 }
 
 void Reports::CheckDisks(const pb::AgentReport& report) {
@@ -386,6 +405,7 @@ void Reports::NotePrimary(const pb::ReplicaReport& replica) {
     shard.keys = replica.keys();
     shard.keys_at = now;
   }
+  state_.NoteShardBytes(replica);
   state_.CountRows(replica);
 }
 

@@ -40,6 +40,7 @@ class Reports {
   void Attach(MachineId id, ConnectionId connection);
   void SetSchedule(MachineView& machine);
   void NoteMachine(MachineId id, pb::AgentReport report);
+  void TryLinks(MachineView& machine);
   void NoteProcesses(MachineId id);
   void NoteProcess(MachineId id, const pb::ProcessReport& process);
   void CheckDisks(const pb::AgentReport& report);

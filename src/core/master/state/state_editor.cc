@@ -222,6 +222,8 @@ void StateEditor::ForgiveCrashes(Slot slot) {
   attempt(slot).clear_crashes();
   attempt(slot).clear_kills();
   attempt(slot).clear_stalls();
+  if (slot.is_server())
+    draft_.mutable_machines(static_cast<int>(attempt(slot).machine()))->clear_outgrown_memory();
 }
 
 void StateEditor::SetWhole(ServerId id, bool whole) {
@@ -247,6 +249,11 @@ bool StateEditor::NoteAgent(MachineId id, const pb::AgentReport& report) {
   }
   machine.set_cpu_seconds(std::max(machine.cpu_seconds(), report.cpu_seconds()));
   return restarted;
+}
+
+void StateEditor::NoteOutgrown(MachineId id) {
+  draft_.mutable_machines(static_cast<int>(id))
+      ->set_outgrown_memory(cluster_.machines[id].report.memory_bytes());
 }
 
 void StateEditor::BlameMachine(MachineId id, const Verdict& verdict) {
@@ -387,6 +394,12 @@ void StateEditor::FinishTask(TaskIndex id) {
 void StateEditor::RetireTask(TaskIndex id) {
   task(id).set_retired(true);
   RequestReview();
+}
+
+void StateEditor::NoteShardBytes(const pb::ReplicaReport& primary) {
+  uint64_t bytes = 0;
+  for (const pb::TableReport& table : primary.tables()) bytes += table.bytes();
+  shard(primary.shard()).set_bytes(bytes);
 }
 
 void StateEditor::CountRows(const pb::ReplicaReport& primary) {

@@ -71,6 +71,8 @@ class StateEditor {
   // Returns whether this is another incarnation of the agent than the last.
   bool NoteAgent(MachineId id, const pb::AgentReport& report);
   // New attempts avoid the machine for a while.
+  void AwaitLinkTrial(ServerId id) { observed_.servers[id].untried_by_workers = true; }
+  void NoteOutgrown(MachineId id);
   void BlameMachine(MachineId id, const Verdict& verdict);
   void NoteSlowMachine(MachineId id, double share) {
     observed_.machines[id].found_slow = cluster_.clock.now();
@@ -110,6 +112,7 @@ class StateEditor {
 
   // Figures for users. No decision depends on them, except on the counts of rows.
 
+  void NoteShardBytes(const pb::ReplicaReport& primary);
   void CountRows(const pb::ReplicaReport& primary);
   void AddDamagedExample(const std::string& example);
   void NoteStall(double seconds);

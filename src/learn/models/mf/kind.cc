@@ -1,5 +1,6 @@
 #include "learn/models/mf/kind.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
 
@@ -34,6 +35,14 @@ float DescribeRatings(std::span<const float> ratings, pb::JobSpec& job) {
   return squares > 0 ? static_cast<float>(std::sqrt(squares / count)) : 1;
 }
 
+// The matrix will have at least so many rows. An estimate could refuse a job that fits.
+uint64_t IdsInSample(const InputSurvey& input, size_t column) {
+  if (column >= input.sample.columns.size()) return 0;
+  std::vector<Feature> ids = input.sample.columns[column];
+  std::ranges::sort(ids);
+  return ids.size() - std::ranges::unique(ids).size();
+}
+
 std::optional<uint32_t> RankOfMf(const pb::JobSpec* job) {
   if (job == nullptr || job->model() != pb::JobSpec::MF) return std::nullopt;
   return job->matrices(kUserMatrix).width() - 1;
@@ -66,6 +75,7 @@ absl::Status AddFactors(const ModelRequest& request, pb::JobSpec& job) {
     matrix.add_columns(id);
     matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
     matrix.set_width(1 + rank);
+    matrix.set_expected_rows(IdsInSample(input, id));
     matrix.set_bias_values(1);
     matrix.set_learning_rate(options.learning_rate.value_or(0.4F * std::sqrt(scale)));
     matrix.set_beta(kBetaOfDeviation * scale);
