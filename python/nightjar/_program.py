@@ -27,6 +27,11 @@ def join() -> _core.Task:
 
     Import the program's own modules first: only those that are loaded count as its version.
     """
+    return _core.join(program_digests())
+
+
+def program_digests() -> dict[str, int]:
+    """A digest of the script, and of each of its own modules that are loaded."""
     frames = [frame for frame, _ in traceback.walk_stack(inspect.currentframe())]
     callers = [frame.f_globals for frame in frames]
     # Under a runner such as cProfile, the script is the innermost code that is named __main__.
@@ -47,7 +52,7 @@ def join() -> _core.Task:
                 digest = _digest(spec.loader.get_data(spec.origin))
                 files.setdefault(f"module {spec.name}", set()).add(digest)
     # Files that were loaded by their paths may share a name.
-    return _core.join({name: sum(digests) % 2**64 for name, digests in files.items()})
+    return {name: sum(digests) % 2**64 for name, digests in files.items()}
 
 
 def _loaded_specs() -> list[Any]:

@@ -92,6 +92,7 @@ inline Array<Key> ToKeys(const py::object& object) {
 void BindTypes(py::module_& module);
 void BindTask(py::module_& module);
 void BindModel(py::module_& module);
+void BindTorch(py::module_& module);
 
 // Raises what a signal's handler raises, such as KeyboardInterrupt. Takes the GIL.
 inline void CheckSignals() {

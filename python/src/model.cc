@@ -1,6 +1,5 @@
 // Scoring an exported model in this process.
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/ascii.h>
 #include <pybind11/stl/filesystem.h>
 
 #include <charconv>
@@ -13,6 +12,7 @@
 #include "io/os/logins.h"
 #include "learn/client/throwing.h"
 #include "named_values.h"
+#include "scored_files.h"
 #include "serving/predict/live_model.h"
 #include "serving/predict/score_files.h"
 
@@ -149,34 +149,8 @@ void ParseLines(std::string_view text, std::vector<float>& numbers) {
   }
 }
 
-// What the options --columns, --header and --quote say on the command line.
-pb::InputSpec ReadingOf(const std::optional<std::vector<std::string>>& columns,
-                        const std::optional<std::variant<std::string, bool>>& header,
-                        const std::optional<std::string>& quote) {
-  pb::InputSpec reading;
-  if (columns) reading.mutable_field_names()->Add(columns->begin(), columns->end());
-  if (header) {
-    const std::string* word = std::get_if<std::string>(&*header);
-    if (word != nullptr && *word != "yes" && *word != "no") {
-      throw py::value_error("header must be True, False, 'yes' or 'no'");
-    }
-    const bool has_one = word != nullptr ? *word == "yes" : std::get<bool>(*header);
-    reading.mutable_dialect()->set_header(has_one ? pb::Dialect::YES : pb::Dialect::NO);
-  }
-  if (quote) {
-    pb::Dialect::Quote parsed{};
-    if (!pb::Dialect::Quote_Parse(absl::AsciiStrToUpper(*quote), &parsed)) {
-      throw py::value_error("quote must be 'double', 'backslash', 'escaped' or 'none'");
-    }
-    reading.mutable_dialect()->set_quote(parsed);
-    reading.mutable_dialect()->set_quote_given(true);
-  }
-  return reading;
-}
-
 // The files are read on other threads, while this one watches for Ctrl-C.
-Array<float> PredictPaths(LoadedModel& loaded, const std::vector<Path>& paths,
-                          const pb::InputSpec& reading) {
+Array<float> PredictPaths(LoadedModel& loaded, const ScoredFiles& files) {
   std::vector<float> predictions;
   {
     const WithoutGil gil;
@@ -184,12 +158,10 @@ Array<float> PredictPaths(LoadedModel& loaded, const std::vector<Path>& paths,
     const auto score = [&](const Model& model) {
       const StoppableStorage stoppable(interrupt.get_token());
       predictions.clear();
-      return PredictFiles(model, {.paths = {paths.begin(), paths.end()}, .reading = reading},
-                          [&](std::string_view lines) {
-                            ParseLines(lines, predictions);
-                            return interrupt.stop_requested() ? absl::CancelledError()
-                                                              : absl::OkStatus();
-                          });
+      return PredictFiles(model, files, [&](std::string_view lines) {
+        ParseLines(lines, predictions);
+        return interrupt.stop_requested() ? absl::CancelledError() : absl::OkStatus();
+      });
     };
     auto done = std::async(std::launch::async, [&] { return loaded.live->ScoreFiles(score); });
     const absl::Cleanup stop = [&] { interrupt.request_stop(); };
@@ -202,29 +174,21 @@ Array<float> PredictPaths(LoadedModel& loaded, const std::vector<Path>& paths,
   return ToArray(std::move(predictions));
 }
 
-Array<float> Predict(LoadedModel& loaded, const py::object& data,
-                     const std::optional<std::vector<std::string>>& columns,
-                     const std::optional<std::variant<std::string, bool>>& header,
-                     const std::optional<std::string>& quote) {
+Array<float> Predict(LoadedModel& loaded, const py::object& data, const FileColumns& columns,
+                     const FileHeader& header, const std::optional<std::string>& quote) {
   loaded.WarnIfStale();
   const bool has_values = TypeHas(data, "tocsr") || NamedValues::Takes(data);
   if ((columns || header || quote) && (has_values || py::isinstance<EncodedRows>(data))) {
-    throw py::type_error("columns, header and quote are only for files");
+    throw py::type_error(kOnlyForFiles);
   }
   if (has_values) return PredictValues(loaded, data);
   if (py::isinstance<EncodedRows>(data)) {
     return PredictRows(*loaded.live->current(), data.cast<const EncodedRows&>());
   }
-  try {
-    const bool is_one = py::isinstance<py::str>(data) || !py::isinstance<py::sequence>(data);
-    return PredictPaths(loaded,
-                        is_one ? std::vector{data.cast<Path>()} : data.cast<std::vector<Path>>(),
-                        ReadingOf(columns, header, quote));
-  } catch (const py::cast_error&) {
-    throw py::type_error(
-        "predict takes paths, a dict of columns, a data frame, an Arrow table, a sparse matrix or "
-        "Rows");
-  }
+  if (const auto files = FilesOf(data, columns, header, quote)) return PredictPaths(loaded, *files);
+  throw py::type_error(
+      "predict takes paths, a dict of columns, a data frame, an Arrow table, a sparse matrix or "
+      "Rows");
 }
 
 EncodedRows Encode(LoadedModel& loaded, const py::object& data) {

@@ -9,4 +9,5 @@ PYBIND11_MODULE(_core, module) {
   nightjar::python::BindTypes(module);
   nightjar::python::BindTask(module);
   nightjar::python::BindModel(module);
+  nightjar::python::BindTorch(module);
 }

@@ -3,12 +3,15 @@
 namespace nightjar {
 namespace {
 
+bool RunsProgram(const pb::JobSpec& job) {
+  return job.model() == pb::JobSpec::CUSTOM || job.model() == pb::JobSpec::TORCH;
+}
+
 // Only Criteo's rows have a known width. docs/reference/sizing.md has the measurements.
 uint64_t WorkerBytes(const pb::JobSpec& job) {
   constexpr uint64_t kWithoutRows = uint64_t{34} << 20;
   constexpr uint64_t kPerCriteoRow = 358;
-  const bool is_known =
-      job.model() != pb::JobSpec::CUSTOM && job.input().format() == pb::InputSpec::CRITEO;
+  const bool is_known = !RunsProgram(job) && job.input().format() == pb::InputSpec::CRITEO;
   return is_known ? kWithoutRows + kPerCriteoRow * job.step_rows() : 0;
 }
 
@@ -31,7 +34,7 @@ pb::JobShape ShapeOf(const pb::JobSpec& job) {
   shape.set_step_rows(job.step_rows());
   shape.set_report_interval_ms(job.report_interval_ms());
   shape.set_snapshot_log_bytes(job.snapshot_log_bytes());
-  shape.set_custom_worker(job.model() == pb::JobSpec::CUSTOM);
+  shape.set_custom_worker(RunsProgram(job));
   shape.set_reads_files(job.inputs().files() > 0);
   shape.set_max_damaged_share(job.input().max_damaged_share());
   shape.set_threads(job.threads());

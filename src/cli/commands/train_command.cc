@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "cli/commands/commands.h"
+#include "cli/commands/describe_module.h"
 #include "cli/commands/train.h"
 #include "cli/roles/spawn.h"
 #include "cli/submit/input_options.h"
@@ -53,6 +54,9 @@ absl::Status ParseAndTrain(const TrainArguments& arguments, WorkerKind worker_ki
         request.store.empty() ? "name the worker: nightjar run JOB.toml -- PROGRAM..."
                               : "with --store, name the worker to each agent instead: an agent "
                                 "never runs a command that is sent to it");
+  }
+  if (request.job.model == pb::JobSpec::TORCH) {
+    NJ_RETURN_IF_ERROR(DescribeModule(arguments.program, request));
   }
   request.replayed = arguments.replayed;
   return Train(request, arguments.program, guard);

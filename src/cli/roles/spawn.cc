@@ -31,7 +31,7 @@ std::vector<char*> Pointers(std::vector<std::string>& strings) {
 }
 
 std::vector<std::string> Environment(const SpawnSpec& spec) {
-  std::vector<std::string> variables;
+  std::vector<std::string> variables = spec.variables;
   // The C library reads these only as a program starts. It asks for huge pages only when its first
   // arena grows by at least one. The user's own settings come later, and so prevail.
   std::string tunables = spec.huge_pages ? "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:"

@@ -18,6 +18,7 @@ struct SpawnSpec {
   int channel = -1;           // Becomes its agent channel.
   int held = -1;              // Stays open in it.
   bool huge_pages = false;    // For its heap, which then costs far fewer faults and TLB misses.
+  std::vector<std::string> variables = {};  // NAME=VALUE, added to our environment.
 };
 
 // Runs this program's `command`, even if its file has since been replaced.

@@ -29,6 +29,9 @@ constexpr uint32_t kMostInLockstep = 8;          // With more workers, turns all
 constexpr uint32_t kManyWorkers = 64;
 constexpr uint32_t kCustomStepRows = 4096;
 
+// A PyTorch program is a custom worker too, but the built-in trainer makes its steps.
+bool HasOwnLoop(pb::JobSpec::Model model) { return model == pb::JobSpec::CUSTOM; }
+
 absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format) {
   const ModelKind& kind = KindOf(options.model);
   NJ_RETURN_IF_ERROR(kind.CheckFormat(format));
@@ -54,7 +57,7 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   if (options.latest_level.value_or(false) && !kind.traits().has_day_levels) {
     return absl::InvalidArgumentError("--level is for --model lr, fm and deep");
   }
-  if (!HasCustomWorker(options.model) && options.step_rows > kMaxStepRows) {
+  if (!HasOwnLoop(options.model) && options.step_rows > kMaxStepRows) {
     return absl::InvalidArgumentError(absl::StrCat("--step-rows is at most ", kMaxStepRows));
   }
   return absl::OkStatus();
@@ -134,7 +137,7 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
 // flight to keep the workers busy, and each worker should have a few, in memory that it can spare.
 uint32_t DefaultStepRows(const pb::JobSpec& job, const InputSurvey& input, const Capacity& capacity,
                          uint64_t rows_in_flight) {
-  if (HasCustomWorker(job.model())) return kCustomStepRows;
+  if (HasOwnLoop(job.model())) return kCustomStepRows;
   if (KindOf(job.model()).traits().has_network)
     return NetworkStepRows(rows_in_flight, job.workers());
   constexpr uint64_t kFewestTurns = 10;
@@ -185,7 +188,7 @@ void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capa
   job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
   // The bias averages over the rows in flight. With fewer, a tiny night would throw a model's off.
   const uint64_t in_flight = std::max(wanted, kWindowsInTrip * kLeastStepRows);
-  if (HasCustomWorker(job.model()) || lockstep || RowsInFlight(job) <= in_flight) return;
+  if (HasOwnLoop(job.model()) || lockstep || RowsInFlight(job) <= in_flight) return;
   job.set_rows_in_flight(std::max<uint64_t>(in_flight, job.step_rows()));
   // A window closes with the step that fills it, which on average reaches half a step beyond.
   const uint64_t overshoot = std::min<uint64_t>(job.step_rows(), window) / 2;
@@ -200,7 +203,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   job.set_model(options.model);
   *job.mutable_input() = input.spec;
   job.set_latest_level(options.latest_level.value_or(false));
-  job.set_seed(options.seed.value_or(1));
+  job.set_seed(options.seed.value_or(kDefaultSeed));
   job.mutable_series()->set_rows(previous == nullptr ? 0 : previous->series().rows());
   const ModelKind& kind = KindOf(options.model);
   job.set_epochs(

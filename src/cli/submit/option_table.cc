@@ -319,8 +319,6 @@ absl::Status CheckModel(const JobOptions& job) {
   NJ_RETURN_IF_ERROR(Require(!job.out.empty(), "--out is required"));
   NJ_RETURN_IF_ERROR(Require(job.matrix_tables.empty() || !(job.weights || job.matrices),
                              "give either [[matrix]] tables or --weights and --matrices"));
-  NJ_RETURN_IF_ERROR(Require(!HasCustomWorker(job.model) || !job.matrix_tables.empty(),
-                             "a custom worker needs [[matrix]] tables in its job file"));
   NJ_RETURN_IF_ERROR(Require(KindOf(job.model).traits().score || job.eval.empty(),
                              "counts cannot be scored: leave out --eval"));
   return Require(!(job.max_loss || job.no_worse) || !job.eval.empty(),
@@ -426,7 +424,8 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   }
   if (worker_kind == WorkerKind::kCustom) {
     NJ_RETURN_IF_ERROR(Require(!given("model"), "a custom worker takes no --model"));
-    request.job.model = pb::JobSpec::CUSTOM;
+    request.job.model =
+        request.job.matrix_tables.empty() ? pb::JobSpec::TORCH : pb::JobSpec::CUSTOM;
   } else if (worker_kind == WorkerKind::kBuiltIn && !job_file.empty() &&
              !request.job.matrix_tables.empty()) {
     NJ_RETURN_IF_ERROR(

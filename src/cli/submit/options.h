@@ -12,6 +12,8 @@
 
 namespace nightjar {
 
+constexpr uint64_t kDefaultSeed = 1;
+
 struct JobOptions : ModelChoices {
   std::vector<std::string> data;  // Absolute paths or URLs, like `eval`, `out` and `init`.
   std::vector<std::string> eval;
@@ -20,6 +22,7 @@ struct JobOptions : ModelChoices {
   pb::JobSpec::Model model = pb::JobSpec::LR;  // MF when the format is `ratings`, unless given.
   std::string out;
   std::string init;
+  std::string initial_values;    // Of `module`: see registry/model_io/initial_values.h.
   bool first_night = false;      // `init` named `out`, and was dropped since that held no model.
   std::optional<uint32_t> keep;  // Earlier versions in `out`.
 

@@ -33,6 +33,7 @@
 #include "learn/models/model_kind.h"
 #include "registry/gate/gate.h"
 #include "registry/model_io/export.h"
+#include "registry/model_io/initial_values.h"
 #include "registry/model_io/manifest.h"
 #include "registry/model_io/probe.h"
 #include "registry/model_io/versions.h"
@@ -370,6 +371,9 @@ class Submitter {
     NJ_RETURN_IF_ERROR(admitted);
     const std::string uncompared = night_->DescribeUncompared(job);
     NJ_RETURN_IF_ERROR(std::move(*night_).Record(job));
+    if (job.has_module() && job.init().empty()) {
+      NJ_RETURN_IF_ERROR(WriteInitialValues(request_.job.initial_values, job));
+    }
     pb::JobRecord record;
     *record.mutable_spec() = job;
     record.set_submitted_unix_ms(started_unix_ms_);

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "data/input/encode/raw_numbers.h"
 #include "learn/client/worker.h"
 
 namespace nightjar {
@@ -23,7 +24,8 @@ struct Task::State {
   std::shared_ptr<Worker> worker;
   JobInfo job;
   StepBuilder step;
-  pb::InputSpec input = worker->job().input();  // As this task reads it.
+  // As this task reads it.
+  pb::InputSpec input = WithNumbersOf(worker->job().module(), worker->job().input());
   std::shared_ptr<Pace> pace = std::make_shared<Pace>();
   std::shared_ptr<FedSteps> fed = std::make_shared<FedSteps>();
   // By URL, for files that are granted whole: whether it is an archive or Parquet.

@@ -36,6 +36,7 @@ struct ModelChoices {
   std::optional<uint64_t> weights;
   std::optional<uint32_t> matrices;
   std::vector<MatrixOptions> matrix_tables;  // If given, `weights` and `matrices` are not.
+  pb::ModuleSpec module;                     // As a PyTorch program has described it.
   std::optional<uint32_t> rank;
   std::optional<uint32_t> width;
   std::vector<uint32_t> layers;

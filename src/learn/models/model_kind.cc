@@ -10,6 +10,7 @@
 #include "learn/models/fm/kind.h"
 #include "learn/models/lr/kind.h"
 #include "learn/models/mf/kind.h"
+#include "learn/models/torch/kind.h"
 
 namespace nightjar {
 namespace {
@@ -44,7 +45,7 @@ const ModelKind& KindOf(pb::JobSpec::Model model) {
   for (const auto& [listed, kind] : kBuiltIn) {
     if (listed == model) return kind();
   }
-  return CustomKind();
+  return model == pb::JobSpec::TORCH ? TorchKind() : CustomKind();
 }
 
 std::vector<pb::JobSpec::Model> BuiltInModels() {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "data/input/encode/column_encoder.h"
+#include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/sampler.h"
 #include "data/input/read/split_reader.h"
 #include "io/blob/parallel.h"
@@ -18,19 +19,24 @@ constexpr uint64_t kComparedAtOnce = 8192;
 // Reads the compared records: short runs, evenly spaced.
 class ComparedReader {
  public:
-  ComparedReader(const pb::InputSpec& spec, const pb::Baseline& baseline)
-      : reader_(spec, baseline.rows()), skipped_for_each_(baseline.skipped_for_each()) {}
+  ComparedReader(const pb::JobSpec& job, const pb::Baseline& baseline)
+      : spec_(WithNumbersOf(job.module(), job.input())),
+        reader_(spec_, baseline.rows()),
+        skipped_for_each_(baseline.skipped_for_each()) {}
 
   absl::StatusOr<uint64_t> Read(Rows& rows) {
     const uint64_t run = skipped_for_each_ == 0 ? kComparedAtOnce : kSpacedRun;
     if (reader_.position() > 0) NJ_RETURN_IF_ERROR(reader_.Skip(run * skipped_for_each_).status());
-    return reader_.Read(run, rows);
+    NJ_ASSIGN_OR_RETURN(const uint64_t records, reader_.Read(run, rows));
+    SplitOffNumbers(spec_, rows);
+    return records;
   }
   std::span<const DamagedRecord> damaged() const { return reader_.damaged(); }
 
  private:
   static constexpr uint64_t kSpacedRun = 1024;
 
+  const pb::InputSpec spec_;
   SplitReader reader_;
   const uint64_t skipped_for_each_;
 };
@@ -52,8 +58,8 @@ std::vector<int64_t> RowsOfRecords(const ComparedReader& reader, const Rows& row
 absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, EarlierWeights& baseline,
                                          const RowScorer& score) {
   const ScoreType type = KindOf(job.model()).traits().score.value();
-  ComparedReader reader(job.input(), job.baseline());
-  ComparedReader old_reader(job.baseline().model().job().input(), job.baseline());
+  ComparedReader reader(job, job.baseline());
+  ComparedReader old_reader(job.baseline().model().job(), job.baseline());
   std::vector<PairedRow> pairs;
   for (Rows rows, old_rows;; rows.clear(), old_rows.clear()) {
     NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(rows));
@@ -77,7 +83,7 @@ absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, EarlierWeights&
 
 absl::Status NoteComparedKeys(const pb::Baseline& baseline, EarlierWeights& weights,
                               const std::stop_token& stop) {
-  ComparedReader reader(baseline.model().job().input(), baseline);
+  ComparedReader reader(baseline.model().job(), baseline);
   for (Rows rows; !stop.stop_requested(); rows.clear()) {
     NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(rows));
     if (records == 0) return absl::OkStatus();

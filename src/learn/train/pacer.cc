@@ -49,6 +49,12 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
       std::ceil(std::min({fair, timely, kMostGrowth * static_cast<double>(quota_)})));
 }
 
+size_t Pacer::round_quota() const {
+  size_t rows = step_rows_;
+  while (3 * rows > 4 * quota_) rows /= 2;
+  return rows;
+}
+
 uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {
   const StepNumber behind = pace.mean_steps - std::min(pace.mean_steps, step);
   return static_cast<uint32_t>(std::min<StepNumber>(behind, staleness));

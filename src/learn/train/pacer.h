@@ -25,6 +25,9 @@ class Pacer {
       : step_rows_(step_rows), workers_(workers), quota_(std::min(step_rows, kFirstQuota)) {}
 
   size_t quota() const { return quota_; }
+  // The nearest of the whole step, its half, its quarter and so on. PyTorch compiles its kernels
+  // anew for each number of rows, which takes longer than a step.
+  size_t round_quota() const;
   // It would fall behind the average worker even if it never had to wait.
   bool slow() const { return slow_; }
   // For sudden trouble, such as input that slows to a trickle. Ending the step early keeps this

@@ -93,6 +93,13 @@ TEST(Pacer, DeadlineStaysShortWhileNoRowsAreSaved) {
 
 TEST(Pacer, StepsHaveAFloor) { EXPECT_EQ(SettledQuota(1ms, 16ms), kRows / 16); }
 
+TEST(Pacer, ARoundQuotaHalvesTheWholeStep) {
+  EXPECT_EQ(Pacer(1250, kWorkers).round_quota(), 1250);
+  ASSERT_EQ(Pacer(120'000, kWorkers).quota(), 32'768);
+  EXPECT_EQ(Pacer(120'000, kWorkers).round_quota(), 30'000);
+  EXPECT_EQ(Pacer(80'000, kWorkers).round_quota(), 40'000);
+}
+
 TEST(Pacer, OnlyATaskBelowTheMeanSkipsAndNeverBeyondTheBound) {
   EXPECT_EQ(StepsBehind(10, {.mean_steps = 9}, 3), 0);
   EXPECT_EQ(StepsBehind(10, {.mean_steps = 10}, 3), 0);

@@ -220,7 +220,8 @@ class Trainer {
   }
 
   bool Fill(Feed& feed, Step& step) {
-    if (!feed.BeginStep(pacer_.quota(), pacer_.deadline())) return false;
+    const size_t quota = job_.has_module() ? pacer_.round_quota() : pacer_.quota();
+    if (!feed.BeginStep(quota, pacer_.deadline())) return false;
     const Spending numbering(Activity::kNumbering);
     step.batch->Clear();
     step.labels = {};

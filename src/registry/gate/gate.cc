@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "job/label_totals.h"
+#include "job/module.h"
 #include "registry/gate/hours.h"
 #include "registry/gate/input_checks.h"
 #include "registry/gate/model_checks.h"
@@ -112,7 +113,11 @@ void FindParent(const KnownModels& models, const pb::JobSpec& job, const InputSu
 absl::StatusOr<bool> CanScore(const KnownModels& models, const pb::JobSpec& previous,
                               const pb::JobSpec& job, const pb::Split& split) {
   constexpr uint64_t kRows = 200;
-  if (!PredictSameThing(models, previous, job) || !models.accepts(previous)) return false;
+  // Tonight's program scores an earlier module's weights, if they fit its own.
+  const bool has_scorer = previous.has_module() && job.has_module()
+                              ? !ModuleChange(previous.module(), job.module())
+                              : models.accepts(previous);
+  if (!PredictSameThing(models, previous, job) || !has_scorer) return false;
   SplitReader reader(job.input(), split);
   Rows rows;
   while (rows.size() < kRows) {  // Damaged lines show nothing.
@@ -248,7 +253,12 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
   if (!models.score_type(job)) return absl::OkStatus();
   // A custom worker scores only held-out rows, and only with its own job's weights.
   const bool custom = job.model() == pb::JobSpec::CUSTOM;
-  if (custom && job.no_worse() && in_out && in_out->loss) plan.set_recorded_loss(*in_out->loss);
+  // A fault in a module's new code would spoil the previous model's scores too.
+  const bool other_code = in_out && in_out->job().has_module() &&
+                          in_out->job().module().program() != job.module().program();
+  if ((custom || other_code) && job.no_worse() && in_out && in_out->loss) {
+    plan.set_recorded_loss(*in_out->loss);
+  }
   if (train.files.empty()) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> in_init,
                       job.init() == job.out() ? in_out : ModelIn(job.init()));

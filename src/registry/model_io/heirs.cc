@@ -45,7 +45,8 @@ std::vector<Key> MovedRows(const pb::JobSpec& old, const pb::JobSpec& job, int m
 }
 
 float GradientGrowth(const pb::JobSpec& old, const pb::JobSpec& job) {
-  if (job.model() == pb::JobSpec::DEEP) return 1;  // Its workers divide by the unit.
+  // A network's workers divide by the unit.
+  if (job.model() == pb::JobSpec::DEEP || job.has_module()) return 1;
   const float before = old.series().weight_unit();
   const float now = job.series().weight_unit();
   return before > 0 && now > 0 ? now / before : 1;

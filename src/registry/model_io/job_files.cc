@@ -34,6 +34,10 @@ std::string InputHistoryUrl(const std::string& folder, const pb::JobSpec& job) {
   return InVersions(folder, InputHistoryName(job));
 }
 
+std::string InitialValuesUrl(const pb::JobSpec& job) {
+  return InVersions(job.out(), JobPrefix(job) + "initial.values");
+}
+
 std::string VerdictUrl(const pb::JobSpec& job) {
   return InVersions(job.out(), JobPrefix(job) + "repeated.inputs");
 }
@@ -52,7 +56,7 @@ std::optional<FolderFile> ParseFolderFile(const std::string& name) {
   static const std::regex kName(
       R"((\d+)-(\w+)-(?:(shard\d+-server\d+-attempt\d+(?:-[0-9a-f]{16})?\.(?:weights|state)))"
       R"(|(trained\.inputs)|(repeated\.inputs)|from-(\w+)\.hold|run(\d{1,9})\.withdrawn)"
-      R"(|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
+      R"(|initial\.values|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
       R"(|from\d+\.pieces?|probe|previous|sampled|parent\.(?:weights|state|json))))");
   constexpr int kFirstKind = 3;
   const std::string whole = WithoutDraftMarks(name);

@@ -15,6 +15,9 @@ std::string JobPrefix(const pb::JobSpec& job);
 std::string InputHistoryName(const pb::JobSpec& job);
 std::string InputHistoryUrl(const std::string& folder, const pb::JobSpec& job);
 
+// See initial_values.h.
+std::string InitialValuesUrl(const pb::JobSpec& job);
+
 // Where its master says that its rows were repeats.
 std::string VerdictUrl(const pb::JobSpec& job);
 

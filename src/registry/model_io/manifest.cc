@@ -47,7 +47,8 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
     return matrix.rule() > pb::MatrixSpec::WINDOW_ADAGRAD ||
            (matrix.init_scale() > 0 && job.model() != pb::JobSpec::MF);
   };
-  const bool is_misread = job.input().distinct_items() || job.input().sums_repeats() ||
+  const bool is_misread = job.has_module() || job.input().distinct_items() ||
+                          job.input().sums_repeats() ||
                           std::ranges::any_of(job.averages().columns(), has_levels) ||
                           std::ranges::any_of(job.input().encodings(), keeps_fractions) ||
                           std::ranges::any_of(job.input().encodings(), has_grown) ||
@@ -69,7 +70,7 @@ Json IndexToJson(const pb::ModelIndex& index) {
                             "highest_rating", "factor_l2", "input", "matrices"}) {
     kept[field] = job[field];
   }
-  for (const char* field : {"averages", "series"}) {
+  for (const char* field : {"averages", "series", "module"}) {
     if (job.contains(field)) kept[field] = job[field];
   }
   if (index.job().cross_layers() > 0) kept["cross_layers"] = job["cross_layers"];

@@ -8,6 +8,7 @@
 #include "job/shape.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/heirs.h"
+#include "registry/model_io/initial_values.h"
 #include "registry/model_io/manifest.h"
 #include "registry/model_io/model_folder.h"
 #include "registry/model_io/parent.h"
@@ -124,6 +125,9 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
     values[0] = bias;
     const RowBatch row{kBiasMatrix, {&kBiasKey, 1}, AsBytes<float>(values)};
     NJ_RETURN_IF_ERROR(weights->Import(Plane::kValues, row));
+  }
+  if (job.has_module() && job.init().empty()) {
+    NJ_RETURN_IF_ERROR(ImportInitialValues(job, shard, *weights));
   }
   if (job.init().empty()) return weights;
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadParent(job));

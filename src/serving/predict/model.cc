@@ -95,6 +95,10 @@ absl::StatusOr<std::vector<ServedMatrix>> LoadMatrices(const std::string& url,
 }  // namespace
 
 absl::Status CheckPredicts(const pb::JobSpec& job) {
+  if (job.has_module()) {
+    return absl::InvalidArgumentError(
+        "only its own code can score a PyTorch module: see nightjar.torch.load");
+  }
   const auto holds_floats = [&](const pb::MatrixSpec& matrix) {
     return matrix.rule() != pb::MatrixSpec::INTEGER_SUM &&
            (!matrix.bfloat16() || job.model() == pb::JobSpec::DEEP);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "data/input/encode/column_encoder.h"
+#include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/planner.h"
 #include "learn/models/model_kind.h"
 #include "serving/predict/scorer.h"
@@ -25,6 +26,16 @@ void WantWeights(const pb::JobSpec& job, const Rows& rows, Batch& batch, KeyFilt
 
 absl::Status OrderedScan::Plan(const pb::JobSpec& job, const ScoredFiles& files) {
   NJ_RETURN_IF_ERROR(CheckPredicts(job));
+  return PlanSplits(job, files);
+}
+
+absl::Status OrderedScan::PlanForModule(const pb::JobSpec& job, const ScoredFiles& files) {
+  NJ_RETURN_IF_ERROR(PlanSplits(job, files));
+  spec_ = WithNumbersOf(job.module(), spec_);
+  return absl::OkStatus();
+}
+
+absl::Status OrderedScan::PlanSplits(const pb::JobSpec& job, const ScoredFiles& files) {
   pb::InputSpec spec = job.input();
   if (!kept_.empty() && spec.format() == pb::InputSpec::LIBSVM) {
     return absl::InvalidArgumentError("--by names a column, and libsvm input has none");
@@ -88,6 +99,7 @@ absl::StatusOr<uint64_t> OrderedScan::ReadBatch(SplitReader& reader, uint64_t re
   const auto texts = batch.rows.columns.begin() + first_text_;
   batch.texts.assign(texts, texts + texts_);
   batch.rows.columns.erase(texts, texts + texts_);
+  SplitOffNumbers(spec_, batch.rows);
   batch.damaged.assign(reader.damaged().begin(), reader.damaged().end());
   return count;
 }

@@ -33,6 +33,8 @@ class OrderedScan {
       : labels_(labels), kept_(std::move(kept)) {}
 
   absl::Status Plan(const pb::JobSpec& job, const ScoredFiles& files);
+  // Likewise for a PyTorch module, whose caller scores the rows. They have its raw numbers.
+  absl::Status PlanForModule(const pb::JobSpec& job, const ScoredFiles& files);
   // After Plan: keeps the text of each of the model's columns but the crosses.
   void KeepAllTexts();
 
@@ -55,6 +57,7 @@ class OrderedScan {
   absl::Status AwaitEarlierSplits(size_t split);
 
  private:
+  absl::Status PlanSplits(const pb::JobSpec& job, const ScoredFiles& files);
   // Without a separator, a list that the file stores as one stays packed.
   void KeepText(const std::string& source, bool optional, const std::string& list_separator);
   absl::Status ReadQuietly(size_t split, const Visit& visit) const;

@@ -36,6 +36,13 @@ constexpr uint64_t kOtherValues = UINT64_MAX;
   return text;
 }
 
+std::optional<Feature> EncodeRawLabel(std::string_view text) {
+  std::optional<double> label = ParseNumber(text, kMaxBucketedNumber);
+  if (!label) label = ParseFlag(text);
+  if (!label && !IsMissingNumber(WithoutSpaces(text))) return std::nullopt;
+  return std::bit_cast<Feature>(label.value_or(NAN));
+}
+
 // A cross of lists has the product of their lengths.
 constexpr size_t kMostCrossedItems = 1 << 16;
 
@@ -110,6 +117,7 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       return EncodeItemCount(items);
     }
     case ColumnEncoding::TEXT: {
+      if (encoding_.raw_label()) return EncodeRawLabel(text);
       if (encoding_.raw_number()) {
         return std::bit_cast<Feature>(ReadNumber(text, encoding_.comma()).value_or(NAN));
       }
@@ -216,7 +224,8 @@ void ColumnEncoder::EncodeCross(const Rows& rows, std::vector<Feature>& out) con
 
 std::string ColumnEncoder::Fault(std::string_view text) const {
   const std::string place = absl::StrCat("in column ", source(), ",");
-  if (type() == ColumnEncoding::NUMBER) return BadNumber(place, text, kMaxBucketedNumber);
+  if (type() == ColumnEncoding::NUMBER || encoding_.raw_label())
+    return BadNumber(place, text, kMaxBucketedNumber);
   if (type() == ColumnEncoding::FLAG) {
     return absl::StrCat(place, " ", Excerpt(text), " is neither true nor false");
   }

@@ -24,6 +24,19 @@ pb::InputSpec WithRawNumbers(pb::InputSpec spec) {
   return spec;
 }
 
+pb::InputSpec WithNumbersOf(const pb::ModuleSpec& module, const pb::InputSpec& spec) {
+  return module.numbers().empty() ? spec : WithRawNumbers(spec);
+}
+
+pb::InputSpec WithLabelsOf(const pb::ModuleSpec& module, pb::InputSpec spec) {
+  for (const std::string& label : module.labels()) {
+    const int column = AddTextColumn(label, /*optional=*/false, spec);
+    spec.mutable_encodings(column)->set_raw_number(true);
+    spec.mutable_encodings(column)->set_raw_label(true);
+  }
+  return spec;
+}
+
 void SplitOffNumbers(const pb::InputSpec& spec, Rows& rows) {
   const auto count = std::ranges::count_if(spec.encodings(), &pb::ColumnEncoding::raw_number);
   rows.numbers.resize(count);

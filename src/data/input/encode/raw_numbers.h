@@ -12,6 +12,11 @@ std::vector<std::string> NumericColumns(const pb::InputSpec& spec);
 // A spec whose rows have one more column for each of those.
 pb::InputSpec WithRawNumbers(pb::InputSpec spec);
 
+// Likewise, but only if a PyTorch module reads any, since that slows parsing.
+pb::InputSpec WithNumbersOf(const pb::ModuleSpec& module, const pb::InputSpec& spec);
+// Adds one for each of the module's further labels, after any others.
+pb::InputSpec WithLabelsOf(const pb::ModuleSpec& module, pb::InputSpec spec);
+
 // Moves those columns to `rows.numbers`. `spec` is the one that they were read with.
 void SplitOffNumbers(const pb::InputSpec& spec, Rows& rows);
 

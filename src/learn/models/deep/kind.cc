@@ -94,10 +94,7 @@ void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
                           ? EmbeddingsInRow(request.input) * static_cast<float>(EmbeddingWidth(job))
                           : static_cast<float>(inputs);
   matrix.set_init_scale(1.15F / std::sqrt(terms));
-  matrix.set_rule(request.options.optimizer.value_or(pb::MatrixSpec::WINDOW_ADAM));
-  matrix.set_learning_rate(request.options.learning_rate.value_or(0.0015F));
-  matrix.set_beta(1e-6F);
-  *matrix.mutable_schedule() = LinearSchedule(request, job);
+  SetLayerOptimizer(request, job, matrix);
 }
 
 // A cross layer learns as the first layer does. It has a low rank, since a full one would cost
@@ -189,6 +186,14 @@ class Deep : public ModelKind {
 };
 
 }  // namespace
+
+void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job,
+                       pb::MatrixSpec& matrix) {
+  matrix.set_rule(request.options.optimizer.value_or(pb::MatrixSpec::WINDOW_ADAM));
+  matrix.set_learning_rate(request.options.learning_rate.value_or(0.0015F));
+  matrix.set_beta(1e-6F);
+  *matrix.mutable_schedule() = LinearSchedule(request, job);
+}
 
 const ModelKind& DeepKind() {
   static const Deep kind;

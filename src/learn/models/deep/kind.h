@@ -7,4 +7,7 @@ namespace nightjar {
 // --model deep.
 const ModelKind& DeepKind();
 
+// The rule, the rate and its schedule, for a layer or a PyTorch module's parameter.
+void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job, pb::MatrixSpec& matrix);
+
 }  // namespace nightjar

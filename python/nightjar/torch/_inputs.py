@@ -1,0 +1,181 @@
+"""The modules through which the input reaches a user's module."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+import torch
+from numpy.typing import NDArray
+from torch import Tensor, nn
+
+from nightjar import _core
+
+
+class Batch:
+    """What `forward` gets: some rows, to be passed to an Embedding, EmbeddingBag or Numbers.
+
+    `base_odds` is the log odds of a click in the first night's rows. A module that adds it to its
+    output starts at the right level.
+    """
+
+    def __init__(self, step: _core.ModuleBatch, first: int, count: int, bfloat16: bool) -> None:
+        self.base_odds = step.base_odds
+        self._step = step
+        self._range = (first, count)
+        self._rows = slice(first, first + count)
+        self._bfloat16 = bfloat16
+        self._looked_up: list[tuple[_core.Lookup, Tensor]] = []
+
+    def __len__(self) -> int:
+        return self._range[1]
+
+    def _gather(self, lookup: _core.Lookup, shape: Sequence[int]) -> Tensor:
+        halves = self._bfloat16 and lookup.is_plain
+        vectors = torch.empty(len(self), *shape, dtype=torch.bfloat16 if halves else torch.float32)
+        self._step.gather(lookup, _as_array(vectors))
+        if torch.is_grad_enabled():
+            self._looked_up.append((lookup, vectors.requires_grad_()))
+        return vectors
+
+    def _return_gradients(self) -> None:
+        for lookup, vectors in self._looked_up:
+            if vectors.grad is not None:
+                self._step.scatter(lookup, _as_array(vectors.grad.contiguous()))
+        self._looked_up.clear()
+
+
+def batches(step: _core.ModuleBatch, size: int, bfloat16: bool = False) -> Iterator[Batch]:
+    """Cuts a step into equal batches of at most `size` rows, so that none is left with a few."""
+    parts = -(-len(step) // size)
+    for part in range(parts):
+        first, end = len(step) * part // parts, len(step) * (part + 1) // parts
+        batch = Batch(step, first, end - first, bfloat16)
+        try:
+            yield batch
+        finally:
+            del batch._step  # Its memory is only lent, and the module may have kept the batch.
+
+
+def _as_array(tensor: Tensor) -> NDArray[Any]:
+    """The same memory. NumPy has no bfloat16."""
+    return (tensor.view(torch.uint16) if tensor.dtype == torch.bfloat16 else tensor).numpy()
+
+
+class Input(nn.Module):
+    """Reads some columns, which it names beforehand so that they can be fetched ahead."""
+
+    def __init__(self, columns: str | Iterable[str]) -> None:
+        super().__init__()
+        is_several = isinstance(columns, Iterable) and not isinstance(columns, str)
+        self.columns: list[Any] = list(columns) if is_several else [columns]
+        if not self.columns or not all(isinstance(name, str) for name in self.columns):
+            raise TypeError(f"{type(self).__name__} takes the names of columns, not {columns!r}")
+        if len(set(self.columns)) < len(self.columns):
+            raise ValueError(f"a column is named twice in {self.columns}")
+        self.place: int | None = None  # Among the job's tables or numbers.
+
+    def extra_repr(self) -> str:
+        return ", ".join(self.columns)
+
+    def _find(self, batch: Batch, column: str | None) -> tuple[int, list[int]]:
+        if not isinstance(batch, Batch):
+            raise TypeError(f"{type(self).__name__} takes the batch that forward was given")
+        if self.place is None:
+            raise _core.Error(f"{self} must be made in the module's constructor, as an attribute")
+        if column is None:
+            return self.place, list(range(len(self.columns)))
+        if column not in self.columns:
+            raise _core.Error(f"{self} was not made for the column '{column}'")
+        return self.place, [self.columns.index(column)]
+
+
+class Numbers(Input):
+    """The raw values of numeric columns."""
+
+    def forward(
+        self, batch: Batch, column: str | None = None, dtype: torch.dtype = torch.float32
+    ) -> Tensor:
+        """(rows, columns), or (rows,) for one `column`. NaN where a row has no number."""
+        first, places = self._find(batch, column)
+        columns = [torch.from_numpy(batch._step.numbers(first + p)[batch._rows]) for p in places]
+        numbers = torch.stack(columns, 1).to(dtype)
+        return numbers if column is None else numbers[:, 0]
+
+
+class Table(Input):
+    """Embeddings that live on the servers, a row for each value of each column.
+
+    With `shared`, equal values of different columns have one row. Rows start as noise of deviation
+    `init_scale`. A value is trained from about its `min_count`th occurrence.
+    """
+
+    def __init__(
+        self,
+        columns: str | Iterable[str],
+        width: int,
+        *,
+        shared: bool = False,
+        init_scale: float = 0.03,
+        min_count: int = 1,
+    ) -> None:
+        super().__init__(columns)
+        if width < 1 or min_count < 1 or not init_scale >= 0:
+            raise ValueError("width and min_count must be at least 1, and init_scale at least 0")
+        self.width = width
+        self.shared = shared and len(self.columns) > 1
+        self.init_scale = init_scale
+        self.min_count = min_count
+
+    def _sums(self, batch: Batch, table: int, places: list[int], column: str | None) -> Tensor:
+        lookup = batch._step.find_columns(table, places, *batch._range)
+        return batch._gather(lookup, [len(places), self.width] if column is None else [self.width])
+
+
+class Embedding(Table):
+    """A vector for each category, bucket of a number, or item of a list."""
+
+    def forward(self, batch: Batch, column: str | None = None) -> Tensor:
+        """(rows, columns, width), or (rows, width) for one `column`."""
+        table, places = self._find(batch, column)
+        for place in batch._step.lists(table):
+            if place in places:
+                raise _core.Error(
+                    f"the column '{self.columns[place]}' holds lists: read it with .sequence(), or "
+                    "with an EmbeddingBag"
+                )
+        return self._sums(batch, table, places, column)
+
+    def sequence(self, batch: Batch, column: str, last: int | None = None) -> tuple[Tensor, Tensor]:
+        """A list's items in order and then zeros, as (rows, length, width), and which are items.
+
+        The length is that of the batch's longest list, or `last`, which drops earlier items.
+        """
+        table, (place,) = self._find(batch, column)
+        if place not in batch._step.lists(table):
+            raise _core.Error(
+                f"the column '{column}' is no list: give its separator, as in --list '{column}:|'"
+            )
+        lengths = torch.from_numpy(batch._step.lengths(table, place, *batch._range))
+        length = max(int(lengths.max()), 1) if last is None else last
+        lookup = batch._step.find_sequences(table, place, *batch._range, length)
+        return batch._gather(lookup, [length, self.width]), torch.arange(length) < lengths[:, None]
+
+
+class EmbeddingBag(Table):
+    """The "sum" or the "mean" of the vectors of a list's items. An empty list gives zeros."""
+
+    def __init__(
+        self, columns: str | Iterable[str], width: int, *, mode: str = "mean", **options: Any
+    ) -> None:
+        super().__init__(columns, width, **options)
+        if mode not in ("sum", "mean"):
+            raise ValueError(f"mode must be 'sum' or 'mean', not {mode!r}")
+        self.mode = mode
+
+    def forward(self, batch: Batch, column: str | None = None) -> Tensor:
+        """(rows, columns, width), or (rows, width) for one `column`."""
+        table, places = self._find(batch, column)
+        sums = self._sums(batch, table, places, column)
+        if self.mode == "sum":
+            return sums
+        lengths = [torch.from_numpy(batch._step.lengths(table, p, *batch._range)) for p in places]
+        return sums / torch.stack(lengths, 1).clamp(min=1).view(*sums.shape[:-1], 1)

@@ -1,0 +1,62 @@
+"""Scores rows with a published module."""
+
+from collections.abc import Callable, Sequence
+from os import PathLike
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from nightjar import _core
+from nightjar.torch._inputs import Batch, batches
+from nightjar.torch._model import Maker, Model
+
+SCORED_ROWS = 1024  # In one call of `forward`.
+
+
+class Scorer:
+    """One version of a published model. `module` has its parameters and buffers."""
+
+    def __init__(self, model: str | PathLike[str], make: Maker) -> None:
+        self._published = _core.PublishedModule(model)
+        job = self._published.job
+        self._model = Model(make, job.params, job.labels, job.seed)
+        if change := self._model.change_since(job):
+            raise _core.Error(f"the module is not the one that {model} was trained as: {change}")
+        self._model.load(self._published)
+        self.module = self._model.module.eval()
+        self.version = self._published.version
+
+    def predict(self, data: Any, **reading: Any) -> NDArray[np.float32]:
+        """The probability of each label: (rows,), or (rows, labels) if there are several."""
+        return self.apply(lambda batch: self._model.forward(batch).sigmoid(), data, **reading)
+
+    def apply(
+        self,
+        function: Callable[[Batch], Tensor],
+        data: Any,
+        *,
+        columns: Sequence[str] | None = None,
+        header: bool | str | None = None,
+        quote: str | None = None,
+    ) -> NDArray[np.float32]:
+        """What `function`, such as `module` or one of its towers, gives for each row.
+
+        `data` and the keywords are as for `nightjar.Model.predict`. A damaged line gets NaN.
+        """
+        parts: list[Tensor] = []
+
+        def visit(step: _core.ModuleBatch) -> None:
+            parts.extend(function(batch).float() for batch in batches(step, SCORED_ROWS))
+
+        with torch.no_grad():
+            damaged = self._published.scan(data, visit, columns, header, quote)
+        results = torch.cat(parts).numpy() if parts else np.empty(0, np.float32)
+        return np.insert(results, damaged, np.nan, axis=0) if damaged else results
+
+
+def load(model: str | PathLike[str], make: Maker) -> Scorer:
+    """Makes the module as its job did, and gives it the weights of a folder's current version."""
+    return Scorer(model, make)

@@ -1,0 +1,260 @@
+// What nightjar.torch needs of the library. It deals in NumPy arrays, and does not link PyTorch.
+#include <google/protobuf/util/json_util.h>
+#include <pybind11/stl/filesystem.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "binding.h"
+#include "io/os/logins.h"
+#include "job/module.h"
+#include "job/shape.h"
+#include "learn/client/throwing.h"
+#include "learn/models/torch/module_batch.h"
+#include "learn/train/trainer.h"
+#include "named_values.h"
+#include "scored_files.h"
+
+namespace nightjar::python {
+namespace {
+
+struct ModuleJob {
+  pb::JobSpec spec;
+};
+
+ModuleJob JobOfTask(const Task& task) {
+  ModuleJob job;
+  job.spec.ParseFromString(task.job().spec);
+  if (job.spec.has_module()) return job;
+  throw Error("nightjar.torch.train finds the tables by itself: remove those of the job file");
+}
+
+std::optional<std::string> ChangeTo(const ModuleJob& job, const std::string& description) {
+  pb::ModuleSpec module;
+  const auto parsed = google::protobuf::util::JsonStringToMessage(description, &module);
+  if (!parsed.ok()) throw Error(parsed.ToString());
+  return ModuleChange(job.spec.module(), module);
+}
+
+void TrainModule(Task& task, const py::function& learn, const py::function& score) {
+  const auto arithmetic = [&](ModuleBatch& batch, const StepContext* step) {
+    py::gil_scoped_acquire gil;
+    // Python's state for the trainer's thread must last from step to step, as torch.compile's does.
+    if (thread_local bool kept = false; !std::exchange(kept, true)) gil.inc_ref();
+    if (step == nullptr) {
+      score(&batch);
+    } else {
+      learn(&batch, Mix64(Mix64(Mix64(task.job().seed) + step->task) + step->number));
+    }
+  };
+  const WithoutGil gil;
+  RunTrainer(task, [&](const pb::JobSpec& job) -> std::unique_ptr<Batch> {
+    if (!job.has_module()) return NewBatch(job);  // The model that this one would replace.
+    return std::make_unique<ModuleBatch>(job, arithmetic);
+  });
+}
+
+// One version of a model, which is never refreshed: the module holds a copy of its tensors.
+class PublishedModule {
+ public:
+  explicit PublishedModule(const std::filesystem::path& path)
+      : live_(ValueOrThrow(
+            LiveModel::Open(TakeLogin(path.string()), 0, LiveModel::Columns::kOfEachCall))),
+        model_(live_->current()) {
+    if (!job().has_module()) {
+      throw Error(path.string() + " was not trained as a PyTorch module: use nightjar.load");
+    }
+    ThrowIfError(CheckModuleFits(job()));
+  }
+
+  const pb::JobSpec& job() const { return model_->job(); }
+  uint32_t version() const { return model_->version(); }
+
+  Array<float> Tensor(int index) const {
+    if (index < 0 || index >= job().module().tensors_size()) throw py::index_error();
+    const ServedMatrix& matrix = model_->matrix(MatrixOfTensor(job().module(), index));
+    std::vector<Key> keys(matrix.rows());
+    std::iota(keys.begin(), keys.end(), Key{0});
+    Array<float> values = NewArray<float>({keys.size() * matrix.width()});
+    matrix.Copy(keys, {values.mutable_data(), keys.size() * matrix.width()});
+    return values;
+  }
+
+  // Gives `visit` the sound rows, in batches that have their embeddings. Returns, for each damaged
+  // record, how many sound ones come before it.
+  std::vector<size_t> Scan(const py::object& data, const py::function& visit,
+                           const FileColumns& columns, const FileHeader& header,
+                           const std::optional<std::string>& quote) const {
+    ModuleBatch batch(job(), nullptr);
+    if (NamedValues::Takes(data)) {
+      if (columns || header || quote) throw py::type_error(kOnlyForFiles);
+      const NamedValues values(*live_, data);
+      const WithoutGil gil;
+      Show(ValueOrThrow(EncodeValues(job().input(), values.names(), values, values.rows())), batch,
+           visit);
+      return {};
+    }
+    const std::optional<ScoredFiles> files = FilesOf(data, columns, header, quote);
+    if (!files)
+      throw py::type_error("give paths, a dict of columns, a data frame or an Arrow table");
+    const WithoutGil gil;
+    return ScanFiles(*files, batch, visit);
+  }
+
+ private:
+  std::vector<size_t> ScanFiles(const ScoredFiles& files, ModuleBatch& batch,
+                                const py::function& visit) const {
+    OrderedScan scan(Labels::kIgnored);
+    ThrowIfError(scan.PlanForModule(job(), files));
+    std::vector<size_t> damaged;
+    size_t sound = 0;
+    for (size_t split = 0; split < scan.splits(); ++split) {
+      ThrowIfError(scan.Read(split, [&](const ScannedRows& scanned) {
+        for (const DamagedRecord& record : scanned.damaged) {
+          damaged.push_back(sound + record.before_row);
+        }
+        sound += scanned.rows.size();
+        Show(scanned.rows, batch, visit);
+        return absl::OkStatus();
+      }));
+    }
+    return damaged;
+  }
+
+  void Show(const Rows& rows, ModuleBatch& batch, const py::function& visit) const {
+    const std::vector<KeyedValues> parts = batch.Hold(rows);
+    for (const KeyedValues& part : std::span(parts).first(job().module().tables_size())) {
+      model_->matrix(part.matrix).Copy(part.keys, std::get<std::span<float>>(part.values));
+    }
+    const py::gil_scoped_acquire gil;
+    visit(&batch);
+  }
+
+  std::unique_ptr<LiveModel> live_;
+  std::shared_ptr<const Model> model_;
+};
+
+// An array over a batch's memory, valid only while the batch is with Python.
+template <typename T>
+Array<T> Lend(std::span<const T> items) {
+  return NewArray({items.size()}, items.data(), py::none());
+}
+
+ModuleBatch::RowRange RangeIn(const ModuleBatch& batch, size_t first, size_t count) {
+  if (first + count > batch.targets().size()) throw py::index_error();
+  return {first, count};
+}
+
+// Calls `use` with the values of a tensor of float32 or bfloat16, which has the lookup's size.
+void WithTensor(const EmbeddingLookup& lookup, py::array& tensor, auto use) {
+  const bool floats = py::isinstance<py::array_t<float, py::array::c_style>>(tensor);
+  const bool halves = py::isinstance<py::array_t<uint16_t, py::array::c_style>>(tensor);
+  if (std::cmp_not_equal(tensor.size(), lookup.slot_count * lookup.width) ||
+      !(floats || (halves && lookup.is_plain()))) {
+    throw Error("a tensor does not fit its embeddings");
+  }
+  void* values = tensor.mutable_data();
+  const WithoutGil gil;
+  floats ? use(static_cast<float*>(values)) : use(static_cast<uint16_t*>(values));
+}
+
+// `outputs` has one or more values for each row. False unless all are finite.
+bool SetMargins(ModuleBatch& batch, size_t first, const Array<float>& outputs) {
+  const size_t count = RangeIn(batch, first, outputs.shape(0)).count;
+  const std::span<const float> values = View(outputs);
+  for (size_t i = 0; i < count; ++i)
+    batch.margins()[first + i] = values[i * (values.size() / count)];
+  return std::ranges::all_of(values, [](float value) { return std::isfinite(value); });
+}
+
+void BindModuleBatch(py::module_& module) {
+  using B = ModuleBatch;
+  using Columns = std::vector<uint32_t>;
+  py::class_<EmbeddingLookup>(module, "Lookup")
+      .def_property_readonly("is_plain", &EmbeddingLookup::is_plain);
+  py::class_<B>(module, "ModuleBatch")
+      .def("__len__", [](B& b) { return b.targets().size(); })
+      .def_property_readonly("base_odds", [](B& b) { return b.job().module().base_odds(); })
+      .def_property_readonly("labels", [](B& b) { return Lend<float>(b.targets().labels); })
+      .def_property_readonly("weights", [](B& b) { return Lend<float>(b.targets().weights); })
+      .def("numbers", [](B& b, size_t index) { return Lend<double>(b.numbers().at(index)); })
+      .def("further_labels",
+           [](B& b, size_t index) {
+             return Lend<double>(b.numbers().at(b.job().module().numbers_size() + index));
+           })
+      .def("tensor",
+           [](B& b, int index) {
+             return Lend<float>(b.values(MatrixOfTensor(b.job().module(), index)));
+           })
+      .def("lists", &B::Lists)
+      .def("lengths",
+           [](B& b, uint32_t table, uint32_t column, size_t first, size_t count) {
+             return NewArray({count}, b.Lengths(table, column, RangeIn(b, first, count)).data());
+           })
+      .def("find_columns",
+           [](B& b, uint32_t table, const Columns& columns, size_t first, size_t count) {
+             return b.FindColumns(table, columns, RangeIn(b, first, count));
+           })
+      .def("find_sequences",
+           [](B& b, uint32_t table, uint32_t column, size_t first, size_t count, uint32_t length) {
+             return b.FindSequences(table, column, RangeIn(b, first, count), length);
+           })
+      .def("gather",
+           [](B& b, const EmbeddingLookup& lookup, py::array tensor) {
+             WithTensor(lookup, tensor,
+                        [&](auto* to) { GatherRows(lookup, b.values(lookup.table).data(), to); });
+           })
+      .def("scatter",
+           [](B& b, const EmbeddingLookup& lookup, py::array tensor) {
+             WithTensor(lookup, tensor, [&](const auto* from) {
+               AddToRows(lookup, from, b.gradients(lookup.table).data());
+             });
+           })
+      .def("set_margins", SetMargins);
+}
+
+// Elsewhere PyTorch emulates bfloat16, many times slower than float32.
+bool HasFastBfloat16() {
+#if defined(__x86_64__)
+  return __builtin_cpu_supports("avx512bf16");
+#else
+  return false;
+#endif
+}
+
+}  // namespace
+
+void BindTorch(py::module_& module) {
+  using J = const ModuleJob;
+  BindModuleBatch(module);
+  py::class_<ModuleJob>(module, "ModuleJob")
+      .def(py::init(&JobOfTask))
+      .def_property_readonly("seed", [](J& job) { return job.spec.seed(); })
+      .def_property_readonly("rows_in_flight", [](J& job) { return RowsInFlight(job.spec); })
+      .def_property_readonly("weight_unit", [](J& job) { return job.spec.series().weight_unit(); })
+      .def_property_readonly("labels",
+                             [](J& job) {
+                               const auto& labels = job.spec.module().labels();
+                               return Names(labels.begin(), labels.end());
+                             })
+      .def_property_readonly("params",
+                             [](J& job) {
+                               const auto& params = job.spec.module().params();
+                               return std::map<std::string, std::string>(params.begin(),
+                                                                         params.end());
+                             })
+      .def("change_to", ChangeTo);
+  py::class_<PublishedModule>(module, "PublishedModule")
+      .def(py::init([](const std::filesystem::path& path) {
+        const WithoutGil gil;
+        return std::make_unique<PublishedModule>(path);
+      }))
+      .def_property_readonly("job", [](const PublishedModule& own) { return ModuleJob{own.job()}; })
+      .def_property_readonly("version", &PublishedModule::version)
+      .def("tensor", &PublishedModule::Tensor)
+      .def("scan", &PublishedModule::Scan);
+  module.def("train_module", TrainModule);
+  module.def("has_fast_bfloat16", HasFastBfloat16);
+}
+
+}  // namespace nightjar::python

@@ -1,0 +1,152 @@
+#include "learn/models/torch/kind.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include "data/input/encode/column_names.h"
+#include "data/input/encode/values.h"
+#include "job/module.h"
+#include "learn/models/deep/kind.h"
+#include "learn/models/deep/layout.h"
+#include "learn/models/feature_matrices.h"
+#include "learn/models/table_sizing.h"
+#include "learn/models/torch/module_batch.h"
+
+namespace nightjar {
+namespace {
+
+absl::Status CheckModuleOptions(const ModelRequest& request, const pb::JobSpec& job) {
+  const ModelChoices& options = request.options;
+  if (options.weights || options.matrices || options.width || !options.layers.empty() ||
+      options.cross_layers || options.l1) {
+    return absl::InvalidArgumentError(
+        "--weights, --matrices, --width, --layers, --cross-layers and --l1 are not for a PyTorch "
+        "module, which has its own shape. Its constructor gets each --param");
+  }
+  uint64_t weights = 0;
+  for (const pb::ModuleTensor& tensor : options.module.tensors()) {
+    weights += tensor.rows() * tensor.width();
+    if (weights <= kMostNetworkWeights) continue;
+    return absl::InvalidArgumentError(absl::StrCat(
+        "with '", tensor.name(), "', the module has over ", kMostNetworkWeights,
+        " values, which all travel in each step. Keep large tables in a nightjar.torch.Embedding"));
+  }
+  if (request.previous == nullptr || !request.previous->has_module()) return absl::OkStatus();
+  const std::optional<std::string> change =
+      ModuleChange(request.previous->module(), options.module);
+  if (!change) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat("cannot start from ", job.init(),
+                                                 ", since the module has changed: ", *change,
+                                                 ". Train a new model, without --init"));
+}
+
+pb::MatrixSpec MatrixOfTable(const ModelRequest& request, const pb::JobSpec& job,
+                             const pb::ModuleTable& table) {
+  pb::MatrixSpec matrix;
+  matrix.set_name(table.name());
+  matrix.set_width(table.width());
+  matrix.set_rule(pb::MatrixSpec::ROWWISE_ADAGRAD);
+  matrix.set_bfloat16(true);
+  matrix.set_learning_rate(0.15F);
+  matrix.set_beta(1.3F);
+  matrix.set_l2(request.options.l2.value_or(0) / job.series().weight_unit());
+  matrix.set_init_scale(table.init_scale());
+  matrix.set_min_count(table.min_count());
+  // Without this fall, the frequent ids would keep the chance of the last steps' clicks.
+  const uint64_t rows = request.input.estimated_rows * job.epochs();
+  matrix.mutable_schedule()->set_job_rows(rows);
+  matrix.mutable_schedule()->set_falling_rows(rows / 20);
+  SetExpiry(request, matrix);
+  return matrix;
+}
+
+pb::MatrixSpec MatrixOfValues(const ModelRequest& request, const pb::JobSpec& job,
+                              const pb::ModuleTensor& tensor) {
+  pb::MatrixSpec matrix;
+  matrix.set_name(tensor.name());
+  matrix.set_rows(tensor.rows());
+  matrix.set_width(tensor.width());
+  if (tensor.role() == pb::ModuleTensor::TRAINED) SetLayerOptimizer(request, job, matrix);
+  return matrix;
+}
+
+class Torch : public ModelKind {
+ public:
+  ModelTraits traits() const override {
+    ModelTraits traits = KindOf(pb::JobSpec::DEEP).traits();
+    traits.custom_worker = true;
+    traits.infers_types = false;
+    traits.has_day_levels = false;
+    return traits;
+  }
+
+  absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
+    NJ_RETURN_IF_ERROR(CheckModuleOptions(request, job));
+    pb::ModuleSpec& module = *job.mutable_module() = request.options.module;
+    module.set_base_odds(request.previous != nullptr ? request.previous->module().base_odds()
+                                                     : InitialBias(request.input.sample));
+    job.mutable_series()->set_weight_unit(UnitOfSeries(request));
+    for (const pb::ModuleTable& table : module.tables()) {
+      *job.add_matrices() = MatrixOfTable(request, job, table);
+    }
+    for (const pb::ModuleTensor& tensor : module.tensors()) {
+      *job.add_matrices() = MatrixOfValues(request, job, tensor);
+    }
+    return CheckModuleFits(job);
+  }
+
+  bool Accepts(const pb::JobSpec& /*job*/) const override { return false; }
+  std::unique_ptr<Batch> NewBatch(const pb::JobSpec& /*job*/) const override { return nullptr; }
+};
+
+// The input column behind one that a table embeds. A timestamp T also gives T.weekday.
+const std::string& SourceOfEmbedded(const std::string& name, const pb::InputSpec& input) {
+  const auto gives = [&](const std::string& time) { return time + ".weekday" == name; };
+  const auto time = std::ranges::find_if(input.timestamps(), gives);
+  return time == input.timestamps().end() ? name : *time;
+}
+
+}  // namespace
+
+const ModelKind& TorchKind() {
+  static const Torch kind;
+  return kind;
+}
+
+absl::Status AddModuleInput(const pb::ModuleSpec& module, pb::InputSpec& input) {
+  const bool has_names = input.format() == pb::InputSpec::CSV;
+  if (!has_names && (input.format() != pb::InputSpec::CRITEO || !module.labels().empty())) {
+    return absl::InvalidArgumentError(
+        "a PyTorch module reads --format csv or parquet, or criteo if it has one label");
+  }
+  if (!input.shares().empty()) {
+    return absl::InvalidArgumentError(
+        "--share is not for a PyTorch module: give its Embedding shared=True");
+  }
+  Names read(module.numbers().begin(), module.numbers().end());
+  for (const pb::ModuleTable& table : module.tables()) {
+    if (table.shared()) input.add_shares(absl::StrJoin(table.columns(), ","));
+    for (const std::string& name : table.columns()) read.push_back(SourceOfEmbedded(name, input));
+  }
+  if (read.empty()) {
+    return absl::InvalidArgumentError(
+        "the module reads no column: give it an Embedding, EmbeddingBag or Numbers of "
+        "nightjar.torch");
+  }
+  for (const std::string& label : module.labels()) {
+    if (std::ranges::count(read, label) > 0) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("the module reads ", Excerpt(label), ", which is one of its labels"));
+    }
+    input.add_ignore(label);
+  }
+  if (!has_names) return absl::OkStatus();
+  input.mutable_numeric()->Add(module.numbers().begin(), module.numbers().end());
+  // So that scored rows need no other column. Those of a cross are the user's to choose.
+  if (input.features().empty() && input.crosses().empty()) {
+    input.mutable_features()->Add(read.begin(), read.end());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

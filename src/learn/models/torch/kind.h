@@ -1,0 +1,13 @@
+#pragma once
+
+#include "learn/models/model_kind.h"
+
+namespace nightjar {
+
+// A user's PyTorch module. Only its own program can make its batches.
+const ModelKind& TorchKind();
+
+// Adds what the module says of its columns to what the user's options say.
+absl::Status AddModuleInput(const pb::ModuleSpec& module, pb::InputSpec& input);
+
+}  // namespace nightjar

@@ -1,0 +1,97 @@
+// A step's rows for a user's PyTorch module. It numbers their ids and holds the pulled weights, and
+// leaves the arithmetic to the module's program: see python/nightjar/torch.
+#pragma once
+
+#include "base/status.h"
+#include "learn/models/batch.h"
+#include "learn/models/distinct.h"
+#include "learn/models/targets.h"
+#include "learn/models/torch/lookup.h"
+
+namespace nightjar {
+
+// Refuses, in words for the user, a job whose input or matrices do not fit its module.
+absl::Status CheckModuleFits(const pb::JobSpec& job);
+
+class ModuleBatch final : public Batch {
+ public:
+  // Fills the batch's margins. If given a step, it also adds up the tables' gradients, and replaces
+  // the values of each tensor but the constants with what to push.
+  using Arithmetic = std::function<void(ModuleBatch&, const StepContext*)>;
+
+  // `job` must pass CheckModuleFits.
+  ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic);
+
+  void Clear() override;
+  void Add(const Rows& rows) override;
+  std::vector<KeyedValues> Seal() override;
+  double Learn(const StepContext& step) override;
+  std::optional<KeyedValues> NarrowedPush(MatrixId matrix) override;
+  std::span<const float> Score() override;
+
+  // The rest is for the arithmetic. A table's columns are numbered as in its ModuleTable.
+  struct RowRange {
+    size_t first;
+    size_t count;
+  };
+  const pb::JobSpec& job() const { return job_; }
+  const Targets& targets() const { return targets_; }
+  // By column of ModuleSpec.numbers, and then of its labels, which only training rows have.
+  const std::vector<std::vector<double>>& numbers() const { return numbers_; }
+  std::span<float> margins() { return margins_; }
+  std::span<float> values(MatrixId matrix) { return parts_.at(matrix).values; }
+  std::span<float> gradients(uint32_t table) { return tables_.at(table).gradients; }
+
+  const std::vector<uint32_t>& Lists(uint32_t table) const { return tables_.at(table).lists; }
+  // How many values each row has in a column.
+  std::vector<int64_t> Lengths(uint32_t table, uint32_t column, RowRange rows) const;
+  // For a tensor of [row][column], in which a list has the sum of its items.
+  EmbeddingLookup FindColumns(uint32_t table, std::span<const uint32_t> columns,
+                              RowRange rows) const;
+  // For a tensor of [row][length], which has each list's last items in order, and then zeros.
+  EmbeddingLookup FindSequences(uint32_t table, uint32_t column, RowRange rows,
+                                size_t length) const;
+
+ private:
+  struct Column {
+    uint32_t place;               // In Rows::columns.
+    std::optional<uint16_t> tag;  // Of a list's items.
+    std::vector<uint32_t> ids = {};
+    std::vector<size_t> starts = {0};  // Of a list: each row's first id, and then their number.
+
+    std::span<const uint32_t> IdsOf(size_t row) const {
+      if (!tag) return {&ids[row], 1};
+      return {ids.data() + starts[row], ids.data() + starts[row + 1]};
+    }
+  };
+  struct Table {
+    std::vector<Column> columns;
+    std::vector<uint32_t> lists;  // Those columns that have tags.
+    bool shared = false;
+    Distinct<Feature, uint32_t> distinct;
+    std::vector<uint32_t> counts;  // By id.
+    std::vector<float> gradients;
+  };
+  struct Part {
+    std::vector<Key> keys;
+    std::vector<float> values;
+  };
+
+  void AddColumn(const Rows& rows, Table& table, Column& column);
+  bool IsConstant(MatrixId matrix) const;
+  void Compute(const StepContext* step);
+
+  const pb::JobSpec& job_;
+  Arithmetic arithmetic_;
+  std::vector<uint32_t> number_places_;  // Of `numbers_`, in Rows::numbers.
+  std::vector<Table> tables_;
+  std::vector<Part> parts_;     // By matrix.
+  bool has_constants_ = false;  // They are pulled only once.
+
+  Targets targets_;
+  std::vector<std::vector<double>> numbers_;
+  std::vector<float> margins_;
+  std::vector<Feature> features_;  // Of the column that is being added.
+};
+
+}  // namespace nightjar
