@@ -11,7 +11,12 @@ check_model(recovery holds -DRECOVERY -DEPOCHS=4 -DATTEMPTS=1)
 # A backup is dropped, and then rejoins, or the shard fails over or loses every replica.
 check_model(dropped_backup holds -DIN_SYNC=7 -DEPOCHS=4 -DATTEMPTS=1)
 check_model(dropped_backup_recovery holds -DIN_SYNC=7 -DRECOVERY -DEPOCHS=4 -DATTEMPTS=1)
+check_model(deltas holds -DDELTAS -DEPOCHS=4 -DATTEMPTS=1)
+check_model(deltas_recovery holds -DDELTAS -DIN_SYNC=7 -DRECOVERY -DEPOCHS=4 -DATTEMPTS=1)
 
+foreach(flaw CHECKPOINT_BEFORE_CUT DELTA_BEYOND_CHECKPOINT)
+  check_model(${flaw} fails -D${flaw} -DDELTAS -DEPOCHS=4 -DATTEMPTS=1)
+endforeach()
 check_model(COMMIT_ON_TWO_OF_THREE fails -DCOMMIT_ON_TWO_OF_THREE -DIN_SYNC=7 -DATTEMPTS=1)
 check_model(LONE_DISK_LEADS fails -DLONE_DISK_LEADS -DRECOVERY -DATTEMPTS=1)
 check_model(CEILING_IN_ANY_EPOCH fails -DCEILING_IN_ANY_EPOCH -DRECOVERY -DEPOCHS=4)

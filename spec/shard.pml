@@ -13,10 +13,14 @@
  * A holder that is given up may also run on, as one does that is withdrawn ahead of its move. It
  * may then lead without a second disk.
  *
+ * With DELTAS, a replica that is behind may also skip committed entries by taking a delta. `log` then
+ * stands for all that its disk holds, as entries or in checkpoints.
+ *
  * Defining one of these breaks the rule that it names, and the check must then fail:
  *   NO_FENCE  NO_DUPLICATE_CHECK  LAUNCH_BEFORE_FENCE  REUSE_ATTEMPT  ANNOUNCE_BEFORE_SAVE
  *   FOLLOW_OLD_TERM  COMMIT_ALONE  IGNORE_JOINERS  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL
  *   LONE_DISK_LEADS  CEILING_IN_ANY_EPOCH  COMMIT_ON_TWO_OF_THREE  LEAD_ON_HEARSAY
+ *   CHECKPOINT_BEFORE_CUT  DELTA_BEYOND_CHECKPOINT
  */
 #ifndef EPOCHS
 #define EPOCHS 3
@@ -38,6 +42,7 @@
 #define OPEN 0
 #define FENCE 1
 #define STEP 2
+#define SPOILT 3  /* A checkpoint claims the entry, but its rows are not what the entry left. */
 #define entry(term, kind, attempt) ((term) * 16 + (kind) * 4 + (attempt))
 #define term_of(e) ((e) / 16)
 #define kind_of(e) ((e) / 4 % 4)
@@ -50,6 +55,7 @@ typedef Replica {
   Config view;
   byte log[ENTRIES];
   byte length;
+  byte checkpoint;  /* How many entries its checkpoints cover. */
   byte term = 1;  /* The highest that it has heard of. */
   byte born = 1;   /* The first epoch that names this process; 0 while it is dead. */
   /* As a primary: */
@@ -141,7 +147,7 @@ inline reveal(c, count) {
   read_ledger(c, count);
   assert(steps <= 1);  /* Exactly once. */
   fenced = (highest > fenced -> highest : fenced);
-#ifdef RECOVERY
+#if defined(RECOVERY) || defined(DELTAS)
   replica[c].applied = (count > replica[c].applied -> count : replica[c].applied);
 #endif
   replica[c].serving = true
@@ -176,12 +182,62 @@ inline learn(c) {
 /* A stream names the process that it is meant for. */
 #define reaches(p, f) (leads(p) && replica[f].born && replica[f].born <= replica[p].view.epoch && follows(f, p))
 
-inline replicate(p, f) {
+/* Sets `common` to the number of entries that both logs hold, judging by their terms alone. */
+inline follow(p, f) {
   step_down(f);
   replica[f].term = replica[p].term;
-  for (i : 0 .. ENTRIES - 1) { replica[f].log[i] = replica[p].log[i] }
+  common = 0;
+  for (i : 0 .. ENTRIES - 1) {
+    if
+    :: i == common && i < replica[f].length && term_of(replica[f].log[i]) == term_of(replica[p].log[i]) -> common++
+    :: else
+    fi
+  }
+}
+
+inline replicate(p, f) {
+  follow(p, f);
+  for (i : common .. ENTRIES - 1) { replica[f].log[i] = replica[p].log[i] }
   replica[f].length = replica[p].length;
   replica[p].synced[f] = replica[p].length
+}
+
+/* The backup drops the entries that the primary lacks, and makes a checkpoint of the others. */
+inline prepare_for_delta(p, f) {
+  follow(p, f);
+  if
+  :: common < replica[p].applied ->
+#ifndef CHECKPOINT_BEFORE_CUT
+     for (i : common .. ENTRIES - 1) { replica[f].log[i] = 0 }
+     replica[f].length = common;
+#endif
+     replica[f].checkpoint = replica[f].length
+  :: else
+  fi
+}
+
+/* The delta holds the rows that entries from `common` on changed. It replaces the backup's log, so
+   what lay only there is lost. Nor can it undo an entry that the primary never had. */
+inline take_delta(p, f) {
+  follow(p, f);
+  if
+#ifdef DELTA_BEYOND_CHECKPOINT
+  :: common < replica[p].applied && replica[f].length == common ->
+#else
+  :: common < replica[p].applied && replica[f].checkpoint == replica[f].length ->
+#endif
+     for (i : 0 .. replica[p].applied - 1) {
+       if
+       :: (i < common -> i >= replica[f].checkpoint : i < replica[f].checkpoint) ->
+          replica[f].log[i] = entry(term_of(replica[p].log[i]), SPOILT, 0)
+       :: i >= common && i >= replica[f].checkpoint -> replica[f].log[i] = replica[p].log[i]
+       :: else
+       fi
+     }
+     replica[f].length = replica[p].applied;
+     replica[f].checkpoint = replica[p].applied
+  :: else
+  fi
 }
 
 inline commit(p) {
@@ -232,6 +288,10 @@ inline crash(c) {
               replica[p].awaited = replica[p].awaited | bit_of(f); replica[p].join_index[f] = replica[p].length } \
   :: d_step { joiner(p, f) && has(replica[p].awaited, f) && replica[p].synced[f] >= replica[p].join_index[f] -> \
               vouched[f] = replica[p].view.epoch }
+#define is_behind(p, f) (reaches(p, f) && replica[p].synced[f] < replica[p].applied)
+#define with_deltas(p, f) \
+  :: d_step { is_behind(p, f) -> prepare_for_delta(p, f) } \
+  :: d_step { is_behind(p, f) -> take_delta(p, f) }
 
 #ifdef COMMIT_ALONE
 #define has_company(p) true
@@ -247,17 +307,22 @@ end:
               replica[_pid].view.epoch < announced.epoch -> learn(_pid) }
   with_backup(_pid, (_pid + 1) % REPLICAS)
   with_backup(_pid, (_pid + 2) % REPLICAS)
+#ifdef DELTAS
+  with_deltas(_pid, (_pid + 1) % REPLICAS)
+  with_deltas(_pid, (_pid + 2) % REPLICAS)
+#endif
   :: d_step { leads(_pid) && has_company(_pid) -> commit(_pid) }
   :: d_step { can_append(_pid) && replica[_pid].serving -> admit(_pid, 1) }
   :: d_step { can_append(_pid) && replica[_pid].serving && has(launched, 2) -> admit(_pid, 2) }
   :: d_step { can_append(_pid) && saved.phase == FENCING -> append(_pid, FENCE, saved.attempt) }
 #ifdef RECOVERY
   :: d_step { !disk_lost && replica[_pid].length > 0 ->
-              replica[_pid].length--; replica[_pid].log[replica[_pid].length] = 0; disk_lost = true; crash(_pid) }
+              replica[_pid].length--; replica[_pid].log[replica[_pid].length] = 0;
+              replica[_pid].checkpoint = 0; disk_lost = true; crash(_pid) }
 #else
   :: d_step { replica[_pid].born && !disk_lost ->
               for (i : 0 .. ENTRIES - 1) { replica[_pid].log[i] = 0 }
-              replica[_pid].length = 0; disk_lost = true; crash(_pid) }
+              replica[_pid].length = 0; replica[_pid].checkpoint = 0; disk_lost = true; crash(_pid) }
 #endif
   od
 }
@@ -391,7 +456,8 @@ end:
 }
 
 #define holds_history(c) \
-  (replica[c].length >= committed && (!committed || replica[c].log[committed - 1] == history[committed - 1]))
+  (replica[c].length >= committed && \
+   (!committed || replica[c].log[0] == history[0] && replica[c].log[committed - 1] == history[committed - 1]))
 #define sound(c) (!has(saved.config.in_sync, c) || !replica[c].born || holds_history(c))
 
 /* Every live in-sync replica holds all that was shown, and some disk does. */

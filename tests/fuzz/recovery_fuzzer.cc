@@ -1,8 +1,9 @@
-// Edits a copy's snapshot and log, and recovers from them. An edit to a record gets a new checksum;
-// it may be refused, but must crash nothing. Damage that checksums can see must leave exactly the
-// state after some entry. Either way, a second recovery finds the same state and no damage.
+// Edits a copy's checkpoints and log, and recovers from them. An edit to a record gets a new
+// checksum; it may be refused, but must crash nothing. Damage that checksums can see must leave
+// exactly the state after some entry. Either way, a second recovery finds the same state and no
+// damage.
 #include "core/replica/changes.h"
-#include "core/replica/replica_state.h"
+#include "core/replica/checkpoint_loader.h"
 #include "core/table/testing.h"
 #include "edits.h"
 #include "sim/world/disk.h"
@@ -10,8 +11,9 @@
 namespace nightjar {
 namespace {
 
-constexpr LogIndex kEntries = 9;
+constexpr LogIndex kEntries = 11;
 constexpr LogIndex kSnapshotIndex = 4;
+constexpr DeltaSpan kDelta{kSnapshotIndex, 6};
 
 pb::JobShape MakeJob() {
   pb::JobShape job = MixedJob(1, 24);
@@ -29,22 +31,25 @@ const ServerSetup& Setup() {
 struct Files {
   absl::StatusOr<RecoveredState> Recover() {
     LoadProgress progress;
-    return RecoverState(Setup(), 0, snapshot, log, progress);
+    return RecoverState(Setup(), 0, checkpoints, log, progress);
   }
 
   sim::World world{1, {.disk_block_bytes = 64}};
   sim::SimDisk media{world};
   std::unique_ptr<Disk> disk = media.Open();
-  SnapshotFile snapshot{*disk, {"job", 0}};
+  CheckpointFiles checkpoints{*disk, {"job", 0}};
   LogFiles log{*disk, {"job", 0}, 2000};
 };
 
-std::vector<std::string> SnapshotRecords(ReplicaState& state) {
-  std::vector<std::string> records{std::string(state.SnapshotHeadRecord().view())};
-  state.weights->BeginSnapshot();
+std::vector<std::string> CheckpointRecords(ReplicaState& state, const CheckpointName& name) {
+  std::vector<std::string> records{std::string(state.HeadRecord(name).view())};
+  name ? state.weights->BeginDelta(state.generations.Covering(name->from)->generation)
+       : state.weights->BeginSnapshot();
+  state.StartGeneration();
   while (const auto chunk = state.weights->NextSnapshotChunk()) {
     if (!chunk->empty()) records.emplace_back(MakeRecord(chunk->view()).view());
   }
+  records.emplace_back(MakeRecord({}).view());
   return records;
 }
 
@@ -72,7 +77,7 @@ SharedBytes MakeEntry(LogIndex index, std::mt19937_64& random) {
 absl::StatusOr<std::string> Digest(ReplicaState& state) {
   NJ_RETURN_IF_ERROR(state.LedgerAtTip(Setup().job).status());
   NJ_RETURN_IF_ERROR(state.ApplyThrough(Setup().job, state.last()));
-  std::string digest = SnapshotRecords(state).front();
+  std::string digest(CheckpointRecords(state, kTheSnapshot).front());
   NJ_RETURN_IF_ERROR(state.weights->Export(Plane::kValues, [&](const RowBatch& rows) {
     digest.append(AsBytes(rows.keys)).append(rows.values);
     return absl::OkStatus();
@@ -91,10 +96,13 @@ struct History {
       NJ_CHECK(files.log.Append({&entry, 1}).ok());
       state.Append(entry);
       digests.push_back(Digest(state).value());
-      if (index != kSnapshotIndex) continue;
-      NJ_CHECK(files.snapshot.Begin().ok());
-      for (const auto& record : SnapshotRecords(state)) NJ_CHECK(files.snapshot.Write(record).ok());
-      NJ_CHECK(files.snapshot.Finish().ok());
+      if (index != kSnapshotIndex && index != kDelta.through) continue;
+      const CheckpointName name = index == kSnapshotIndex ? kTheSnapshot : kDelta;
+      NJ_CHECK(files.checkpoints.Begin().ok());
+      for (const auto& record : CheckpointRecords(state, name)) {
+        NJ_CHECK(files.checkpoints.Write(record).ok());
+      }
+      NJ_CHECK(files.checkpoints.Finish(name).ok());
     }
     image = files.media.Image();
   }
@@ -103,7 +111,7 @@ struct History {
   std::vector<std::string> digests;  // After each entry.
 };
 
-void EditRecord(const Edit& edit, bool snapshot, std::string& file) {
+void EditRecord(const Edit& edit, bool checkpoint, std::string& file) {
   std::vector<std::string> payloads;
   for (ByteReader reader(file); const auto header = reader.Take<std::array<uint64_t, 2>>();) {
     payloads.emplace_back(reader.TakePadded((*header)[1]).value_or(""));
@@ -113,7 +121,7 @@ void EditRecord(const Edit& edit, bool snapshot, std::string& file) {
   pb::SnapshotHead head;
   if (edit.how >= 250) {
     std::swap(payloads[nth], payloads[edit.where % payloads.size()]);
-  } else if (snapshot && nth == 1 && head.ParseFromString(payloads[nth])) {
+  } else if (checkpoint && nth == 1 && head.ParseFromString(payloads[nth])) {
     EditMessage(edit, head);
     payloads[nth] = head.SerializeAsString();
   } else {
@@ -130,7 +138,8 @@ void Run(const std::vector<Edit>& edits) {
   for (const Edit& edit : edits) {
     auto& [name, file] = *std::next(image.begin(), edit.kind % image.size());
     forged |= edit.kind < 192;
-    edit.kind < 192 ? EditRecord(edit, name.ends_with("snapshot"), file) : EditBytes(edit, file);
+    edit.kind < 192 ? EditRecord(edit, !name.starts_with("shard-0.log-"), file)
+                    : EditBytes(edit, file);
   }
   Files files;
   files.media.Restore(image);
@@ -140,7 +149,7 @@ void Run(const std::vector<Edit>& edits) {
   if (!digest.ok()) return;
   RecoveredState second = files.Recover().value();
   NJ_CHECK(second.damage.empty() && Digest(second.state) == digest);
-  NJ_CHECK(!absl::IsDataLoss(files.log.Read(second.state.snapshot_index + 1, SIZE_MAX).status()));
+  NJ_CHECK(!absl::IsDataLoss(files.log.Read(second.state.checkpoint_index + 1, SIZE_MAX).status()));
 }
 
 }  // namespace

@@ -36,6 +36,20 @@ SAFEGUARDS = {
             "Append(pieces));\n  return absl::OkStatus();",
         )
     ],
+    "checkpoint's sync": [
+        (
+            "src/core/storage/checkpoint_files.cc",
+            "return draft_->Sync();",
+            "return absl::OkStatus();",
+        )
+    ],
+    "stamps of changed rows": [
+        (
+            "src/core/table/tracked_rows.cc",
+            "stamps[place] = stamp;",
+            "std::ignore = stamps[place] == stamp;",
+        )
+    ],
     "second disk": [
         ("src/core/master/safety/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")
     ],

@@ -257,7 +257,7 @@ std::vector<OptionInfo> MakeTable() {
        Whole(&O::staleness, 0, 1'000'000)},
       {"Shape", "report-interval-ms", "N", "How often processes report to the master", kValue,
        Whole(&O::report_interval_ms, 1, 10'000)},
-      {"Shape", "snapshot-bytes", "N", "The least log that is worth a snapshot", kValue,
+      {"Shape", "snapshot-bytes", "N", "The least log that is worth a checkpoint", kValue,
        Whole(&O::snapshot_log_bytes, 1, uint64_t{1} << 40)},
   };
   const auto after_format = std::ranges::find(table, "format", &OptionInfo::name) + 1;

@@ -13,11 +13,16 @@ bool Backup::OnMessage(ConnectionId connection, const pb::Replication& message) 
     case pb::Replication::kKeepThrough:
       if (phase != Phase::kSentHistory || message.keep_through() > storage_.state().last()) break;
       storage_.KeepThrough(message.keep_through(), message.log_is_complete());
-      stream_->phase = Phase::kStreaming;
+      stream_->phase = message.wants_checkpoint() ? Phase::kOwesCheckpoint : Phase::kStreaming;
       if (!storage_.ready()) Drop();
       return true;
     case pb::Replication::kSnapshot:
       if (phase != Phase::kSentHistory && phase != Phase::kReceivingSnapshot) break;
+      if (phase == Phase::kSentHistory && message.snapshot().only_deltas() &&
+          !storage_.IsAllInCheckpoints()) {
+        Drop();
+        return true;
+      }
       OnSnapshot(message.snapshot());
       return true;
     case pb::Replication::kCommitIndex:
@@ -75,8 +80,8 @@ void Backup::OnProbe(ConnectionId connection, const pb::Replication& message) {
 
 void Backup::OnSnapshot(const pb::SnapshotPiece& piece) {
   stream_->phase = piece.last() ? Phase::kOwesHistory : Phase::kReceivingSnapshot;
-  storage_.ReceiveSnapshot(piece, [this, connection = stream_->connection, id = stream_->id,
-                                   end = piece.offset() + piece.data().size()] {
+  storage_.ReceiveCheckpoints(piece, [this, connection = stream_->connection, id = stream_->id,
+                                      end = piece.offset() + piece.data().size()] {
     if (!stream_ || stream_->connection != connection || stream_->id != id) return;
     pb::Replication written;
     written.set_snapshot_written(end);
@@ -110,10 +115,16 @@ void Backup::Poll() {
   storage_.GiveUpUnreadable();
   const size_t partial = context_.network.PartialFrameBytes(stream_->connection);
   if (partial > std::exchange(stream_->partial_frame_bytes, partial)) last_heard_ = context_.now;
+  if (stream_->phase == Phase::kOwesCheckpoint) {
+    storage_.Commit(storage_.state().last());
+    if (storage_.state().tail.empty()) storage_.checkpointer().Demand();
+    if (storage_.IsAllInCheckpoints()) stream_->phase = Phase::kOwesHistory;
+  }
   pb::Replication message;
   if (stream_->phase == Phase::kOwesHistory && storage_.ready()) {
     stream_->phase = Phase::kSentHistory;
     *message.mutable_history() = storage_.state().log;
+    if (storage_.IsAllInCheckpoints()) message.set_checkpoint_index(storage_.state().last());
     return Reply(message);
   }
   const bool streaming = stream_->phase == Phase::kStreaming;

@@ -27,7 +27,7 @@ class Backup {
   std::optional<Time> last_heard() const { return last_heard_; }
 
  private:
-  enum class Phase { kOwesHistory, kSentHistory, kReceivingSnapshot, kStreaming };
+  enum class Phase { kOwesHistory, kSentHistory, kOwesCheckpoint, kReceivingSnapshot, kStreaming };
   struct Stream {
     ConnectionId connection;
     uint64_t id;

@@ -21,24 +21,23 @@ constexpr Duration kDirectFor = 5s;
 }  // namespace
 
 BackupLink::BackupLink(ServerContext& context, ReplicaStorage& storage, uint64_t term,
-                       pb::Member backup, bool joins)
+                       pb::Member backup)
     : context_(context),
       storage_(storage),
       term_(term),
       backup_(std::move(backup)),
-      wants_fresh_snapshot_(joins),
       retry_at_(context.now),
       last_heard_(context.now),
       progressed_at_(context.now),
       log_kept_for_(kLogKeptFor) {
-  throttle_.Allow(storage.BacklogBytes());
+  StartJoining();
 }
 
 BackupLink::~BackupLink() { Disconnect(); }
 
 void BackupLink::StartJoining() {
   throttle_ = {};
-  throttle_.Allow(storage_.BacklogBytes());
+  throttle_.Allow(storage_.checkpointer().budget().JoinerAllowance());
 }
 
 template <typename Handler>
@@ -74,7 +73,7 @@ void BackupLink::Report(pb::CatchUp& report) const {
   uint64_t left = storage_.LogBytesAfter(sent_);
   if (phase_ == Phase::kStreaming) left += unsynced_bytes_;
   if (in_snapshot) {
-    left += std::max(storage_.state().weights->SnapshotBytes(), snapshot_sent_) - snapshot_written_;
+    left += std::max(snapshot_expected_, snapshot_sent_) - snapshot_written_;
   }
   report.set_bytes_left(left);
   report.set_bytes_done(throttle_.written());
@@ -99,13 +98,10 @@ void BackupLink::Connect() {
     last_heard_ = context_.now;  // It has not started, so it is not silent.
     return;
   }
-  // A fresh snapshot costs less than sending and replaying a long log. Starting it now lets it be
-  // written while the joiner is still loading its own disk.
-  if (std::exchange(wants_fresh_snapshot_, false)) storage_.RefreshSnapshot();
   connection_ = context_.network.Connect(known.address());
   stream_ = context_.jitter.Next();
   Enter(Phase::kProbing);
-  sent_ = storage_.state().snapshot_index;
+  sent_ = storage_.state().checkpoint_index;
   pb::Replication message;
   pb::Probe& probe = *message.mutable_probe();
   probe.set_job(context_.job().id());
@@ -120,9 +116,9 @@ void BackupLink::Disconnect() {
   phase_ = Phase::kDisconnected;
   throttle_.Suspend();
   retry_at_ = context_.now + context_.jitter.Around(kRetryDelay);
-  reading_ = reached_commit_index_ = false;
+  reading_ = reached_commit_index_ = follows_checkpoints_ = false;
   forwarded_at_.reset();
-  snapshot_.reset();
+  storage_.Close(std::exchange(source_, nullptr));
   snapshot_written_ = snapshot_sent_;
 }
 
@@ -135,7 +131,9 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
   if (message.has_closed()) return Disconnect();
   last_heard_ = context_.now;
   ever_heard_ = true;
-  if (message.has_history() && phase_ == Phase::kProbing) OnHistory(message.history());
+  if (message.has_history() && phase_ == Phase::kProbing) {
+    OnHistory(message.history(), message.checkpoint_index());
+  }
   if (message.snapshot_written() > snapshot_written_ &&
       message.snapshot_written() <= snapshot_sent_) {
     OnWritten(message.snapshot_written() - snapshot_written_);
@@ -159,26 +157,70 @@ void BackupLink::OnSynced(LogIndex index) {
   }
 }
 
-void BackupLink::OnHistory(const pb::TermHistory& history) {
+// A delta is written on both sides before it is sent, so it must save more than its own size.
+bool BackupLink::PrefersDelta(LogIndex common) const {
+  if (common == 0 || common >= storage_.state().applied() || !storage_.can_checkpoint())
+    return false;
+  const std::optional<uint64_t> bytes = storage_.checkpointer().DeltaBytes(common);
+  if (!bytes || common < storage_.dropped_through()) return bytes.has_value();
+  // Only the log can bring a backup level, since it grows while each delta is sent.
+  return !follows_checkpoints_ &&
+         storage_.LogBytesAfter(common) >
+             std::max(2 * *bytes, storage_.checkpointer().budget().ShortLog());
+}
+
+// Sending and replaying a long log costs more than a fresh checkpoint. But a shard that has one
+// replica in sync commits nothing, so there the copy starts at once.
+void BackupLink::RefreshCheckpoints() {
+  if (storage_.replicas_in_sync() < 2 || !storage_.can_checkpoint()) return;
+  Checkpointer& checkpointer = storage_.checkpointer();
+  const uint64_t log_bytes = storage_.LogBytesAfter(storage_.state().checkpoint_index);
+  if (!checkpointer.busy() &&
+      log_bytes > std::max(checkpointer.NextBytes() / 2, checkpointer.budget().ShortLog())) {
+    checkpointer.Demand();
+  }
+}
+
+void BackupLink::StartCheckpoints(std::optional<LogIndex> held) {
+  spdlog::info("shard {}: sending a {} to server {}", storage_.shard(), held ? "delta" : "snapshot",
+               backup_.server());
+  // A second try may mean that the log was dropped while the backup took in the first.
+  if (snapshot_sent_ > 0) log_kept_for_ = std::min<Duration>(2 * log_kept_for_, 1h);
+  Enter(Phase::kSendingSnapshot);
+  const ReplicaState& state = storage_.state();
+  deltas_after_ = held;
+  sent_ = state.checkpoint_index;
+  snapshot_sent_ = snapshot_written_ = 0;
+  snapshot_expected_ = held ? storage_.checkpointer().DeltaBytes(*held).value_or(0)
+                            : state.weights->SnapshotBytes() + state.StoredDeltaBytes();
+}
+
+void BackupLink::OnHistory(const pb::TermHistory& history, LogIndex checkpoint_index) {
   const LogIndex common = CommonPrefix(storage_.state().log, history);
   synced_ = 0;
-  const bool empty = history.last_index() == 0 &&
-                     (storage_.state().snapshot_index > 0 || storage_.snapshot_underway());
-  if (common < storage_.dropped_through() || empty) {
-    spdlog::info("shard {}: sending a snapshot to server {}", storage_.shard(), backup_.server());
-    // A second snapshot may mean that the log was dropped while the backup loaded the first.
-    if (snapshot_sent_ > 0) log_kept_for_ = std::min<Duration>(2 * log_kept_for_, 1h);
-    Enter(Phase::kSendingSnapshot);
-    sent_ = storage_.state().snapshot_index;
-    snapshot_sent_ = snapshot_written_ = 0;
-    return;
+  if (PrefersDelta(common)) {
+    if (checkpoint_index != common) return SendKeepThrough(common, history, true);
+    storage_.checkpointer().DemandDelta(common);
+    return StartCheckpoints(common);
+  }
+  if (common < storage_.dropped_through() || history.last_index() == 0) {
+    RefreshCheckpoints();
+    if (storage_.state().checkpoint_index > 0 || storage_.checkpoint_underway()) {
+      return StartCheckpoints(std::nullopt);
+    }
   }
   Enter(Phase::kStreaming);
   sent_ = common;
   unsynced_sizes_.clear();
   unsynced_bytes_ = 0;
+  SendKeepThrough(common, history, false);
+}
+
+void BackupLink::SendKeepThrough(LogIndex common, const pb::TermHistory& history,
+                                 bool wants_checkpoint) {
   pb::Replication message;
   message.set_keep_through(common);
+  message.set_wants_checkpoint(wants_checkpoint);
   if (common < history.last_index()) {
     const auto tip = storage_.state().LedgerAtTip(context_.job());
     message.set_log_is_complete(tip.ok() && tip->retired_tasks() == tip->tasks());
@@ -194,7 +236,7 @@ void BackupLink::Poll() {
   if (reading_ && unsynced_bytes_ == 0 && snapshot_written_ == snapshot_sent_)
     starved_at_ = context_.now;
   if (phase_ == Phase::kDisconnected && context_.now >= retry_at_) Connect();
-  if (phase_ == Phase::kSendingSnapshot) SendSnapshot();
+  if (phase_ == Phase::kSendingSnapshot) SendCheckpoints();
   if (phase_ == Phase::kStreaming) SendEntries();
   if (phase_ != Phase::kDisconnected && context_.now - last_sent_ >= kHeartbeatInterval &&
       context_.network.UnsentBytes(connection_) == 0) {
@@ -204,24 +246,32 @@ void BackupLink::Poll() {
   }
 }
 
-void BackupLink::SendSnapshot() {
+void BackupLink::SendCheckpoints() {
   if (reading_ || snapshot_sent_ - snapshot_written_ >= context_.setup.limits.unacknowledged_bytes)
     return;
-  if (!snapshot_) {
+  if (!source_) {
     progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
-    if (storage_.snapshot_underway()) return storage_.RefreshSnapshot();
-    sent_ = storage_.state().snapshot_index;
+    std::vector<CheckpointName> names = storage_.state().CheckpointsAfter(deltas_after_);
+    const bool at_once = storage_.replicas_in_sync() < 2 && !names.empty();
+    if (storage_.checkpoint_underway() && !at_once) return storage_.checkpointer().Hurry();
+    if (!storage_.checkpoints_settled()) return;
+    if (names.empty()) return Disconnect();
+    sent_ = storage_.state().checkpoint_index;
+    source_ = std::make_shared<ReplicaStorage::CheckpointSource>();
+    source_->names = std::move(names);
   }
-  storage_.ReadSnapshot(snapshot_, context_.setup.limits.disk_read_bytes,
-                        WhileOpen([this](ReplicaStorage::SnapshotRun run) {
-                          if (!run.reader) return Disconnect();
-                          SendSnapshotPieces(run.records.view(), run.last);
-                          snapshot_ = run.last ? nullptr : std::move(run.reader);
-                          if (run.last) phase_ = Phase::kProbing;
-                        }));
+  storage_.ReadCheckpoints(source_, context_.setup.limits.disk_read_bytes,
+                           WhileOpen([this](std::optional<ReplicaStorage::CheckpointRun> run) {
+                             if (!run) return Disconnect();
+                             SendPieces(run->records.view(), run->last);
+                             if (!run->last) return;
+                             source_.reset();
+                             phase_ = Phase::kProbing;
+                             follows_checkpoints_ = true;
+                           }));
 }
 
-void BackupLink::SendSnapshotPieces(ByteView records, bool last) {
+void BackupLink::SendPieces(ByteView records, bool last) {
   do {
     const ByteView data = records.substr(0, context_.setup.limits.snapshot_piece_bytes);
     records.remove_prefix(data.size());
@@ -229,6 +279,7 @@ void BackupLink::SendSnapshotPieces(ByteView records, bool last) {
     pb::SnapshotPiece& piece = *message.mutable_snapshot();
     piece.set_offset(snapshot_sent_);
     piece.set_data(std::string(data));
+    piece.set_only_deltas(deltas_after_.has_value());
     piece.set_last(last && records.empty());
     Send(std::move(message));
     snapshot_sent_ += data.size();

@@ -1,5 +1,5 @@
-// A primary's connection to one backup. It finds the last entry that their logs share, sends a
-// snapshot if the log after that is gone, and then streams entries.
+// A primary's connection to one backup. It finds the last entry that their logs share, sends
+// checkpoints if the log after that is gone or much larger, and then streams entries.
 #pragma once
 
 #include "core/replica/catch_up_throttle.h"
@@ -9,8 +9,7 @@ namespace nightjar {
 
 class BackupLink : public std::enable_shared_from_this<BackupLink> {
  public:
-  BackupLink(ServerContext& context, ReplicaStorage& storage, uint64_t term, pb::Member backup,
-             bool joins);
+  BackupLink(ServerContext& context, ReplicaStorage& storage, uint64_t term, pb::Member backup);
   ~BackupLink();
   BackupLink(const BackupLink&) = delete;
   BackupLink& operator=(const BackupLink&) = delete;
@@ -46,9 +45,13 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   void Enter(Phase phase);
   void OnWritten(uint64_t bytes);
   void OnSynced(LogIndex index);
-  void OnHistory(const pb::TermHistory& history);
-  void SendSnapshot();
-  void SendSnapshotPieces(ByteView records, bool last);
+  void OnHistory(const pb::TermHistory& history, LogIndex checkpoint_index);
+  bool PrefersDelta(LogIndex common) const;
+  void RefreshCheckpoints();
+  void SendKeepThrough(LogIndex common, const pb::TermHistory& history, bool wants_checkpoint);
+  void StartCheckpoints(std::optional<LogIndex> held);
+  void SendCheckpoints();
+  void SendPieces(ByteView records, bool last);
   void SendEntries();
   bool CanSendFromTail() const;
   void SendEntry(const SharedBytes& entry, const BackupLink* onward = nullptr);
@@ -63,7 +66,6 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   ReplicaStorage& storage_;
   const uint64_t term_;
   const pb::Member backup_;
-  bool wants_fresh_snapshot_;
 
   Phase phase_ = Phase::kDisconnected;
   ConnectionId connection_ = 0;
@@ -93,7 +95,11 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   Time direct_until_;
   int failed_forwardings_ = 0;  // In a row.
 
-  std::shared_ptr<SnapshotReader> snapshot_;
+  // If only deltas are sent: the entry through which the backup has checkpoints of its own.
+  std::optional<LogIndex> deltas_after_;
+  bool follows_checkpoints_ = false;  // The next history is that of the checkpoints just sent.
+  std::shared_ptr<ReplicaStorage::CheckpointSource> source_;
+  uint64_t snapshot_expected_ = 0;  // These three count the bytes of all those checkpoints.
   uint64_t snapshot_sent_ = 0;
   uint64_t snapshot_written_ = 0;
 };

@@ -24,7 +24,7 @@ class CatchUpThrottle {
     written_ += bytes;
     written_at_ = now;
   }
-  // The joiner has begun something that training cannot speed up, such as loading a snapshot.
+  // The joiner has begun something that training cannot speed up, such as loading its disk.
   void Suspend() { written_at_.reset(); }
   void OnLogGrew(Time now, uint64_t bytes) {
     if (Active(now)) credit_ -= static_cast<int64_t>(bytes);

@@ -24,7 +24,7 @@ struct ServerContext {
   Time polled;                           // `now` at the last poll.
   bool report_soon = false;              // Report now: the master has something to act on.
   size_t parked_bytes = 0;               // Keys of the reads that wait, over all shards.
-  bool snapshot_underway = false;        // One of this server's replicas is writing a snapshot.
+  bool checkpoint_underway = false;      // In one of this server's replicas.
   std::optional<Time> slow_write_ended;  // The latest piece of disk work that took long.
 
   const pb::JobShape& job() const { return setup.job; }

@@ -16,6 +16,7 @@ void Replica::Configure(const pb::ShardConfig& config) {
   if (config.term() != config_.term()) StepDown();
   if (!IsMember()) left_out_until_ = context_.now;
   config_ = config;
+  storage_.SetReplicasInSync(config.in_sync_size());
   backup_.LearnTerm(config.term());
   if (!Appointed()) early_fences_.clear();
   context_.report_soon = true;

@@ -1,42 +1,10 @@
 #include "core/replica/replica_state.h"
 
-#include <absl/strings/str_cat.h>
-
 #include "base/time_spent.h"
 #include "core/replica/changes.h"
 #include "core/replica/term_history.h"
 
 namespace nightjar {
-namespace {
-
-absl::StatusOr<std::optional<ReplicaState>> LoadSnapshot(const ServerSetup& setup, ShardId shard,
-                                                         SnapshotFile& snapshot,
-                                                         LoadProgress& progress,
-                                                         BadBlocks bad_blocks) {
-  NJ_ASSIGN_OR_RETURN(const auto reader, snapshot.Open(bad_blocks));
-  if (!reader) return std::nullopt;
-  NJ_ASSIGN_OR_RETURN(const auto first, reader->Next());
-  pb::SnapshotHead head;
-  if (!first || !head.ParseFromString(std::string(RecordPayload(first->view())))) {
-    return absl::DataLossError("it has no ledger");
-  }
-  NJ_ASSIGN_OR_RETURN(Ledger ledger, Ledger::Load(setup.job, head));
-  NJ_ASSIGN_OR_RETURN(auto weights, setup.create_weights(setup.job, shard));
-  while (true) {
-    NJ_ASSIGN_OR_RETURN(const auto chunk, reader->Next());
-    if (!chunk) break;
-    ++progress;
-    const absl::Status restored = weights->Restore(RecordPayload(chunk->view()));
-    if (absl::IsUnimplemented(restored)) return restored;  // Another release can read it.
-    if (!restored.ok()) return absl::DataLossError(restored.message());
-  }
-  return ReplicaState{.ledger = std::move(ledger),
-                      .weights = std::move(weights),
-                      .log = head.log(),
-                      .snapshot_index = head.log().last_index()};
-}
-
-}  // namespace
 
 void ReplicaState::Append(SharedBytes entry) {
   ExtendHistory(log, HeaderOf(entry->view()));
@@ -60,7 +28,7 @@ absl::Status ReplicaState::ApplyThrough(const pb::JobShape& job, LogIndex index,
     NJ_RETURN_IF_ERROR(
         PlayEntry(job, entry, ledger, weights.get(), HeaderOf(entry).term == own_term));
     tail_bytes -= entry.size();
-    bytes_since_snapshot += (entry.size() + block_bytes - 1) / block_bytes * block_bytes;
+    applied_bytes += (entry.size() + block_bytes - 1) / block_bytes * block_bytes;
     tail.pop_front();
   }
   return absl::OkStatus();
@@ -74,42 +42,38 @@ absl::StatusOr<Ledger> ReplicaState::LedgerAtTip(const pb::JobShape& job) const 
   return tip;
 }
 
-Bytes ReplicaState::SnapshotHeadRecord() const {
+Bytes ReplicaState::HeadRecord(const CheckpointName& name) const {
   pb::SnapshotHead head;
   *head.mutable_log() = log;
   CutHistory(*head.mutable_log(), applied());
   ledger.Save(head);
+  if (name) head.set_delta_from(name->from);
   return MakeRecord(head.SerializeAsString());
 }
 
-absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId shard,
-                                            SnapshotFile& snapshot, LogFiles& log,
-                                            LoadProgress& progress, BadBlocks bad_blocks) {
-  std::string snapshot_damage;
-  auto loaded = LoadSnapshot(setup, shard, snapshot, progress, bad_blocks);
-  if (absl::IsDataLoss(loaded.status())) {
-    snapshot_damage = absl::StrCat("snapshot: ", loaded.status().message());
-    NJ_RETURN_IF_ERROR(snapshot.Remove());
-    loaded = std::nullopt;
+void ReplicaState::NoteCheckpoint(const CheckpointName& name, LogIndex index, uint64_t bytes) {
+  checkpoint_index = index;
+  std::erase_if(deltas, [&](const StoredDelta& old) { return !name || name->Covers(old.span); });
+  if (name) deltas.push_back({*name, bytes});
+}
+
+uint64_t ReplicaState::StoredDeltaBytes() const {
+  uint64_t bytes = 0;
+  for (const StoredDelta& delta : deltas) bytes += delta.bytes;
+  return bytes;
+}
+
+std::vector<CheckpointName> ReplicaState::CheckpointsAfter(std::optional<LogIndex> held) const {
+  std::vector<CheckpointName> names;
+  if (!held && checkpoint_index > 0) names = {kTheSnapshot};
+  for (const StoredDelta& delta : deltas) {
+    if (held && delta.span.from <= *held && *held < delta.span.through) {
+      names = {delta.span};
+    } else if (!names.empty()) {
+      names.emplace_back(delta.span);
+    }
   }
-  NJ_ASSIGN_OR_RETURN(std::optional<ReplicaState> state, std::move(loaded));
-  if (!state) {
-    NJ_ASSIGN_OR_RETURN(auto weights, setup.initial_weights(shard));
-    state = ReplicaState{.ledger = Ledger(setup.job), .weights = std::move(weights)};
-  }
-  state->weights->SetOffload(setup.offload);
-  state->block_bytes = log.block_bytes();
-  const auto replay = [&](SharedBytes entry) {
-    ++progress;
-    const LogIndex commit_index = HeaderOf(entry->view()).commit_index;
-    state->Append(std::move(entry));
-    // DataLoss would be taken for the end of the log, but the entry may be half applied.
-    const absl::Status status = state->ApplyThrough(setup.job, commit_index);
-    return status.ok() ? status : absl::InternalError(status.message());
-  };
-  NJ_ASSIGN_OR_RETURN(const std::string log_damage, log.Recover(state->last(), replay, bad_blocks));
-  return RecoveredState{*std::move(state), snapshot_damage.empty() ? log_damage : snapshot_damage,
-                        log.lost_through()};
+  return names;
 }
 
 }  // namespace nightjar

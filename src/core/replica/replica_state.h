@@ -1,16 +1,19 @@
 // A replica's state in memory: what is applied, and the log entries that may not be committed yet.
 #pragma once
 
-#include <atomic>
 #include <deque>
 
+#include "core/replica/generations.h"
 #include "core/replica/ledger.h"
-#include "core/replica/server.h"
-#include "core/storage/log_files.h"
-#include "core/storage/snapshot_file.h"
+#include "core/storage/checkpoint_files.h"
 #include "core/table/weights.h"
 
 namespace nightjar {
+
+struct StoredDelta {
+  DeltaSpan span;
+  uint64_t bytes = 0;
+};
 
 struct ReplicaState {
   Ledger ledger;
@@ -18,10 +21,14 @@ struct ReplicaState {
   pb::TermHistory log;
   std::deque<SharedBytes> tail;  // The entries that are not applied yet.
   size_t tail_bytes = 0;
-  LogIndex snapshot_index = 0;
-  // The most that the entries applied since the newest snapshot began take on the disk, where each
-  // write is padded to a whole block.
-  uint64_t bytes_since_snapshot = 0;
+  // The last entry that the checkpoints on the disk cover. Unless it is 0, they are a snapshot and
+  // these deltas.
+  LogIndex checkpoint_index = 0;
+  std::vector<StoredDelta> deltas;
+  Generations generations;
+  // The most that the entries applied since checkpoints were last loaded take on the disk, where
+  // each write is padded to a whole block.
+  uint64_t applied_bytes = 0;
   size_t block_bytes = 1;
 
   LogIndex last() const { return log.last_index(); }
@@ -35,24 +42,18 @@ struct ReplicaState {
                             std::optional<uint64_t> own_term = {});
   // The ledger as it will be once the whole tail is applied.
   absl::StatusOr<Ledger> LedgerAtTip(const pb::JobShape& job) const;
-  // The first record of a snapshot of what is applied.
-  Bytes SnapshotHeadRecord() const;
+
+  void StartGeneration() {
+    generations.Add({weights->StartGeneration(), applied(), applied_bytes});
+  }
+  // The first record of a checkpoint of what is applied.
+  Bytes HeadRecord(const CheckpointName& name) const;
+  // That checkpoint, which ends with entry `index`, is now on the disk.
+  void NoteCheckpoint(const CheckpointName& name, LogIndex index, uint64_t bytes);
+  uint64_t StoredDeltaBytes() const;
+  // The files that bring a replica up to `checkpoint_index`, if it holds nothing, or else if it has
+  // a checkpoint of entry `held`. None if no deltas do that.
+  std::vector<CheckpointName> CheckpointsAfter(std::optional<LogIndex> held) const;
 };
-
-struct RecoveredState {
-  ReplicaState state;
-  std::string damage;         // What had to be discarded, if anything.
-  LogIndex lost_through = 0;  // As in LogFiles.
-};
-
-// Counts the records loaded, so that another thread can tell a long load from one that hangs.
-using LoadProgress = std::atomic<uint64_t>;
-
-// Rebuilds a replica from its files. Damage just shortens its log. That is safe, because a
-// restarted replica is never trusted until its log has been compared with the others.
-absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId shard,
-                                            SnapshotFile& snapshot, LogFiles& log,
-                                            LoadProgress& progress,
-                                            BadBlocks bad_blocks = BadBlocks::kFail);
 
 }  // namespace nightjar

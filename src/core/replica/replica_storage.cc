@@ -2,63 +2,35 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/time_spent.h"
 namespace nightjar {
 namespace {
 
-constexpr size_t kSnapshotWriteBytes = size_t{2} << 20;
-// The slowest server sets the job's pace, so a snapshot is written gradually: this many bytes of it
-// for each byte of new log, with pauses no longer than the limit below.
-constexpr uint64_t kSnapshotBytesPerLogByte = 3;
-constexpr Duration kLongestSnapshotPause = 100ms;
-// A snapshot that is behind slows training down, but never stops it.
+// A checkpoint that is behind slows training down, but never stops it.
 constexpr Duration kLongestLogPause = 2s;
-// A server writes one snapshot at a time, unless a log is this many times as long as it should be.
-constexpr double kOverdueLog = 1.5;
 constexpr Duration kLoadRetryDelay = 1s;
-constexpr Duration kSlowWrite = 1s;
-
-uint64_t LeastSnapshotLog(const pb::JobShape& job) {
-  return job.snapshot_log_bytes() > 0 ? job.snapshot_log_bytes() : uint64_t{256} << 20;
-}
+// A delta for a backup also holds what changed between its generation's start and the backup's
+// loss.
+constexpr uint64_t kGenerationsInBacklog = 32;
 
 }  // namespace
 
 ReplicaStorage::ReplicaStorage(ServerContext& context, ShardId shard)
     : context_(context),
       shard_(shard),
-      snapshot_stagger_(1 + static_cast<double>(context.jitter.Next() % 256) / 1024),
-      log_files_(context.disk, {context.job().id(), shard}, LeastSnapshotLog(context.job()) / 4),
-      snapshot_file_(context.disk, {context.job().id(), shard}) {
+      lanes_(context, shard, std::bind_front(&ReplicaStorage::Fail, this)),
+      log_files_(context.disk, {context.job().id(), shard},
+                 StorageBudget::LeastBacklog(context.job()) / 4),
+      checkpoint_files_(context.disk, {context.job().id(), shard}) {
   Load();
-}
-
-void ReplicaStorage::OnDisk(std::function<absl::Status()> work, std::function<void()> done) {
-  auto status = std::make_shared<absl::Status>();
-  ++disk_jobs_;
-  context_.background.Run(
-      shard_ + 1,
-      [this, status, work = std::move(work)] {
-        const Spending spending(Activity::kDisk);
-        // After a failed write or sync, nobody knows what the files hold.
-        if (disk_status_.ok()) disk_status_ = work();
-        *status = disk_status_;
-      },
-      [this, status, generation = generation_, done = std::move(done)] {
-        --disk_jobs_;
-        if (DiskWait() >= kSlowWrite) context_.slow_write_ended = context_.now;
-        waiting_for_disk_since_.reset();
-        if (!status->ok()) Fail(*status);
-        if (!failed_ && generation == generation_ && done) done();
-      });
 }
 
 // A damaged or unreadable file does not fail the replica. Its memory is still right, and may be the
 // last good state of the shard, so it writes a new snapshot instead.
-void ReplicaStorage::OnDiskToRead(std::function<absl::Status()> work,
-                                  std::function<void(bool)> done) {
+void ReplicaStorage::RunToRead(DiskLanes::Files files, DiskLanes::Work work,
+                               std::function<void(bool)> done) {
   auto status = std::make_shared<absl::Status>();
-  OnDisk(
+  lanes_.Run(
+      files,
       [status, work = std::move(work)] {
         *status = work();
         return absl::OkStatus();
@@ -76,6 +48,7 @@ void ReplicaStorage::OnDiskToRead(std::function<absl::Status()> work,
 void ReplicaStorage::Fail(const absl::Status& status) {
   if (failed_) return;
   failed_ = true;
+  lanes_.ForgetResults();
   needs_other_release_ = absl::IsUnimplemented(status);
   error_ = std::string(status.message());
   context_.report_soon = true;
@@ -85,28 +58,41 @@ void ReplicaStorage::Fail(const absl::Status& status) {
 void ReplicaStorage::Load(BadBlocks bad_blocks) {
   load_again_at_.reset();
   auto recovered = std::make_shared<absl::StatusOr<RecoveredState>>();
-  OnDisk(
-      [this, recovered, bad_blocks,
-       discarded = std::move(discarded_weights_)]() mutable -> absl::Status {
-        // The old weights are freed just before the new ones are made. A virtual machine gives idle
-        // free pages back to its host, and getting them again is slow.
-        discarded.reset();
-        *recovered = RecoverState(context_.setup, shard_, snapshot_file_, log_files_,
+  lanes_.Run(
+      DiskLanes::kAll,
+      [this, recovered, bad_blocks] {
+        *recovered = RecoverState(context_.setup, shard_, checkpoint_files_, log_files_,
                                   load_progress_, bad_blocks);
         return IsUnreadable(recovered->status()) ? absl::OkStatus() : recovered->status();
       },
       [this, recovered] {
         if (!recovered->ok()) return NoteUnreadable(recovered->status());
         unreadable_ = false;
-        state_ = std::move((*recovered)->state);
+        SetState(std::move((*recovered)->state));
         error_ = (*recovered)->damage;
         lost_through_ = (*recovered)->lost_through;
-        synced_ = state_->last();
-        dropped_through_ = state_->snapshot_index;
-        context_.report_soon = true;
         spdlog::info("shard {}: loaded through entry {}{}{}", shard_, synced_,
                      error_.empty() ? "" : "; discarded ", error_);
       });
+}
+
+void ReplicaStorage::SetState(ReplicaState state) {
+  state_ = std::move(state);
+  checkpointer_.emplace(context_, lanes_, checkpoint_files_, *state_,
+                        std::bind_front(&ReplicaStorage::OnSnapshot, this));
+  synced_ = state_->last();
+  dropped_through_ = state_->checkpoint_index;
+  error_.clear();
+  context_.report_soon = true;
+}
+
+std::optional<ReplicaState> ReplicaStorage::TakeState() {
+  lanes_.ForgetResults();
+  checkpointer_.reset();
+  writing_through_.reset();
+  files_damaged_ = false;
+  damaged_through_.reset();
+  return std::exchange(state_, std::nullopt);
 }
 
 void ReplicaStorage::NoteUnreadable(const absl::Status& status) {
@@ -127,15 +113,18 @@ void ReplicaStorage::Append(SharedBytes entry) {
 }
 
 uint64_t ReplicaStorage::LogBytesAfter(LogIndex index) const {
-  return (state_->last() - index) * mean_entry_bytes_;
+  const Generations::Start* start = state_->generations.Covering(index);
+  const uint64_t entry_bytes =
+      start == nullptr || index >= state_->applied()
+          ? mean_entry_bytes_
+          : (state_->applied_bytes - start->applied_bytes) / (state_->applied() - start->index);
+  return (state_->last() - index) * entry_bytes;
 }
 
-Duration ReplicaStorage::DiskWait() const {
-  return failed_ ? Duration{} : context_.now - waiting_for_disk_since_.value_or(context_.now);
-}
+Duration ReplicaStorage::DiskWait() const { return failed_ ? Duration{} : lanes_.Wait(); }
 
 uint64_t ReplicaStorage::LargestWriteBytes() const {
-  return kSnapshotWriteBytes + (ready() ? state_->tail_bytes : 0);
+  return Checkpointer::kPieceBytes + (ready() ? state_->tail_bytes : 0);
 }
 
 void ReplicaStorage::KeepThrough(LogIndex index, bool primary_is_complete) {
@@ -152,7 +141,8 @@ void ReplicaStorage::KeepThrough(LogIndex index, bool primary_is_complete) {
   state_->KeepThrough(index);
   synced_ = std::min(synced_, index);
   if (writing_through_) writing_through_ = std::min(*writing_through_, index);
-  OnDisk([this, index] { return log_files_.KeepThrough(index); });
+  if (damaged_through_) damaged_through_ = std::min(*damaged_through_, index);
+  lanes_.Run(DiskLanes::kLog, [this, index] { return log_files_.KeepThrough(index); });
 }
 
 void ReplicaStorage::Commit(LogIndex index, std::optional<uint64_t> own_term) {
@@ -162,131 +152,78 @@ void ReplicaStorage::Commit(LogIndex index, std::optional<uint64_t> own_term) {
 }
 
 void ReplicaStorage::Poll() {
-  if (ready()) StartWrites();
+  if (ready()) WriteLog();
+  if (can_checkpoint()) TendCheckpoints();
   if (load_again_at_ && context_.now >= *load_again_at_) Load();
   const uint64_t loaded = load_progress_;
   const Time progress = context_.setup.storage_progress();
   const bool advanced = std::exchange(storage_progress_, progress) != progress;
   if (advanced) advanced_ = context_.now;
-  if (std::exchange(records_loaded_, loaded) != loaded || (advanced && !ready())) {
-    waiting_for_disk_since_.reset();
-  }
-  if (disk_jobs_ > 0 && !waiting_for_disk_since_) waiting_for_disk_since_ = context_.now;
-}
-
-void ReplicaStorage::StartWrites() {
-  if (!writing_through_ && synced_ < state_->last() &&
-      (!SnapshotIsBehind() || context_.now - log_written_at_ >= kLongestLogPause)) {
-    WriteLog();
-  }
-  if (!snapshot_writing_ && lent_weights_.expired() &&
-      (snapshot_underway_ ? SnapshotPieceIsDue() : SnapshotIsDue())) {
-    ContinueSnapshot();
-  }
+  lanes_.Watch(std::exchange(records_loaded_, loaded) != loaded || (advanced && !ready()));
 }
 
 void ReplicaStorage::WriteLog() {
+  if (writing_through_ || synced_ >= state_->last()) return;
+  if (can_checkpoint() && checkpointer_->IsBehind() &&
+      context_.now - log_written_at_ < kLongestLogPause) {
+    return;
+  }
   std::vector<SharedBytes> entries;
   for (LogIndex index = synced_ + 1; index <= state_->last(); ++index) {
     entries.push_back(state_->TailEntry(index));
   }
   writing_through_ = state_->last();
-  OnDisk([this, entries = std::move(entries)] { return log_files_.Append(entries); },
-         [this] {
-           synced_ = *std::exchange(writing_through_, std::nullopt);
-           log_written_at_ = context_.now;
-         });
-}
-
-bool ReplicaStorage::SnapshotIsDue() const {
-  if (files_damaged_ || FilesNeedMending() || snapshot_hurried_) return true;
-  const auto log_bytes = static_cast<double>(state_->bytes_since_snapshot) / snapshot_stagger_ /
-                         (context_.snapshot_underway ? kOverdueLog : 1);
-  return log_bytes > static_cast<double>(LeastSnapshotLog(context_.job())) &&
-         log_bytes > 1.5 * static_cast<double>(state_->weights->SnapshotBytes());
-}
-
-uint64_t ReplicaStorage::SlackBytes() const {
-  return std::max(state_->weights->SnapshotBytes(), LeastSnapshotLog(context_.job())) / 4;
-}
-
-// Less than the slack: a log that is short for a disk to keep takes a slow link many seconds.
-uint64_t ReplicaStorage::BacklogBytes() const {
-  return std::max(state_->weights->SnapshotBytes(), LeastSnapshotLog(context_.job()) / 32) / 4;
-}
-
-void ReplicaStorage::RefreshSnapshot() {
-  snapshot_hurried_ = snapshot_underway_ || state_->bytes_since_snapshot > BacklogBytes();
-}
-
-uint64_t ReplicaStorage::LogBytesMatchedBySnapshot() const {
-  return snapshot_pieces_ * kSnapshotWriteBytes / kSnapshotBytesPerLogByte;
-}
-
-bool ReplicaStorage::SnapshotPieceIsDue() const {
-  return damaged_through_ || snapshot_hurried_ || context_.now >= snapshot_piece_at_ ||
-         LogBytesMatchedBySnapshot() < state_->bytes_since_snapshot ||
-         state_->weights->UndoBytes() > SlackBytes() / 2;
-}
-
-// A step that changes a row before the snapshot has reached it leaves the old row in memory. When
-// too many pile up, or the log outruns the snapshot, log writes pause: no more steps get applied,
-// and the snapshot has the disk.
-bool ReplicaStorage::SnapshotIsBehind() const {
-  return snapshot_underway() &&
-         (state_->weights->UndoBytes() > SlackBytes() ||
-          state_->bytes_since_snapshot > LogBytesMatchedBySnapshot() + SlackBytes());
-}
-
-void ReplicaStorage::ContinueSnapshot() {
-  const bool first = !snapshot_underway_;
-  auto chunks = std::make_shared<std::vector<Bytes>>();
-  auto records = std::make_shared<Bytes>();
-  if (first) {
-    snapshot_underway_ = state_->applied();
-    state_->bytes_since_snapshot = snapshot_pieces_ = 0;
-    state_->weights->BeginSnapshot();
-    *records = state_->SnapshotHeadRecord();
-  }
-  bool last = false;
-  for (size_t bytes = 0; bytes < kSnapshotWriteBytes && !last;) {
-    std::optional<Bytes> chunk = state_->weights->NextSnapshotChunk();
-    last = !chunk;
-    if (last) break;
-    // A chunk of untouched rows is tiny but takes time to scan, so it counts as a minimum size.
-    bytes += std::max(chunk->size(), kSnapshotWriteBytes / 8);
-    if (!chunk->empty()) chunks->push_back(*std::move(chunk));
-  }
-  snapshot_writing_ = true;
-  ++snapshot_pieces_;
-  snapshot_piece_at_ = context_.now + kLongestSnapshotPause;
-  OnDisk(
-      [this, first, last, chunks, records] {
-        if (first) NJ_RETURN_IF_ERROR(snapshot_file_.Begin());
-        records->Reserve(2 * kSnapshotWriteBytes);
-        for (const Bytes& chunk : *chunks) AppendRecord(chunk.view(), *records);
-        NJ_RETURN_IF_ERROR(snapshot_file_.Write(records->view()));
-        return last ? snapshot_file_.Finish() : absl::OkStatus();
-      },
-      [this, last] {
-        snapshot_writing_ = false;
-        if (last) FinishSnapshot(*std::exchange(snapshot_underway_, std::nullopt));
+  lanes_.Run(
+      DiskLanes::kLog, [this, entries = std::move(entries)] { return log_files_.Append(entries); },
+      [this] {
+        synced_ = *std::exchange(writing_through_, std::nullopt);
+        log_written_at_ = context_.now;
       });
 }
 
-void ReplicaStorage::FinishSnapshot(LogIndex index) {
-  state_->snapshot_index = index;
-  const bool pinned = pin_ && !files_damaged_;
-  files_damaged_ = snapshot_hurried_ = false;
-  if (damaged_through_ <= index) damaged_through_.reset();
-  dropped_through_ = pinned ? std::clamp(*pin_, dropped_through_, index) : index;
-  OnDisk([this, through = dropped_through_] { return log_files_.DropThrough(through); });
+void ReplicaStorage::TendCheckpoints() {
+  const StorageBudget budget = checkpointer_->budget();
+  if (state_->applied_bytes - state_->generations.newest().applied_bytes >
+      budget.Backlog() / kGenerationsInBacklog) {
+    state_->StartGeneration();
+  }
+  if (damaged_through_) {
+    const bool mends = files_damaged_ || state_->applied() >= *damaged_through_;
+    mends && !checkpointer_->underway() ? checkpointer_->DemandSnapshot() : checkpointer_->Hurry();
+  }
+  checkpointer_->Poll();
+
+  const std::pair stage(state_->generations.newest().generation, state_->checkpoint_index);
+  if (std::exchange(dropped_at_, stage) == stage) return;
+  LogIndex needless = std::min(state_->checkpoint_index, pin_.value_or(UINT64_MAX));
+  if (replicas_in_sync_ < context_.job().replicas() && !damaged_through_) {
+    const uint64_t held = state_->applied_bytes + state_->StoredDeltaBytes();
+    const uint64_t excess = held - std::min(held, budget.History());
+    needless = std::min(needless, state_->generations.FirstFrom(excess).index);
+  }
+  DropLog(needless);
+}
+
+// Damaged log is of no use to a backup, so nothing holds it back.
+void ReplicaStorage::OnSnapshot(LogIndex index) {
+  if (std::exchange(files_damaged_, false)) DropLog(index);
+  if (damaged_through_ && *damaged_through_ <= index) {
+    DropLog(std::min(index, pin_.value_or(index)));
+    damaged_through_.reset();
+  }
+}
+
+void ReplicaStorage::DropLog(LogIndex through) {
+  if (through <= dropped_through_) return;
+  dropped_through_ = through;
+  lanes_.Run(DiskLanes::kLog, [this, through] { return log_files_.DropThrough(through); });
 }
 
 void ReplicaStorage::ReadLog(LogIndex from, size_t max_bytes,
                              std::function<void(std::vector<SharedBytes>)> done) {
   auto entries = std::make_shared<std::vector<SharedBytes>>();
-  OnDiskToRead(
+  RunToRead(
+      DiskLanes::kLog,
       [this, from, max_bytes, entries]() -> absl::Status {
         NJ_ASSIGN_OR_RETURN(*entries, log_files_.Read(from, max_bytes));
         return absl::OkStatus();
@@ -294,55 +231,79 @@ void ReplicaStorage::ReadLog(LogIndex from, size_t max_bytes,
       [entries, done = std::move(done)](bool) { done(std::move(*entries)); });
 }
 
-void ReplicaStorage::ReadSnapshot(std::shared_ptr<SnapshotReader> reader, size_t max_bytes,
-                                  std::function<void(SnapshotRun)> done) {
-  auto run = std::make_shared<SnapshotRun>(SnapshotRun{std::move(reader)});
-  OnDiskToRead(
-      [this, max_bytes, run]() -> absl::Status {
-        if (!run->reader) {
-          NJ_ASSIGN_OR_RETURN(run->reader, snapshot_file_.Open());
-          if (!run->reader) return absl::DataLossError("the snapshot is gone");
+void ReplicaStorage::ReadCheckpoints(std::shared_ptr<CheckpointSource> source, size_t max_bytes,
+                                     std::function<void(std::optional<CheckpointRun>)> done) {
+  auto run = std::make_shared<CheckpointRun>();
+  RunToRead(
+      DiskLanes::kCheckpoints,
+      [this, source = std::move(source), max_bytes, run]() -> absl::Status {
+        if (!source->reader) {
+          NJ_ASSIGN_OR_RETURN(source->reader, checkpoint_files_.Open(source->names));
         }
         while (run->records.size() < max_bytes && !run->last) {
-          NJ_ASSIGN_OR_RETURN(const auto record, run->reader->Next());
-          if (record) run->records.Append(record->view());
-          run->last = !record;
+          NJ_ASSIGN_OR_RETURN(const Bytes record, source->reader->Next());
+          run->records.Append(record.view());
+          run->last = source->reader->done();
         }
         return absl::OkStatus();
       },
-      [run, done = std::move(done)](bool ok) { done(ok ? std::move(*run) : SnapshotRun{}); });
+      [run, done = std::move(done)](bool ok) {
+        done(ok ? std::optional(std::move(*run)) : std::nullopt);
+      });
 }
 
+void ReplicaStorage::Close(std::shared_ptr<CheckpointSource> source) {
+  if (!source) return;
+  lanes_.Run(DiskLanes::kCheckpoints, [source = std::move(source)] { return absl::OkStatus(); });
+}
+
+// The old weights are freed on the lane, just before the new ones are made. A virtual machine gives
+// idle free pages back to its host, and getting them again is slow.
 void ReplicaStorage::Discard() {
-  ++generation_;
-  if (state_) discarded_weights_ = std::move(state_->weights);
-  state_.reset();
-  writing_through_.reset();
-  snapshot_underway_.reset();
-  snapshot_writing_ = snapshot_hurried_ = files_damaged_ = false;
-  damaged_through_.reset();
-  OnDisk([this] {
+  auto old = std::make_shared<std::optional<ReplicaState>>(TakeState());
+  lanes_.Run(DiskLanes::kAll, [this, old = std::move(old)]() -> absl::Status {
     NJ_RETURN_IF_ERROR(log_files_.KeepThrough(0));
-    return snapshot_file_.Remove();
+    NJ_ASSIGN_OR_RETURN(const auto names, checkpoint_files_.List());
+    return checkpoint_files_.Remove(names);
   });
 }
 
-void ReplicaStorage::ReceiveSnapshot(const pb::SnapshotPiece& piece,
-                                     std::function<void()> written) {
-  if (!receiving_) {
-    receiving_ = true;
-    Discard();
-    OnDisk([this] { return snapshot_file_.Begin(); });
-  }
-  OnDisk([this, records = piece.data()] { return snapshot_file_.Write(records); },
-         std::move(written));
-  if (!piece.last()) return;
-  OnDisk([this] { return snapshot_file_.Finish(); });
-  AbandonReceiving();
+bool ReplicaStorage::IsAllInCheckpoints() const {
+  return can_checkpoint() && state_->checkpoint_index == state_->last() && !checkpointer_->busy() &&
+         !damaged_through_;
 }
 
+void ReplicaStorage::ReceiveCheckpoints(const pb::SnapshotPiece& piece,
+                                        std::function<void()> written) {
+  if (!receiver_) {
+    CheckpointLoader loader(context_.setup, shard_,
+                            piece.only_deltas() ? TakeState() : std::nullopt);
+    if (!piece.only_deltas()) Discard();
+    receiver_ = std::make_shared<CheckpointReceiver>(std::move(loader), checkpoint_files_);
+  }
+  lanes_.Run(
+      DiskLanes::kAll, [receiver = receiver_, data = piece.data()] { return receiver->Take(data); },
+      std::move(written));
+  if (!piece.last()) return;
+  auto received = std::make_shared<absl::StatusOr<ReplicaState>>();
+  lanes_.Run(
+      DiskLanes::kAll,
+      [this, receiver = std::exchange(receiver_, nullptr), received] {
+        *received = receiver->Finish(log_files_);
+        return received->status();
+      },
+      [this, received] {
+        SetState(std::move(**received));
+        spdlog::info("shard {}: received checkpoints through entry {}", shard_, synced_);
+      });
+}
+
+// Half a delta has spoilt the weights in memory, but not the files.
 void ReplicaStorage::AbandonReceiving() {
-  if (std::exchange(receiving_, false)) Load();
+  if (!receiver_) return;
+  lanes_.Run(DiskLanes::kAll,
+             [freed = std::exchange(receiver_, nullptr)] { return absl::OkStatus(); });
+  Load();
 }
 
 std::shared_ptr<const Weights> ReplicaStorage::LendWeights() {

@@ -1,16 +1,20 @@
-// A replica's data, in memory and on disk, whatever its role. It writes the log, takes snapshots
-// and drops the log that they cover. All its disk work runs in order on one background lane.
+// A replica's data, in memory and on disk, whatever its role. It writes the log, has
+// checkpoints taken, and drops the log that they cover.
 #pragma once
 
-#include "core/replica/context.h"
-#include "core/replica/replica_state.h"
+#include "core/replica/checkpoint_loader.h"
+#include "core/replica/checkpointer.h"
 
 namespace nightjar {
 
 class ReplicaStorage {
  public:
-  struct SnapshotRun {
-    std::shared_ptr<SnapshotReader> reader;
+  // Checkpoints that are being read for a backup.
+  struct CheckpointSource {
+    std::vector<CheckpointName> names;
+    std::unique_ptr<CheckpointReader> reader;  // Only the lane touches it.
+  };
+  struct CheckpointRun {
     Bytes records;
     bool last = false;
   };
@@ -18,9 +22,9 @@ class ReplicaStorage {
   ReplicaStorage(ServerContext& context, ShardId shard);
 
   ShardId shard() const { return shard_; }
-  // False while it loads or receives a snapshot, and for good after a failure. state() needs it.
+  // False while it loads or receives checkpoints, and for good after a failure. state() needs it.
   bool ready() const { return state_.has_value() && !failed_; }
-  bool loading() const { return !state_ && !receiving_; }  // It does not yet know what it holds.
+  bool loading() const { return !state_ && !receiver_; }  // It does not yet know what it holds.
   bool failed() const { return failed_; }
   // It has failed because its files have a format that this release does not know.
   bool needs_other_release() const { return needs_other_release_; }
@@ -44,22 +48,24 @@ class ReplicaStorage {
   // These two read the files back for a backup that is catching up. The result is empty if the
   // data is gone or damaged, and the caller must then start over.
   void ReadLog(LogIndex from, size_t max_bytes, std::function<void(std::vector<SharedBytes>)> done);
-  // A null `reader` starts at the beginning of the newest snapshot.
-  void ReadSnapshot(std::shared_ptr<SnapshotReader> reader, size_t max_bytes,
-                    std::function<void(SnapshotRun)> done);
-  // Gets a recent snapshot written at full speed, unless little log follows the last one.
-  void RefreshSnapshot();
-  bool snapshot_underway() const {
-    return ready() && snapshot_underway_ && lent_weights_.expired();
-  }
+  // The first call for a `source` must be while checkpoints_settled(), with names from the state.
+  void ReadCheckpoints(std::shared_ptr<CheckpointSource> source, size_t max_bytes,
+                       std::function<void(std::optional<CheckpointRun>)> done);
+  // Closing a file that has been replaced frees its blocks, which is no work for the event loop.
+  void Close(std::shared_ptr<CheckpointSource> source);
+
+  // These two need ready(). While the weights are lent, no checkpoint advances.
+  Checkpointer& checkpointer() { return *checkpointer_; }
+  bool checkpoints_settled() const { return !checkpointer_->finishing(); }
+  bool can_checkpoint() const { return ready() && lent_weights_.expired(); }
+  bool checkpoint_underway() const { return can_checkpoint() && checkpointer_->busy(); }
+  // While some replica is not in sync, as much log as the disk has room for is kept for its return.
+  void SetReplicasInSync(size_t replicas) { replicas_in_sync_ = replicas; }
+  size_t replicas_in_sync() const { return replicas_in_sync_; }
   // The log on disk holds every entry after this one, and perhaps some before it.
   LogIndex dropped_through() const { return dropped_through_; }
-  // Keeps the entries after `index` on the disk, even once a snapshot covers them.
+  // Keeps the entries after `index` on the disk, even once a checkpoint covers them.
   void Pin(std::optional<LogIndex> index) { pin_ = index; }
-  // The amount of log, or of old rows kept for a snapshot, that counts as small for this shard.
-  uint64_t SlackBytes() const;
-  // How much log a joiner may be given to replay, on top of a snapshot.
-  uint64_t BacklogBytes() const;
   // About how many bytes the log holds after `index`.
   uint64_t LogBytesAfter(LogIndex index) const;
 
@@ -72,52 +78,47 @@ class ReplicaStorage {
   // When making or exporting weights last showed progress, for any shard of this server.
   Time advanced() const { return advanced_; }
 
-  // The first piece discards all that this replica holds. After the last, it loads the snapshot.
-  void ReceiveSnapshot(const pb::SnapshotPiece& piece, std::function<void()> written);
+  // Unless it has only deltas, the first piece discards all that this replica holds. Deltas need a
+  // checkpoint of the whole log. The replica is ready again once the last piece is written.
+  void ReceiveCheckpoints(const pb::SnapshotPiece& piece, std::function<void()> written);
+  bool IsAllInCheckpoints() const;
   void AbandonReceiving();
 
   // While the result lives, another thread may read the weights. No step may be applied.
   std::shared_ptr<const Weights> LendWeights();
 
  private:
-  // `done` runs only if the work succeeded, and Discard has not been called meanwhile.
-  void OnDisk(std::function<absl::Status()> work, std::function<void()> done = {});
-  void OnDiskToRead(std::function<absl::Status()> work, std::function<void(bool)> done);
+  void RunToRead(DiskLanes::Files files, DiskLanes::Work work, std::function<void(bool)> done);
   void Load(BadBlocks bad_blocks = BadBlocks::kFail);
   void NoteUnreadable(const absl::Status& status);
+  void SetState(ReplicaState state);
+  // Leaves the replica without a state, and stops all that was under way with it.
+  std::optional<ReplicaState> TakeState();
   void Discard();
-  void StartWrites();
   void WriteLog();
-  bool SnapshotIsDue() const;
-  bool SnapshotIsBehind() const;
-  bool FilesNeedMending() const {
-    return damaged_through_ && state_->applied() >= *damaged_through_;
-  }
-  uint64_t LogBytesMatchedBySnapshot() const;
-  bool SnapshotPieceIsDue() const;
-  void ContinueSnapshot();
-  void FinishSnapshot(LogIndex index);
+  void TendCheckpoints();
+  void OnSnapshot(LogIndex index);
+  void DropLog(LogIndex through);
 
   ServerContext& context_;
   const ShardId shard_;
-  const double snapshot_stagger_;  // Keeps the servers from all snapshotting at once.
+  DiskLanes lanes_;
 
-  // Only the lane touches these.
+  // Only the lanes touch these.
   LogFiles log_files_;
-  SnapshotFile snapshot_file_;
-  absl::Status disk_status_;
+  CheckpointFiles checkpoint_files_;
 
-  LoadProgress load_progress_;   // Written by the lane.
+  LoadProgress load_progress_;   // Written by a lane.
   uint64_t records_loaded_ = 0;  // At the last Poll.
   Time storage_progress_;        // Likewise.
   Time advanced_;
 
   std::optional<ReplicaState> state_;
-  std::shared_ptr<Weights> discarded_weights_;  // Freed by the next load.
-  uint64_t generation_ = 0;                     // Counts the calls of Discard.
+  std::optional<Checkpointer> checkpointer_;  // Of that state.
+  // From the first piece until the last has come. Only the lanes use the object.
+  std::shared_ptr<CheckpointReceiver> receiver_;
   bool failed_ = false;
   bool needs_other_release_ = false;
-  bool receiving_ = false;
   bool unreadable_ = false;
   std::optional<Time> load_again_at_;
   std::string error_;
@@ -126,17 +127,12 @@ class ReplicaStorage {
   LogIndex lost_through_ = 0;
   std::optional<LogIndex> writing_through_;
   Time log_written_at_;
-  size_t disk_jobs_ = 0;  // Queued or running.
-  std::optional<Time> waiting_for_disk_since_;
   uint64_t mean_entry_bytes_ = 0;  // Of the latest entries.
   LogIndex dropped_through_ = 0;
+  std::pair<Generation, LogIndex> dropped_at_;  // Log goes once for each generation and checkpoint.
   std::optional<LogIndex> pin_;
+  size_t replicas_in_sync_ = 0;
 
-  std::optional<LogIndex> snapshot_underway_;  // The last entry that it covers.
-  bool snapshot_writing_ = false;
-  bool snapshot_hurried_ = false;
-  uint64_t snapshot_pieces_ = 0;
-  Time snapshot_piece_at_;
   // Reading back has failed. The files are whole again once a snapshot covers this entry.
   std::optional<LogIndex> damaged_through_;
   bool files_damaged_ = false;  // No snapshot has been finished since.

@@ -49,7 +49,7 @@ void Replicator::Reconfigure(const pb::ShardConfig& config) {
     }
     backups.push_back({known != backups_.end()
                            ? known->link
-                           : std::make_shared<BackupLink>(context_, storage_, term_, id, !in_sync),
+                           : std::make_shared<BackupLink>(context_, storage_, term_, id),
                        in_sync});
   };
   for (const pb::Member& id : config.in_sync()) add(id, true);

@@ -65,8 +65,8 @@ class ServerNode final : public Server {
     Advance(now);
     bool more = false;
     for (auto& [shard, replica] : replicas_) {
-      context_.snapshot_underway = std::ranges::any_of(
-          replicas_, [](const auto& each) { return each.second.storage().snapshot_underway(); });
+      context_.checkpoint_underway = std::ranges::any_of(
+          replicas_, [](const auto& each) { return each.second.storage().checkpoint_underway(); });
       more = replica.Poll() || more;
     }
     context_.polled = context_.now;

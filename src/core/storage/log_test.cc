@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "core/storage/checkpoint_files.h"
 #include "core/storage/log_files.h"
-#include "core/storage/snapshot_file.h"
 #include "sim/world/disk.h"
 
 namespace nightjar {
@@ -217,23 +217,42 @@ TEST_F(StorageTest, UnknownFormatVersionIsNamed) {
               HasSubstr("format version 2"));
 }
 
+bool WriteCheckpoint(CheckpointFiles& files, const CheckpointName& name, ByteView payload) {
+  return files.Begin().ok() && files.Write(MakeRecord(payload).view()).ok() &&
+         files.Write(MakeRecord({}).view()).ok() && files.Finish(name).ok();
+}
+
 TEST_F(StorageTest, SnapshotIsReplacedOnlyWhenFinished) {
-  SnapshotFile snapshot(*disk_, {"job", 7});
-  EXPECT_EQ(*snapshot.Open(), nullptr);
-  ASSERT_TRUE(snapshot.Begin().ok() && snapshot.Write(MakeRecord("old").view()).ok() &&
-              snapshot.Finish().ok());
-  ASSERT_TRUE(snapshot.Begin().ok() && snapshot.Write(MakeRecord("new").view()).ok());
+  CheckpointFiles files(*disk_, {"job", 7});
+  EXPECT_TRUE(files.List()->empty());
+  ASSERT_TRUE(WriteCheckpoint(files, kTheSnapshot, "old"));
+  ASSERT_TRUE(files.Begin().ok() && files.Write(MakeRecord("new").view()).ok());
   media_.LosePower();
-  const auto reader = snapshot.Open().value();
-  EXPECT_EQ(RecordPayload(reader->Next().value()->view()), "old");
-  EXPECT_FALSE(reader->Next().value());
+  const auto reader = files.Open(*files.List()).value();
+  EXPECT_EQ(RecordPayload(reader->Next()->view()), "old");
+  EXPECT_TRUE(EndsCheckpoint(reader->Next()->view()));
+  EXPECT_TRUE(reader->done());
 }
 
 TEST_F(StorageTest, SnapshotCutAtARecordBoundaryIsDamaged) {
-  SnapshotFile snapshot(*disk_, {"job", 7});
-  ASSERT_TRUE(snapshot.Begin().ok() && snapshot.Finish().ok());
-  Edit("shard-7.snapshot", [](std::string& b) { b.resize(b.size() - kRecordHeaderBytes); });
-  EXPECT_TRUE(absl::IsDataLoss(snapshot.Open().value()->Next().status()));
+  CheckpointFiles files(*disk_, {"job", 7});
+  ASSERT_TRUE(files.Begin().ok() && files.Finish(kTheSnapshot).ok());
+  EXPECT_TRUE(absl::IsDataLoss(files.Open(*files.List()).value()->Next().status()));
+}
+
+TEST_F(StorageTest, ACheckpointRemovesOnlyTheDeltasThatItCovers) {
+  CheckpointFiles files(*disk_, {"job", 7});
+  CheckpointFiles neighbour(*disk_, {"job", 77});
+  ASSERT_TRUE(WriteCheckpoint(neighbour, DeltaSpan{20, 21}, "rows"));
+  ASSERT_TRUE(WriteCheckpoint(files, kTheSnapshot, "rows"));
+  for (const DeltaSpan span : {DeltaSpan{5, 9}, {9, 20}, {20, 30}, {15, 100}}) {
+    ASSERT_TRUE(WriteCheckpoint(files, span, "rows"));
+  }
+  EXPECT_THAT(*files.List(), testing::ElementsAre(kTheSnapshot, DeltaSpan{5, 9}, DeltaSpan{9, 20},
+                                                  DeltaSpan{15, 100}));
+  ASSERT_TRUE(WriteCheckpoint(files, kTheSnapshot, "rows"));
+  EXPECT_THAT(*files.List(), testing::ElementsAre(kTheSnapshot));
+  EXPECT_EQ(neighbour.List()->size(), 1);
 }
 
 }  // namespace

@@ -59,6 +59,13 @@ void AppendRecord(ByteView payload, Bytes& records) {
   std::memcpy(records.data() + start, &checksum, sizeof checksum);
 }
 
+std::optional<ByteView> FirstRecord(ByteView bytes) {
+  ByteReader reader(bytes);
+  const auto header = reader.Take<RecordHeader>();
+  if (!header || !reader.TakePadded(header->size)) return std::nullopt;
+  return bytes.substr(0, bytes.size() - reader.rest().size());
+}
+
 bool IsIntactRecord(ByteView record) {
   ByteReader reader(record);
   const auto header = reader.Take<RecordHeader>();

@@ -1,4 +1,4 @@
-// Checksummed records, of which logs and snapshots are made.
+// Checksummed records, of which logs and checkpoints are made.
 //
 //   record = checksum:u64 size:u64 payload padding     the checksum covers all that follows it
 //   file   = record(FileHeader) record* zeros*
@@ -19,6 +19,8 @@ Bytes StartRecord();
 Bytes SealRecord(Bytes record);
 Bytes MakeRecord(ByteView payload);
 void AppendRecord(ByteView payload, Bytes& records);
+// The record that `bytes` start with, unchecked. Nothing if they end before it does.
+std::optional<ByteView> FirstRecord(ByteView bytes);
 bool IsIntactRecord(ByteView record);
 // `record` must be intact.
 ByteView RecordPayload(ByteView record);

@@ -8,7 +8,11 @@ namespace {
 class AuditedWeights : public Weights {
  public:
   AuditedWeights(const pb::JobShape& job, ShardId shard, Audit& audit)
-      : job_(job), real_(*Weights::Create(job, shard)), shard_(shard), audit_(audit) {}
+      : job_(job),
+        real_(*Weights::Create(job, shard)),
+        shard_(shard),
+        audit_(audit),
+        claimed_bytes_(std::min<uint64_t>(job.snapshot_log_bytes() * 3 / 5, 30'000)) {}
 
   void SetOffload(Offload offload) override { real_->SetOffload(offload); }
 
@@ -17,6 +21,7 @@ class AuditedWeights : public Weights {
     for (const Section& section : sections) Mix(section.values);
     Mix(Floats().view());
     MixEmbeddings(sections);
+    if (history_.steps % 32 == 0) MixAllRows();  // Shows a row that a delta has left out.
     audit_.Applied(shard_, history_.steps++, history_.digest, sections);
   }
 
@@ -28,11 +33,13 @@ class AuditedWeights : public Weights {
   }
   Generation StartGeneration() override { return real_->StartGeneration(); }
   void BeginDelta(Generation since) override {
+    audit_.probes.Hit(Probe::kDeltaTaken);
     real_->BeginDelta(since);
     first_chunk_.emplace().Put(history_);
   }
-  uint64_t DeltaBytes(Generation since) const override { return real_->DeltaBytes(since); }
   void PrepareForDelta() override {
+    audit_.probes.Hit(Probe::kDeltaRestored);
+    audit_.probes.Hit(Probe::kDeltasChained, std::exchange(has_delta_, true));
     real_->PrepareForDelta();
     restoring_ = false;
   }
@@ -41,12 +48,16 @@ class AuditedWeights : public Weights {
   }
   absl::Status Restore(ByteView chunk) override {
     if (std::exchange(restoring_, true)) return real_->Restore(chunk);
-    audit_.probes.Hit(Probe::kSnapshotRestored);
+    audit_.probes.Hit(Probe::kSnapshotRestored, !has_delta_);
     history_ = ByteReader(chunk).Take<History>().value_or(History());
     return absl::OkStatus();
   }
-  // Too small on purpose, so that the job's snapshot threshold alone decides.
-  uint64_t SnapshotBytes() const override { return 0; }
+  // These sizes are made up. The job's threshold alone decides when a checkpoint is due, and most
+  // are deltas, although the few rows of these tables all keep changing.
+  uint64_t SnapshotBytes() const override { return claimed_bytes_; }
+  uint64_t DeltaBytes(Generation since) const override {
+    return Mix64(since + history_.steps / 8) % 4 == 0 ? 2 * claimed_bytes_ : 0;
+  }
   uint64_t UndoBytes() const override { return real_->UndoBytes(); }
 
   absl::Status Check(std::span<const Section> sections) const override {
@@ -81,7 +92,7 @@ class AuditedWeights : public Weights {
     history_.digest = Mix64(history_.digest + std::hash<ByteView>()(bytes));
   }
 
-  // The rows that were pushed to, and now and then all rows, sums and counts.
+  // The rows that were pushed to, and now and then all sums and counts.
   void MixEmbeddings(std::span<const Section> sections) {
     for (Section section : sections) {
       if (!IsEmbedding(job_.matrices(section.matrix))) continue;
@@ -90,7 +101,7 @@ class AuditedWeights : public Weights {
       real_->Read({&section, 1}, values);
       Mix(values.view());
       if (history_.steps % 32 != 0) continue;
-      for (const Plane plane : {Plane::kValues, Plane::kRowState, Plane::kCounts}) {
+      for (const Plane plane : {Plane::kRowState, Plane::kCounts}) {
         const auto mix = [this](const RowBatch& rows) {
           Mix(AsBytes(rows.keys));
           Mix(rows.values);
@@ -99,6 +110,15 @@ class AuditedWeights : public Weights {
         NJ_CHECK(real_->ExportRows(plane, section.matrix, mix).ok());
       }
     }
+  }
+
+  void MixAllRows() {
+    const auto mix = [this](const RowBatch& rows) {
+      Mix(AsBytes(rows.keys));
+      Mix(rows.values);
+      return absl::OkStatus();
+    };
+    NJ_CHECK(real_->Export(Plane::kValues, mix).ok());
   }
 
   Bytes Floats() const {
@@ -115,6 +135,8 @@ class AuditedWeights : public Weights {
   const std::unique_ptr<Weights> real_;
   const ShardId shard_;
   Audit& audit_;
+  const uint64_t claimed_bytes_;
+  bool has_delta_ = false;
   History history_;
   std::optional<Bytes> first_chunk_;
   bool restoring_ = false;

@@ -8,7 +8,10 @@ void Probes::See(const pb::Control& message) {
     Hit(Probe::kNotPrimaryRefusal, message.refusal().reason() == pb::Refusal::NOT_PRIMARY);
   }
   Hit(Probe::kReadDeferred, message.has_read_again());
-  Hit(Probe::kSnapshotStreamed, message.replication().has_snapshot());
+  const pb::Replication& replication = message.replication();
+  Hit(replication.snapshot().only_deltas() ? Probe::kDeltaStreamed : Probe::kSnapshotStreamed,
+      replication.has_snapshot());
+  Hit(Probe::kCheckpointWanted, replication.wants_checkpoint());
   for (const pb::ReplicaReport& replica : message.server_report().replicas()) {
     Hit(Probe::kBackupDropped, replica.has_stalled());
     Hit(Probe::kJoinerCaughtUp, !replica.caught_up().empty());

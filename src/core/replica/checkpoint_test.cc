@@ -1,0 +1,276 @@
+// When a server takes checkpoints, and how a joiner catches up from them.
+#include <numeric>
+
+#include "core/replica/testing.h"
+
+namespace nightjar {
+namespace {
+
+TEST_F(ServerTest, EmptyReplicaCatchesUpBySnapshotAndTheLogStaysBounded) {
+  Puppet& worker = Join(0);
+  processes_[2]->Kill();
+  Place(0, {0, 1});
+  for (StepNumber step = 0; step < 200; ++step) Push(worker, {0, 1, step, step}, 1);
+  EXPECT_LT(disks_[0].UsedBytes(), 5000);
+  disks_[2].Restore({});
+  Start(2);
+  Place(0, {0, 1}, {2});
+  ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
+  Place(2, {1, 2});
+  EXPECT_EQ(Pull(Join(1), 0), 200);
+}
+
+TEST_F(ServerTest, JoinerGetsAFreshSnapshotInsteadOfALongLog) {
+  Puppet& worker = Join(0);
+  processes_[2]->Kill();
+  Place(0, {0, 1});
+  for (StepNumber step = 0; step < 6; ++step) Push(worker, {0, 1, step, step}, 1);
+  ASSERT_FALSE(HasFile(0, "shard-0.snapshot"));
+  disks_[2].Restore({});
+  Start(2);
+  Place(0, {0, 1}, {2});
+  ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
+  EXPECT_TRUE(HasFile(2, "shard-0.snapshot"));
+  EXPECT_FALSE(HasFile(1, "shard-0.snapshot"));
+  Place(2, {1, 2});
+  EXPECT_EQ(Pull(Join(1), 0), 6);
+}
+
+TEST_F(ServerTest, ReplicaKeepsFilesThatAreUnreadableForAWhile) {
+  Puppet& worker = Join(0);
+  for (StepNumber step = 0; step < 3; ++step) Push(worker, {0, 1, step, step}, 1);
+  for (sim::Process* process : processes_) process->Kill();
+  disks_[0].MakeUnreadable("shard-0.log-000000000001", 100);
+  const sim::DiskImage before = disks_[0].Image();
+  Start(0);
+  world_.RunFor(5s);
+  EXPECT_TRUE(master_.reports[0].unreadable());
+  EXPECT_EQ(disks_[0].Image(), before);
+  disks_[0].Heal();
+  disks_[1].Restore({});
+  Start(1);
+  Place(0, {0}, {1});
+  Place(0, {0, 1});
+  EXPECT_EQ(Pull(Join(1), 0), 3);
+}
+
+TEST_F(ServerTest, FilesAreWholeAgainAfterThePrimaryFailedToReadThem) {
+  Puppet& worker = Join(0);
+  processes_[2]->Kill();
+  Place(0, {0, 1});
+  Push(worker, {0, 1, 0, 0}, 1);
+  disks_[0].MakeUnreadable("shard-0.log-000000000001", disks_[0].UsedBytes() - 1);
+  Start(2);
+  Place(0, {0, 1}, {2});
+  Settle();
+  ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
+  Push(worker, {0, 1, 1, 1}, 1);
+  const uint64_t last = master_.reports[0].last().index();
+  processes_[0]->Kill();
+  Start(0);
+  EXPECT_EQ(master_.reports[0].last().index(), last);
+}
+
+template <uint32_t kShardRows>
+class WideRowsTest : public ServerTest {
+ protected:
+  static constexpr uint32_t kRows = kShardRows;  // Of 8 KiB, in each shard.
+  static constexpr uint32_t kWidth = 1024;
+  static constexpr uint32_t kRowsInStep = 512;
+  WideRowsTest() : ServerTest(3 * kRows, kWidth) {}
+
+  // Steps go round the last `busy_rows` rows.
+  static void SendLargeStep(Puppet& worker, StepNumber number, uint32_t busy_rows = kRows,
+                            uint32_t count = kRowsInStep) {
+    const std::vector<int64_t> ones(size_t{count} * kWidth, 1);
+    Bytes step;
+    step.Put(StepHeader{0, 1, number, number});
+    step.Put(SectionHeader{number, count, 0, Encoding::kInt64});
+    // From the last rows down, which the snapshot reaches last.
+    std::vector<uint32_t> rows(count);
+    std::iota(rows.begin(), rows.end(), kRows - count - number * count % busy_rows);
+    step.Append(AsBytes<uint32_t>(rows));
+    step.Append(AsBytes<int64_t>(ones));
+    Send(worker, step, {});
+  }
+};
+
+using LargeShardTest = WideRowsTest<8192>;
+
+TEST_F(LargeShardTest, SnapshotOnASlowDiskKeepsFewOldRows) {
+  constexpr StepNumber kSteps = 64;
+  Puppet& worker = Join(0);
+  processes_[1]->extra_work_delay = 200ms;
+  uint64_t most = 0;
+  for (StepNumber number = 0; number < kSteps; ++number) {
+    SendLargeStep(worker, number);
+    for (int turn = 0; turn < 1000 && Saved(worker) <= number; ++turn) {
+      world_.RunFor(10ms);
+      most = std::max(most, first_weights_[1]->UndoBytes());
+    }
+  }
+  EXPECT_EQ(Saved(worker), kSteps);
+  constexpr uint64_t kRowBytes = kWidth * sizeof(int64_t) + 2;
+  EXPECT_GT(most, kRows / 6 * kRowBytes * 3 / 4);
+  EXPECT_LE(most, kRows / 4 * kRowBytes);
+}
+
+TEST_F(LargeShardTest, SnapshotIsSpreadOutUnlessAJoinerWaitsForIt) {
+  Puppet& worker = Join(0);
+  processes_[2]->Kill();
+  Place(0, {0, 1});
+  disks_[2].Restore({});
+  Start(2);
+  const auto writing = [&](ServerId id) { return HasFile(id, "shard-0.snapshot-draft"); };
+  for (StepNumber number = 0; number < 16 || !writing(0); ++number) {
+    ASSERT_LT(number, 100);
+    SendLargeStep(worker, number);
+    world_.RunFor(number < 16 ? 5s : 200ms);  // The first 16 fill the shard.
+  }
+  Settle();
+  EXPECT_TRUE(writing(0));
+  Place(0, {0, 1}, {2});
+  EXPECT_FALSE(writing(0));
+  EXPECT_TRUE(HasFile(2, "shard-0.snapshot"));
+}
+
+class FullShardTest : public WideRowsTest<2048> {
+ protected:
+  static constexpr size_t kShardBytes = size_t{kRows} * kWidth * sizeof(int64_t);
+  static constexpr uint32_t kFewRows = 32;
+  static constexpr size_t kStepsInShard = kRows / kFewRows;
+
+  FullShardTest() { Train(kStepsInShard, kRows); }
+
+  void Train(size_t steps, uint32_t busy_rows) {
+    for (const StepNumber end = next_step_ + steps; next_step_ < end; ++next_step_) {
+      SendLargeStep(worker_, next_step_, busy_rows, kFewRows);
+      ++pushes_[next_step_ * kFewRows % busy_rows / kFewRows];
+      for (int turn = 0; Saved(worker_) <= next_step_; ++turn) {
+        ASSERT_LT(turn, 10'000);
+        world_.RunFor(1ms);
+        for (auto& disk : disks_) peak_disk_ = std::max(peak_disk_, disk.UsedBytes());
+      }
+    }
+  }
+
+  void LoseBackup() {
+    processes_[2]->Kill();
+    disks_[2].LosePower();
+    Place(0, {0, 1});
+  }
+
+  // Returns how many bytes it was sent.
+  size_t BringBackupBack() {
+    Start(2);
+    size_t bytes = 0;
+    processes_[2]->on_frame = [&](sim::Process&, FrameType type, ByteView payload) {
+      bytes += payload.size();
+      if (type != FrameType::kControl) return;
+      const pb::Replication message = ParseControl(payload)->replication();
+      if (message.has_snapshot()) on_piece_(message.snapshot());
+    };
+    Place(0, {0, 1}, {2});
+    Settle();
+    processes_[2]->on_frame = nullptr;
+    return bytes;
+  }
+
+  void ExpectBackupHoldsEveryPush() {
+    ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
+    Place(2, {1, 2});
+    Bytes read;
+    read.Put(ReadHeader{1});
+    read.Put(SectionHeader{0, kStepsInShard, 0, Encoding::kInt64});
+    std::vector<int64_t> expected;
+    for (uint32_t group = 0; group < kStepsInShard; ++group) {
+      const uint32_t row = kRows - 1 - group * kFewRows;
+      read.Append(AsBytes<uint32_t>({&row, 1}));
+      expected.insert(expected.end(), kWidth, pushes_[group]);
+    }
+    Puppet& reader = Join(1);
+    Request(reader, {}, read);
+    ASSERT_FALSE(reader.replies.empty());
+    EXPECT_TRUE(reader.replies.back().values == AsBytes<int64_t>(expected));
+  }
+
+  Puppet& worker_ = Join(0);
+  StepNumber next_step_ = 0;
+  std::array<int64_t, kStepsInShard> pushes_{};  // To each kFewRows rows, from the last down.
+  size_t peak_disk_ = 0;
+  std::function<void(const pb::SnapshotPiece&)> on_piece_ = [](const pb::SnapshotPiece& piece) {
+    EXPECT_TRUE(piece.only_deltas());
+  };
+};
+
+TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhateverChanges) {
+  for (const uint32_t busy_rows : {kRows, kRows / 8, kRows}) Train(2 * kStepsInShard, busy_rows);
+  LoseBackup();
+  for (const uint32_t busy_rows : {kRows / 8, kRows}) Train(2 * kStepsInShard, busy_rows);
+  EXPECT_GT(peak_disk_, 5 * kShardBytes / 2);
+  EXPECT_LT(peak_disk_, 3 * kShardBytes);
+}
+
+TEST_F(FullShardTest, WhileFewRowsChangeNoSnapshotIsWritten) {
+  Train(2 * kStepsInShard, kFewRows);
+  const std::string snapshot = disks_[1].Image().at("shard-0.snapshot");
+  Train(3 * kStepsInShard, kFewRows);
+  EXPECT_TRUE(disks_[1].Image().at("shard-0.snapshot") == snapshot);
+  EXPECT_LT(disks_[1].UsedBytes(), 7 * kShardBytes / 4);
+}
+
+TEST_F(FullShardTest, AShortAbsenceCostsOnlyItsLogWheneverSnapshotsEnd) {
+  for (int round = 0; round < 8; ++round) {
+    LoseBackup();
+    Train(kStepsInShard / 8, kRows);
+    world_.RunFor(5s);  // Any snapshot that has begun ends.
+    EXPECT_LT(BringBackupBack(), kShardBytes / 7);
+  }
+  ExpectBackupHoldsEveryPush();
+}
+
+TEST_F(FullShardTest, ALongAbsenceCostsOnlyTheRowsThatChanged) {
+  LoseBackup();
+  Train(2 * kStepsInShard, kRows / 16);
+  EXPECT_LT(BringBackupBack(), kShardBytes / 8);
+  LoseBackup();
+  EXPECT_LT(BringBackupBack(), 10'000);  // Its disk has kept the delta.
+  ExpectBackupHoldsEveryPush();
+}
+
+TEST_F(FullShardTest, HalfADeltaLeavesTheReplicaAsItWas) {
+  const uint64_t last = master_.reports[2].last().index();
+  LoseBackup();
+  Train(2 * kStepsInShard, kRows / 16);
+  const auto expect_delta = std::exchange(on_piece_, [this](const pb::SnapshotPiece& piece) {
+    if (piece.offset() == 0) disks_[2].CrashBefore(4, [this] { processes_[2]->Kill(); });
+  });
+  BringBackupBack();
+  ASSERT_FALSE(processes_[2]->alive());
+  LoseBackup();
+  Start(2);
+  EXPECT_GE(master_.reports[2].last().index(), last);
+  LoseBackup();
+  on_piece_ = expect_delta;
+  EXPECT_GT(BringBackupBack(), kShardBytes / 16);
+  ExpectBackupHoldsEveryPush();
+}
+
+TEST_F(FullShardTest, ADamagedDeltaCostsOnlyWhatFollowsTheCheckpointBeforeIt) {
+  LoseBackup();
+  Train(kStepsInShard, kRows / 16);
+  BringBackupBack();
+  LoseBackup();
+  sim::DiskImage image = disks_[2].Image();
+  auto& [name, newest_delta] = *std::prev(image.lower_bound("shard-0.e"));
+  ASSERT_THAT(name, testing::StartsWith("shard-0.delta-"));
+  newest_delta[newest_delta.size() * 3 / 4] ^= 1;
+  disks_[2].Restore(image);
+  const size_t bytes = BringBackupBack();
+  EXPECT_GT(bytes, kShardBytes / 16);
+  EXPECT_LT(bytes, kShardBytes / 8);
+  ExpectBackupHoldsEveryPush();
+}
+
+}  // namespace
+}  // namespace nightjar

@@ -1,0 +1,146 @@
+#include "core/replica/checkpointer.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kLongestCheckpointPause = 100ms;
+// More than one, or the checkpoint would get only a piece for each turn of a busy event loop.
+constexpr uint64_t kMostUnwrittenPieces = 4;
+
+}  // namespace
+
+Checkpointer::Checkpointer(ServerContext& context, DiskLanes& lanes, CheckpointFiles& files,
+                           ReplicaState& state, std::function<void(LogIndex)> on_snapshot)
+    : context_(context),
+      lanes_(lanes),
+      files_(files),
+      state_(state),
+      on_snapshot_(std::move(on_snapshot)),
+      stagger_(1 - static_cast<double>(context.jitter.Next() % 128) / 1024) {}
+
+void Checkpointer::Poll() {
+  if (!underway_ && (demanded_ || IsDue())) Begin();
+  while (PieceIsDue()) WritePiece();
+}
+
+void Checkpointer::Demand() {
+  Hurry();
+  demanded_ |= (underway_ ? underway_->index : state_.checkpoint_index) < state_.applied();
+}
+
+void Checkpointer::DemandSnapshot() {
+  Hurry();
+  demanded_ = snapshot_demanded_ = true;
+}
+
+void Checkpointer::DemandDelta(LogIndex from) {
+  Hurry();
+  demanded_ = true;
+  demanded_from_ = std::min(from, demanded_from_.value_or(from));
+}
+
+// A server's replicas take turns, as far as their budgets allow.
+bool Checkpointer::IsDue() const {
+  const StorageBudget limits = budget();
+  const double due = context_.checkpoint_underway
+                         ? static_cast<double>(limits.OverdueBacklog())
+                         : static_cast<double>(limits.Backlog()) * stagger_;
+  return NewLogBytes() > 0 && static_cast<double>(state_.StoredDeltaBytes() + NewLogBytes()) > due;
+}
+
+std::optional<uint64_t> Checkpointer::DeltaBytes(LogIndex from) const {
+  const Generations::Start* start =
+      state_.generations.Covering(std::min(from, state_.checkpoint_index));
+  if (state_.checkpoint_index == 0 || start == nullptr) return std::nullopt;
+  const uint64_t bytes = state_.weights->DeltaBytes(start->generation);
+  // Half, because a backup that is sent this delta may have filled the rest with its own.
+  const uint64_t room = budget().Backlog();
+  if (bytes > room / 2 || state_.StoredDeltaBytes() + bytes > room) return std::nullopt;
+  return bytes;
+}
+
+bool Checkpointer::DeltaPays() const {
+  const std::optional<uint64_t> bytes = DeltaBytes(state_.checkpoint_index);
+  return bytes && state_.StoredDeltaBytes() + *bytes <= budget().Deltas();
+}
+
+uint64_t Checkpointer::NextBytes() const {
+  return DeltaPays() ? *DeltaBytes(state_.checkpoint_index) : state_.weights->SnapshotBytes();
+}
+
+bool Checkpointer::PieceIsDue() const {
+  if (!underway_ || underway_->all_queued || underway_->unwritten_pieces == kMostUnwrittenPieces) {
+    return false;
+  }
+  return hurried_ || context_.now >= underway_->next_piece_at ||
+         underway_->pieces * kPieceBytes / StorageBudget::kPace < NewLogBytes() ||
+         state_.weights->UndoBytes() > budget().OldRows() / 2;
+}
+
+// A step that changes a row before the checkpoint has reached it leaves the old row in memory.
+bool Checkpointer::IsBehind() const {
+  return underway_ && (state_.weights->UndoBytes() > budget().OldRows() ||
+                       NewLogBytes() > underway_->pieces * kPieceBytes / StorageBudget::kPace +
+                                           budget().LogLead());
+}
+
+void Checkpointer::Begin() {
+  const LogIndex from = std::min(state_.checkpoint_index, demanded_from_.value_or(UINT64_MAX));
+  CheckpointName name;
+  if (!snapshot_demanded_ && (demanded_from_ ? DeltaBytes(from).has_value() : DeltaPays())) {
+    name = DeltaSpan{from, state_.applied()};
+    state_.weights->BeginDelta(state_.generations.Covering(from)->generation);
+  } else {
+    state_.weights->BeginSnapshot();
+  }
+  state_.StartGeneration();  // For the next delta.
+  underway_ = Underway{.name = name, .index = state_.applied()};
+  applied_bytes_at_start_ = state_.applied_bytes;
+  hurried_ = demanded_;
+  demanded_ = snapshot_demanded_ = false;
+  demanded_from_.reset();
+  WritePiece(state_.HeadRecord(name));
+}
+
+void Checkpointer::WritePiece(Bytes head) {
+  auto chunks = std::make_shared<std::vector<Bytes>>();
+  bool last = false;
+  for (size_t work = 0; work < kPieceBytes && !last;) {
+    std::optional<Bytes> chunk = state_.weights->NextSnapshotChunk();
+    last = !chunk;
+    if (last) break;
+    // A chunk of untouched rows is tiny but takes time to scan, so it counts as a minimum size.
+    work += std::max(chunk->size(), kPieceBytes / 8);
+    underway_->bytes += chunk->size();
+    if (!chunk->empty()) chunks->push_back(*std::move(chunk));
+  }
+  underway_->bytes += head.size();
+  underway_->all_queued = last;
+  underway_->next_piece_at = context_.now + kLongestCheckpointPause;
+  ++underway_->pieces;
+  ++underway_->unwritten_pieces;
+  lanes_.Run(
+      DiskLanes::kCheckpoints,
+      [&files = files_, name = underway_->name, head = Share(std::move(head)), chunks, last] {
+        if (!head->empty()) NJ_RETURN_IF_ERROR(files.Begin());
+        Bytes records;
+        records.Reserve(2 * kPieceBytes);
+        records.Append(head->view());
+        for (const Bytes& chunk : *chunks) AppendRecord(chunk.view(), records);
+        if (last) AppendRecord({}, records);
+        NJ_RETURN_IF_ERROR(files.Write(records.view()));
+        return last ? files.Finish(name) : absl::OkStatus();
+      },
+      [this, last] {
+        --underway_->unwritten_pieces;
+        if (last) Finish();
+      });
+}
+
+void Checkpointer::Finish() {
+  const Underway done = *std::exchange(underway_, std::nullopt);
+  state_.NoteCheckpoint(done.name, done.index, done.bytes);
+  if (done.name == kTheSnapshot) on_snapshot_(done.index);
+}
+
+}  // namespace nightjar

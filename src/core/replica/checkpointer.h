@@ -1,0 +1,80 @@
+// Decides when a replica takes a checkpoint, and of which kind, and writes it while steps go on.
+// Each replica decides for itself: a delta fits any state within its span, so they need not agree.
+#pragma once
+
+#include "core/replica/disk_lanes.h"
+#include "core/replica/replica_state.h"
+#include "core/replica/storage_budget.h"
+
+namespace nightjar {
+
+class Checkpointer {
+ public:
+  static constexpr size_t kPieceBytes = size_t{2} << 20;
+
+  // Before this object or `state` goes, `lanes` must forget its results. `on_snapshot` is told the
+  // last entry of each finished snapshot.
+  Checkpointer(ServerContext& context, DiskLanes& lanes, CheckpointFiles& files,
+               ReplicaState& state, std::function<void(LogIndex)> on_snapshot);
+
+  // Not while another thread reads the weights.
+  void Poll();
+
+  // These get checkpoints written at full speed. The first asks only for the one under way, if any.
+  void Hurry() { hurried_ = underway(); }
+  // One of all that is applied, of the kind that costs less.
+  void Demand();
+  void DemandSnapshot();
+  // A delta of all that changed after entry `from`. It may turn out as a snapshot.
+  void DemandDelta(LogIndex from);
+
+  bool underway() const { return underway_.has_value(); }
+  bool busy() const { return underway() || demanded_; }
+  // The files are about to change, and ReplicaState does not say so yet.
+  bool finishing() const { return underway_ && underway_->all_queued; }
+  // The log should wait, which stops steps from being applied and leaves the disk to the
+  // checkpoint.
+  bool IsBehind() const;
+
+  // About how much Demand would write.
+  uint64_t NextBytes() const;
+  // The same for DemandDelta. Nothing if the changes are not known, or the disk has no room for
+  // them.
+  std::optional<uint64_t> DeltaBytes(LogIndex from) const;
+  StorageBudget budget() const { return {context_.job(), state_.weights->SnapshotBytes()}; }
+
+ private:
+  struct Underway {
+    CheckpointName name;
+    LogIndex index = 0;
+    uint64_t pieces = 0;
+    uint64_t unwritten_pieces = 0;
+    uint64_t bytes = 0;
+    bool all_queued = false;
+    Time next_piece_at;
+  };
+
+  uint64_t NewLogBytes() const { return state_.applied_bytes - applied_bytes_at_start_; }
+  bool IsDue() const;
+  bool DeltaPays() const;
+  bool PieceIsDue() const;
+  void Begin();
+  void WritePiece(Bytes head = {});
+  void Finish();
+
+  ServerContext& context_;
+  DiskLanes& lanes_;
+  CheckpointFiles& files_;
+  ReplicaState& state_;
+  const std::function<void(LogIndex)> on_snapshot_;
+  const double stagger_;  // Keeps the servers from all taking checkpoints at once.
+
+  std::optional<Underway> underway_;
+  uint64_t applied_bytes_at_start_ = 0;  // Of the latest checkpoint.
+  bool hurried_ = false;
+  bool demanded_ = false;  // Another is to begin as soon as it can.
+  bool snapshot_demanded_ = false;
+  std::optional<LogIndex> demanded_from_;
+};
+
+}  // namespace nightjar

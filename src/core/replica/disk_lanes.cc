@@ -1,0 +1,59 @@
+#include "core/replica/disk_lanes.h"
+
+#include "base/time_spent.h"
+
+namespace nightjar {
+
+constexpr Duration kSlowWrite = 1s;
+
+void DiskLanes::Run(Files files, Work work, std::function<void()> done) {
+  waiting_.push_back(
+      std::make_shared<DiskJob>(DiskJob{files, std::move(work), std::move(done), era_, {}}));
+  StartWaitingJobs();
+}
+
+// kAll shares the log's lane, so only it and kCheckpoints must be kept apart here.
+void DiskLanes::StartWaitingJobs() {
+  for (; !waiting_.empty() && !failed_; waiting_.pop_front()) {
+    const Files files = waiting_.front()->files;
+    if (files != kLog && started_[files == kAll ? kCheckpoints : kAll] > 0) return;
+    Start(waiting_.front());
+  }
+}
+
+void DiskLanes::Start(const std::shared_ptr<DiskJob>& job) {
+  const size_t lane = LaneOf(job->files);
+  ++started_[job->files];
+  context_.background.Run(
+      static_cast<uint32_t>(1 + 2 * shard_ + lane),  // Lane 0 exports.
+      [job, &status = lane_status_[lane]] {
+        const Spending spending(Activity::kDisk);
+        const Work work = std::exchange(job->work, nullptr);
+        if (status.ok()) status = work();
+        job->status = status;
+      },
+      [this, job, lane] {
+        --started_[job->files];
+        if (Wait() >= kSlowWrite) context_.slow_write_ended = context_.now;
+        waiting_since_[lane].reset();
+        if (!job->status.ok() && !std::exchange(failed_, true)) fail_(job->status);
+        const auto done = std::exchange(job->done, nullptr);
+        if (!failed_ && job->era == era_ && done) done();
+        StartWaitingJobs();
+      });
+}
+
+void DiskLanes::Watch(bool advanced) {
+  if (advanced) waiting_since_ = {};
+  for (const Files files : {kLog, kCheckpoints, kAll}) {
+    std::optional<Time>& since = waiting_since_[LaneOf(files)];
+    if (started_[files] > 0 && !since) since = context_.now;
+  }
+}
+
+Duration DiskLanes::Wait() const {
+  const Time now = context_.now;
+  return now - std::min(waiting_since_[0].value_or(now), waiting_since_[1].value_or(now));
+}
+
+}  // namespace nightjar

@@ -1,0 +1,60 @@
+// Runs a replica's disk work in the background. The log has a lane of its own, so that its syncs
+// never queue behind a checkpoint.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "core/replica/context.h"
+
+namespace nightjar {
+
+class DiskLanes {
+ public:
+  enum Files {
+    kLog,
+    kCheckpoints,
+    kAll,  // Such work starts once all earlier work has ended, and ends before any later starts.
+  };
+  using Work = std::function<absl::Status()>;
+
+  // After a failed write or sync, nobody knows what the files hold. So once any work has failed,
+  // `fail` is called, and no `done` runs any more.
+  DiskLanes(ServerContext& context, ShardId shard, std::function<void(const absl::Status&)> fail)
+      : context_(context), shard_(shard), fail_(std::move(fail)) {}
+
+  // `work`, with all that it has captured, is also destroyed on the lane.
+  void Run(Files files, Work work, std::function<void()> done = {});
+  // The work that was asked for so far still runs, but its `done` does not.
+  void ForgetResults() { ++era_; }
+
+  // Call in each poll. `advanced` says that the work under way has shown some progress.
+  void Watch(bool advanced);
+  // How long either lane has had work to do, and has finished none of it.
+  Duration Wait() const;
+
+ private:
+  struct DiskJob {
+    Files files;
+    Work work;
+    std::function<void()> done;
+    uint64_t era;
+    absl::Status status;
+  };
+
+  static size_t LaneOf(Files files) { return files == kCheckpoints ? 1 : 0; }
+  void StartWaitingJobs();
+  void Start(const std::shared_ptr<DiskJob>& job);
+
+  ServerContext& context_;
+  const ShardId shard_;
+  const std::function<void(const absl::Status&)> fail_;
+  uint64_t era_ = 0;
+  bool failed_ = false;
+  std::deque<std::shared_ptr<DiskJob>> waiting_;
+  std::array<size_t, 3> started_{};  // Unfinished jobs, by their Files.
+  std::array<std::optional<Time>, 2> waiting_since_;
+  std::array<absl::Status, 2> lane_status_;  // Each is touched only by its lane.
+};
+
+}  // namespace nightjar

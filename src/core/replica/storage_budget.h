@@ -1,0 +1,55 @@
+// How a replica shares out its disk and its spare memory. All amounts are bytes.
+//
+// A large shard's disk is fullest just as a new snapshot is finished. In snapshots, it then holds:
+//
+//   2 (old and new) + 1/2 (Backlog) + 1/3 (log written meanwhile) + 1/16 (LogLead) < 3
+#pragma once
+
+#include <algorithm>
+
+#include "core/protocol/shape.pb.h"
+
+namespace nightjar {
+
+class StorageBudget {
+ public:
+  // The slowest server sets the job's pace, so a checkpoint is written gradually: this many bytes
+  // of it for each byte of new log.
+  static constexpr uint64_t kPace = 3;
+
+  StorageBudget(const pb::JobShape& job, uint64_t snapshot_bytes)
+      : least_(LeastBacklog(job)), snapshot_(snapshot_bytes) {}
+
+  static uint64_t LeastBacklog(const pb::JobShape& job) {
+    return job.snapshot_log_bytes() > 0 ? job.snapshot_log_bytes() : uint64_t{256} << 20;
+  }
+
+  // The deltas and log that may follow a snapshot before the next checkpoint is due. It may
+  // come up to an eighth sooner. A small shard's disk matters less than the work of writing it
+  // often.
+  uint64_t Backlog() const { return std::max(SmallBacklog(), snapshot_ / 2); }
+  // The same, while another of the server's replicas is taking a checkpoint.
+  uint64_t OverdueBacklog() const { return std::max(SmallBacklog() * 3 / 2, Backlog()); }
+  // The deltas and log that the disk has room for in any case.
+  uint64_t History() const { return Backlog() + snapshot_ / kPace; }
+  // With more deltas than this, so little log would fit after them that a snapshot costs less.
+  uint64_t Deltas() const { return std::min(Backlog(), snapshot_) / 2; }
+  // How far the log may outrun the checkpoint under way.
+  uint64_t LogLead() const { return std::max(snapshot_ / 16, least_ / 4); }
+  // The old rows that memory may hold for that checkpoint.
+  uint64_t OldRows() const { return std::max(snapshot_ / 6, least_ / 4); }
+  // Log that any replica replays quickly. What is short for a disk takes a slow link many seconds.
+  uint64_t ShortLog() const { return least_ / 128; }
+  // How much the log may grow before training yields to a joiner.
+  uint64_t JoinerAllowance() const { return std::max(snapshot_ / 4, ShortLog()); }
+
+ private:
+  uint64_t SmallBacklog() const {
+    return std::clamp(snapshot_ * 7 / 4, least_ * 8 / 7, 4 * least_);
+  }
+
+  uint64_t least_;
+  uint64_t snapshot_;
+};
+
+}  // namespace nightjar
