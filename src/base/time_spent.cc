@@ -41,6 +41,8 @@ void VisitTimeSpent(absl::FunctionRef<void(const char*, double)> visit) {
   }
 }
 
+Duration TimeSpentOn(Activity activity) { return Duration(totals[static_cast<size_t>(activity)]); }
+
 Spending::Spending(Activity activity) : outer_(SwitchTo(activity)) {}
 
 Spending::~Spending() { SwitchTo(outer_); }

@@ -117,6 +117,10 @@ def test_page_follows_a_real_job_through_a_kill_and_a_new_master(lab, counted):
     status = job.wait_for(lambda now: now["step_times"], "timed steps")
     timed = sum(bucket["steps"] for bucket in status["step_times"])
     assert 0 < timed < sum(task["steps"] for task in status["tasks"])
+    status = job.wait_for(lambda now: len(now["stage_times"]) == 8, "a time for each stage")
+    for times in status["stage_times"].values():
+        assert times["count"] > 0 and times["median"] <= times["p99"] <= times["longest"]
+    assert status["stage_times"]["round_trip"]["median"] > 0
     with connect(page):  # An idle client does not keep the job from ending.
         counted.check(job)
 

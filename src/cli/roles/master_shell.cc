@@ -15,6 +15,7 @@
 #include "cluster/status/status_json.h"
 #include "cluster/status/times.h"
 #include "core/protocol/already_held.h"
+#include "core/protocol/stage_times.h"
 #include "data/input/plan/archive_index.h"
 #include "io/net/event_loop.h"
 #include "job/carried.h"
@@ -46,6 +47,8 @@ Report MakeReport(const pb::JobRecord& job, const InputWatch& input,
   auto details = nlohmann::ordered_json::parse(report.details);
   details["phases"] = PhasesJson(status, report.wall_seconds);
   details["time_spent"] = TimeSpentJson(status);
+  details["stage_times"] = StageTimesJson(status);
+  spdlog::info("{}", DescribeStages(status.stage_times()));
   report.details = details.dump();
   return report;
 }

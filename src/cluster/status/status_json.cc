@@ -110,6 +110,7 @@ Json CommonJson(const pb::JobStatus& status) {
           {"task_report_ms", status.task_report_ms()},
           {"phases", PhasesJson(status, status.seconds())},
           {"time_spent", TimeSpentJson(status)},
+          {"stage_times", StageTimesJson(status)},
           {"step_times", StepTimesJson(status)},
           {"attempts_replaced", status.attempts_replaced()},
           {"replaced_by_cause", causes},

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <map>
 
+#include "core/protocol/stage_times.h"
+
 namespace nightjar {
 namespace {
 
@@ -38,6 +40,19 @@ nlohmann::ordered_json PhasesJson(const pb::JobStatus& status, double now) {
 nlohmann::ordered_json TimeSpentJson(const pb::JobStatus& status) {
   return {{"workers", ActivitiesJson(status.worker_seconds())},
           {"servers", ActivitiesJson(status.server_seconds())}};
+}
+
+nlohmann::ordered_json StageTimesJson(const pb::JobStatus& status) {
+  const auto rounded = [](double seconds) { return std::round(seconds * 1e6) / 1e6; };
+  auto stages = nlohmann::ordered_json::object();
+  for (const StageSummary& stage : SummarizeStages(status.stage_times())) {
+    stages[stage.name] = {{"count", stage.count},
+                          {"mean", rounded(stage.mean)},
+                          {"median", rounded(stage.median)},
+                          {"p99", rounded(stage.p99)},
+                          {"longest", rounded(stage.longest)}};
+  }
+  return stages;
 }
 
 }  // namespace nightjar

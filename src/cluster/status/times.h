@@ -13,4 +13,7 @@ nlohmann::ordered_json PhasesJson(const pb::JobStatus& status, double now);
 // For workers and for servers, the seconds of each activity, summed over their processes.
 nlohmann::ordered_json TimeSpentJson(const pb::JobStatus& status);
 
+// For each stage of a step, how often it was timed, and its usual and worst seconds.
+nlohmann::ordered_json StageTimesJson(const pb::JobStatus& status);
+
 }  // namespace nightjar

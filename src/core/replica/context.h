@@ -3,6 +3,7 @@
 
 #include "base/jitter.h"
 #include "core/protocol/control.h"
+#include "core/protocol/stage_times.h"
 #include "core/replica/server.h"
 
 namespace nightjar {
@@ -26,6 +27,7 @@ struct ServerContext {
   size_t parked_bytes = 0;               // Keys of the reads that wait, over all shards.
   bool checkpoint_underway = false;      // In one of this server's replicas.
   std::optional<Time> slow_write_ended;  // The latest piece of disk work that took long.
+  TimesByStage stage_times;
 
   const pb::JobShape& job() const { return setup.job; }
   void Send(ConnectionId connection, const pb::Control& message) {

@@ -126,7 +126,7 @@ bool Primary::OnStep(WorkerSession& session, ByteView bytes) {
 }
 
 void Primary::Admit(WorkerSession& session, size_t bytes) {
-  replicator_.AddStep(step_);
+  replicator_.AddStep(step_, session.read_at);
   tip_.Record(step_);
   const uint64_t keys = CountKeys(step_.sections);
   keys_pushed_ += keys;

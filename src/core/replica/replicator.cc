@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/time_spent.h"
 #include "core/replica/changes.h"
 
 namespace nightjar {
@@ -77,7 +78,8 @@ Bytes& Replicator::OpenEntry() {
   return open_;
 }
 
-void Replicator::AddStep(const Step& step) {
+void Replicator::AddStep(const Step& step, std::optional<Time> read_at) {
+  timer_.OnStep(read_at);
   Weights& weights = *storage_.state().weights;
   if (!window_rows_) {  // The term's first step: earlier ones have been applied, or never will be.
     window_rows_ = weights.WindowRows();
@@ -111,9 +113,11 @@ bool Replicator::OpenIsFull() const {
 }
 
 void Replicator::Seal() {
+  const Duration merged = TimeSpentOn(Activity::kMerging);
   AddChange(open_, dense_);
   AddChange(open_, merger_);
   AddChange(open_, row_merger_, *storage_.state().weights);
+  timer_.OnSealed(open_index(), TimeSpentOn(Activity::kMerging) - merged);
   open_ends_window_ = false;
   // The next entry reserves this much, because growing it would copy its steps again.
   usual_entry_bytes_ = std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3),
@@ -129,14 +133,18 @@ void Replicator::Seal() {
 
 void Replicator::Commit() {
   if (std::ranges::none_of(backups_, &Progress::in_sync)) return;  // One machine is not enough.
-  LogIndex commit_index = storage_.synced();
+  LogIndex replicated = storage_.state().last();
   for (const Progress& backup : backups_) {
-    if (backup.counts()) commit_index = std::min(commit_index, backup.link->synced());
+    if (backup.counts()) replicated = std::min(replicated, backup.link->synced());
   }
+  timer_.OnSynced(storage_.synced(), replicated);
+  const LogIndex commit_index = std::min(storage_.synced(), replicated);
   if (commit_index < first_index_) return;
   if (!serving()) context_.report_soon = true;
   if (commit_index > storage_.state().applied()) committed_at_ = context_.now;
+  const Duration applied = TimeSpentOn(Activity::kApplying);
   storage_.Commit(commit_index, term_);
+  timer_.OnApplied(storage_.state().applied(), TimeSpentOn(Activity::kApplying) - applied);
   while (sealed_at_.size() > storage_.state().tail.size()) sealed_at_.pop_front();
 }
 

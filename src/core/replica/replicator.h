@@ -7,6 +7,7 @@
 #include <map>
 
 #include "core/replica/backup_link.h"
+#include "core/replica/entry_timer.h"
 #include "core/replica/push_merger.h"
 #include "core/replica/row_merger.h"
 #include "core/replica/stall_watch.h"
@@ -28,7 +29,7 @@ class Replicator {
   Bytes& OpenEntry();
   LogIndex open_index() const { return storage_.state().last() + 1; }
   // Adds a checked step to the entry that OpenEntry gave. Only while serving.
-  void AddStep(const Step& step);
+  void AddStep(const Step& step, std::optional<Time> read_at);
 
   // Advances the commit index, and applies the entries up to it.
   void Commit();
@@ -106,6 +107,7 @@ class Replicator {
   };
   std::map<ServerId, Times> times_;
   Time polled_at_;
+  EntryTimer timer_{context_};
   StallWatch stall_watch_;
   std::optional<ServerId> stalled_;
 };

@@ -234,6 +234,7 @@ class ServerNode final : public Server {
       report.set_since_slow_write_ms(context_.MillisSince(*context_.slow_write_ended));
     report.set_load_wait_ms(ToMilliseconds(load_wait_));
     report.set_disk_busy_us(disk_busy_ / 1us);
+    *report.mutable_stage_times() = context_.stage_times;
     VisitTimeSpent(
         [&](const char* name, double spent) { (*report.mutable_seconds_spent())[name] = spent; });
     for (const auto& [shard, replica] : replicas_) {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "core/protocol/stage_times.h"
 #include "core/protocol/step_times.h"
 #include "core/protocol/utf8.h"
 #include "core/session/master_link.h"
@@ -327,9 +328,26 @@ class SessionImpl final : public Session {
     waiting_since_ = counts ? std::optional(waiting_since_.value_or(now)) : std::nullopt;
   }
 
+  bool IsUnanswered(ReadId id) const { return outbox_.reads.contains(id) && !HasAnswer(id); }
+
+  // After a reply, which may have been the read's last.
+  void TimeRead(Time now, ReadId id) {
+    if (!outbox_.reads.contains(id) || !HasAnswer(id)) return;
+    const OpenRead& open = outbox_.reads.at(id);
+    const Duration taken = now - open.asked_at.value_or(now);
+    const Duration held = open.turn ? taken : 1us * static_cast<int64_t>(open.read.parked_micros());
+    held_back_ += held;
+    if (!open.turn) RecordStage(StepStage::kNetwork, taken - held, stage_times_);
+    answered_at_ = now;
+  }
+
   // A step's time runs from the commit before it, so it includes every wait.
   void TimeSteps(Time now) {
     for (; untimed_steps_ > 0; --untimed_steps_) {
+      if (const std::optional<Time> answered = std::exchange(answered_at_, std::nullopt)) {
+        RecordStage(StepStage::kTurn, std::exchange(held_back_, {}), stage_times_);
+        RecordStage(StepStage::kCompute, now - *answered, stage_times_);
+      }
       const std::optional<Time> began = std::exchange(committed_at_, now);
       if (!began) continue;
       const size_t bucket = StepTimeBucket(now - *began);
@@ -393,7 +411,9 @@ class SessionImpl final : public Session {
     ShardLink* link = links_.Find(header->shard, connection);
     if (link == nullptr) return true;
     TimeSoleWait(now, *header);
+    const bool was_open = IsUnanswered(header->read);
     if (!link->OnReply(now, *header, reader.rest())) return false;
+    if (was_open) TimeRead(now, header->read);
     DropSavedSteps();
     return true;
   }
@@ -504,6 +524,7 @@ class SessionImpl final : public Session {
     if (HasInput()) report.set_saved_record(saved_record_);
     report.set_waiting(blocked_);
     report.mutable_step_times()->Add(step_times_.begin(), step_times_.end());
+    *report.mutable_stage_times() = stage_times_;
     report.set_longest_wait_ms(ToMilliseconds(longest_wait_));
     for (const ShardLink& link : links_.all()) {
       if (auto wait = link.Wait(now)) *report.add_shard_waits() = *std::move(wait);
@@ -565,6 +586,10 @@ class SessionImpl final : public Session {
   uint32_t untimed_steps_ = 0;
   std::optional<Time> committed_at_;
   std::vector<uint32_t> step_times_;
+  TimesByStage stage_times_;
+  // Since the last step: when a read was last answered, and how long the reads waited for others.
+  std::optional<Time> answered_at_;
+  Duration held_back_{};
 
   std::vector<std::string> damaged_;
   bool own_parser_ = false;

@@ -93,6 +93,7 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
     shown.set_host(cluster.HostOf(setter->slot));
     shown.set_detail(setter->evidence);
   }
+  *status.mutable_stage_times() = cluster.observed.stage_times;
   status.mutable_step_times()->Add(cluster.observed.step_times.begin(),
                                    cluster.observed.step_times.end());
   for (pb::ProcessStatus& task : *status.mutable_tasks()) {

@@ -11,6 +11,7 @@
 #include "core/master/state/listening.h"
 #include "core/protocol/control.h"
 #include "core/protocol/master_state.pb.h"
+#include "core/protocol/stage_times.h"
 #include "core/protocol/step_times.h"
 
 namespace nightjar {
@@ -162,6 +163,7 @@ struct Observations {
   double seconds = 0;          // Since the job was submitted.
   double rows_counted_at = 0;  // When, likewise, a report last raised the rows trained.
   std::array<uint64_t, kStepTimeBuckets> step_times{};
+  TimesByStage stage_times;
   Moment last_call_answered{};  // When the master made the latest roll call that has come back.
   Moment last_machine_loss{};
   // Exports that were cut off as hung since a part was last finished, and when the latest was.

@@ -343,6 +343,9 @@ void Reports::OnServer(ServerId id, pb::ServerReport report) {
   }
   ServerView& server = observed_.servers[id];
   state_.CountTime(Slot::Server(id), server.report.seconds_spent(), report.seconds_spent());
+  if (server.report.member() == report.member()) {
+    AddStageTimes(server.report.stage_times(), report.stage_times(), observed_.stage_times);
+  }
   NoteDiskWait(id, report);
   server.report = std::move(report);
   for (const ShardId shard : cluster_.map.ShardsOf(id)) {
@@ -441,6 +444,10 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
     observed_.task_advanced[id] = cluster_.clock.now();
   }
   AddStepTimes(observed_.workers[id].report, report, observed_.step_times);
+  if (const pb::WorkerReport& before = observed_.workers[id].report;
+      before.attempt() == report.attempt()) {
+    AddStageTimes(before.stage_times(), report.stage_times(), observed_.stage_times);
+  }
   AddSoleWaits(observed_.workers[id].report, report, observed_.shards);
   state_.CountTime(Slot::Worker(id), observed_.workers[id].report.seconds_spent(),
                    report.seconds_spent());
