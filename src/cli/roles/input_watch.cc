@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "data/input/plan/input_check.h"
 #include "registry/gate/repeats.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/upgrade/upgrade.h"
@@ -23,16 +24,13 @@ absl::Status AtLowPriority(absl::FunctionRef<absl::Status()> work) {
       .get();
 }
 
-absl::Status CheckSplits(const PlannedSplits& splits) {
-  NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, FilesOf(splits));
-  return CheckUnchanged(files);
-}
-
 }  // namespace
 
 absl::StatusOr<bool> InputWatch::ShouldPublish(pb::Publication& publication) {
   std::optional<pb::RepeatVerdict> verdict;
+  int tries = 0;  // Of both steps. After an outage, what the workers found is too old to count.
   NJ_RETURN_IF_ERROR(OutwaitStorage("recording the input", [&]() -> absl::Status {
+    ++tries;
     pb::JobRecord record = record_;  // A try that fails must leave it as it was.
     NJ_RETURN_IF_ERROR(upgrade::SupplyMissingHistory(record, plan_));
     NJ_ASSIGN_OR_RETURN(verdict, JudgeRepeats(*record.mutable_spec(), plan_, publication));
@@ -40,10 +38,11 @@ absl::StatusOr<bool> InputWatch::ShouldPublish(pb::Publication& publication) {
     return absl::OkStatus();
   }));
   // Readers cannot see a change to a file that they have finished with, so this looks again, last.
-  for (const PlannedSplits* splits : {&plan_.train(), &plan_.eval(), &plan_.empty_files()}) {
-    NJ_RETURN_IF_ERROR(OutwaitStorage(
-        "checking the input", [&] { return AtLowPriority([&] { return CheckSplits(*splits); }); }));
-  }
+  NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, FilesToCheck(plan_));
+  NJ_RETURN_IF_ERROR(OutwaitStorage("checking the input", [&] {
+    const uint64_t unchanged = ++tries == 2 ? publication.eval().unchanged_files() : 0;
+    return AtLowPriority([&] { return CheckRestOfInput(files, unchanged); });
+  }));
   if (!verdict || verdict->held()) return !verdict;
   return absl::AlreadyExistsError(RefusedRepeats(*verdict).message());
 }

@@ -70,6 +70,13 @@ void ForgetReadBack(pb::MasterState& state) {
   }
 }
 
+// The input may have changed since workers looked for an earlier master.
+void ForgetInputCheck(pb::MasterState& state) {
+  auto sums = Carried<pb::EvalSums>(state.eval());
+  sums.clear_unchanged_files();
+  state.set_eval(sums.SerializeAsString());
+}
+
 class MasterShell : public Node, public MasterHost {
  public:
   MasterShell(const pb::Assignment& assignment, JobStore store, Descriptor page_socket)
@@ -154,6 +161,7 @@ class MasterShell : public Node, public MasterHost {
     if (setup.saved && setup.saved->summary().run() != setup.run) {
       ForgetReadBack(*setup.saved);
     }
+    if (is_publishing) ForgetInputCheck(*setup.saved);
     input_.emplace(seat_.job_record(), seat_.TakePlan());
     setup.host = address_.substr(0, address_.rfind(':'));
     setup.pid = static_cast<uint32_t>(getpid());

@@ -3,6 +3,7 @@
 // Once every task has retired, workers score the splits that are needed to settle the model, such
 // as a sample to calibrate it on. The master saves the settlement that the finisher makes of their
 // sums. Only then do shards export, and workers score the other splits, all with that settlement.
+// Last come the closing splits, for what must be looked at just before the model is published.
 #pragma once
 
 #include <string>
@@ -18,6 +19,7 @@ struct WorkPlan {
     std::string split;
     bool settles = false;   // Its sums go into the settlement.
     bool compares = false;  // The worker loads another model for it, which takes longer.
+    bool closes = false;    // It waits for the parts, and for all other scores.
   };
   std::vector<std::string> splits;  // Of one epoch.
   std::vector<Scoring> scoring;

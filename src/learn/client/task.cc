@@ -4,6 +4,7 @@
 
 #include "data/input/archive/decompress.h"
 #include "data/input/encode/raw_numbers.h"
+#include "data/input/plan/input_check.h"
 #include "data/input/read/level_sample.h"
 #include "data/input/read/packing.h"
 #include "data/input/read/tallying_reader.h"
@@ -129,6 +130,10 @@ pb::EvalSums Evaluate(Worker& worker, const pb::InputSpec& input, const pb::Spli
   pb::EvalSums* sums = &result;
   if (split.purpose() == pb::Split::COMPARISON || split.purpose() == pb::Split::PARENT_SAMPLE) {
     if (compare) result.ParseFromString(compare(split.purpose()));
+    return result;
+  }
+  if (split.purpose() == pb::Split::INPUT_CHECK) {
+    result.set_unchanged_files(CountUnchangedFiles(split));
     return result;
   }
   if (split.purpose() == pb::Split::TRAINING_SAMPLE) sums = sums->mutable_training_sample();

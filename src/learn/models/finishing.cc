@@ -2,6 +2,7 @@
 
 #include <google/protobuf/unknown_field_set.h>
 
+#include "data/input/plan/input_check.h"
 #include "job/carried.h"
 #include "job/eval_sums.h"
 #include "job/label_totals.h"
@@ -41,6 +42,11 @@ class ModelFinisher final : public Finisher {
 }  // namespace
 
 WorkPlan PlanWork(const pb::JobSpec& job, pb::InputPlan plan) {
+  // A user's program is not started again only for this. Publishing reports a damaged plan.
+  const std::vector<pb::Split> checks =
+      HasCustomWorker(job.model())
+          ? std::vector<pb::Split>()
+          : PlanInputChecks(FilesToCheck(plan).value_or(std::vector<BlobInfo>()));
   plan = WithLevelOrders(job, std::move(plan));
   WorkPlan work{.estimated_rows = plan.estimated_rows()};
   for (const pb::Split& split : plan.train()) work.splits.push_back(split.SerializeAsString());
@@ -49,6 +55,9 @@ WorkPlan PlanWork(const pb::JobSpec& job, pb::InputPlan plan) {
     work.scoring.push_back({.split = split.SerializeAsString(),
                             .settles = split.purpose() == pb::Split::LEVEL || is_parents,
                             .compares = split.purpose() == pb::Split::COMPARISON || is_parents});
+  }
+  for (const pb::Split& check : checks) {
+    work.scoring.push_back({.split = check.SerializeAsString(), .closes = true});
   }
   return work;
 }

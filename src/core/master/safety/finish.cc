@@ -27,7 +27,7 @@ Finish::Finish(StateEditor& state, Outbox& outbox, MasterHost& host,
       host_(host),
       finisher_(std::move(finisher)),
       exports_(cluster_.shards.size()) {
-  ListOrders(AwaitsSettlement(cluster_.draft));
+  ListOrders(AwaitsSettlement(cluster_.draft) ? Stage::kSettling : Stage::kScoring);
 }
 
 // A state that an earlier release saved may have parts and no settlement. It then gets none.
@@ -36,9 +36,14 @@ bool Finish::AwaitsSettlement(const pb::MasterState& state) const {
          std::ranges::none_of(state.shards(), &pb::ShardState::has_part);
 }
 
-void Finish::ListOrders(bool settling) {
+void Finish::ListOrders(Stage stage) {
+  stage_ = stage;
   for (uint32_t index = 0; index < cluster_.plan.scoring.size(); ++index) {
-    if (cluster_.plan.scoring[index].settles == settling) unscored_.insert(index);
+    const WorkPlan::Scoring& order = cluster_.plan.scoring[index];
+    if (order.settles == (stage == Stage::kSettling) &&
+        order.closes == (stage == Stage::kClosing)) {
+      unscored_.insert(index);
+    }
   }
 }
 
@@ -48,7 +53,7 @@ bool Finish::Settle() {
     return false;
   }
   state_.Settle(finisher_->Settle(*totals));
-  ListOrders(/*settling=*/false);
+  ListOrders(Stage::kScoring);
   return true;
 }
 
@@ -72,7 +77,8 @@ void Finish::Review() {
   if (!CollectParts() || !TotalsAgree()) return;
   CheckDamage(true);
   if (cluster_.ending() || !unscored_.empty()) return;
-  state_.BeginPublishing(finisher_->Sums());
+  if (stage_ != Stage::kClosing) ListOrders(Stage::kClosing);
+  if (unscored_.empty()) state_.BeginPublishing(finisher_->Sums());
 }
 
 // Before the end, fails only when the rest of the input could not bring the share down enough.

@@ -27,7 +27,8 @@ class Finish {
 
  private:
   bool AwaitsSettlement(const pb::MasterState& state) const;
-  void ListOrders(bool settling);
+  enum class Stage { kSettling, kScoring, kClosing };
+  void ListOrders(Stage stage);
   bool Settle();
   void CheckDamage(bool final);
   bool CollectParts();
@@ -43,7 +44,8 @@ class Finish {
   MasterHost& host_;
   const std::unique_ptr<Finisher> finisher_;
   std::vector<Reminder> exports_;
-  std::set<uint32_t> unscored_;
+  Stage stage_ = Stage::kSettling;
+  std::set<uint32_t> unscored_;  // Of that stage.
   std::set<uint32_t> unassigned_;
   std::optional<pb::JobResults> results_;
   Time storage_progress_;
