@@ -216,14 +216,21 @@ absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request) {
 void GiveNotice(const JobStore& store, const JobOptions& options) {
   constexpr uint64_t kLeastBytes = 64 << 20;
   constexpr uint64_t kWeightBytes = 8;
-  pb::JobSpec last;
+  pb::ModelIndex index;
   if (!options.weights || !options.servers) {
     const auto model = ReadManifest(options.init.empty() ? options.out : options.init);
-    if (model.ok()) last = model->job();
+    if (model.ok()) index = model->index;
   }
+  const pb::JobSpec& last = index.job();
   uint64_t last_weights = 0;
   for (const pb::MatrixSpec& matrix : last.matrices()) last_weights += matrix.rows();
-  const uint64_t table_bytes = options.weights.value_or(last_weights) * kWeightBytes;
+  uint64_t table_bytes = options.weights.value_or(last_weights) * kWeightBytes;
+  // A warm start fills its embedding tables at once, and they take at least their files' size.
+  for (const pb::ModelPart& part : index.parts()) {
+    if (options.init.empty() || !part.has_layout()) continue;
+    table_bytes += part.bytes() - part.layout().head_bytes();
+    table_bytes += part.state_bytes() - part.state_layout().head_bytes();
+  }
   if (table_bytes < kLeastBytes) return;
   Offer offer;
   for (const pb::AgentRecord& agent : ReadRoster(store).value_or(Roster()).ours) {

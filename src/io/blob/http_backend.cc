@@ -82,10 +82,13 @@ class Http : public RemoteBackend {
       return listing;
     }
     NJ_RETURN_IF_ERROR(Walk(JoinUrl(url, ""), start, 0, listing));
-    NJ_RETURN_IF_ERROR(ForEachInParallel(blobs.size(), [&](size_t index) -> absl::Status {
-      NJ_ASSIGN_OR_RETURN(blobs[index], Stat(blobs[index].url));
-      return absl::OkStatus();
-    }));
+    NJ_RETURN_IF_ERROR(ForEachInParallel(
+        blobs.size(),
+        [&](size_t index) -> absl::Status {
+          NJ_ASSIGN_OR_RETURN(blobs[index], Stat(blobs[index].url));
+          return absl::OkStatus();
+        },
+        kThreadsForRequests));
     return listing;
   }
 

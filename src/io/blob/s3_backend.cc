@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <deque>
+#include <future>
 #include <map>
 #include <mutex>
 #include <pugixml.hpp>
@@ -16,6 +18,7 @@ namespace nightjar {
 namespace {
 
 constexpr size_t kPartBytes = 16 << 20;  // S3's 10,000 parts then make 160 GB.
+constexpr size_t kPartsAtOnce = 4;  // One connection to S3 is far slower than a machine's link.
 
 struct Location {
   explicit Location(std::string_view url) {
@@ -116,6 +119,7 @@ class S3Writer : public BlobWriter {
  public:
   explicit S3Writer(HttpRequest object) : object_(std::move(object)) {}
   ~S3Writer() override {
+    sending_.clear();  // Waits, since a part that arrived later would outlive its upload.
     if (!upload_.empty()) HttpTransfer(Request("DELETE", upload_)).Start().IgnoreError();
   }
 
@@ -133,6 +137,7 @@ class S3Writer : public BlobWriter {
     NJ_RETURN_IF_ERROR(failure_);
     if (upload_.empty()) return Fetch(Request("PUT", "", part_)).status();
     NJ_RETURN_IF_ERROR(SendPart());
+    NJ_RETURN_IF_ERROR(AwaitParts(0));
     const std::string list =
         absl::StrCat("<CompleteMultipartUpload>", sent_parts_, "</CompleteMultipartUpload>");
     pugi::xml_document reply;
@@ -160,18 +165,32 @@ class S3Writer : public BlobWriter {
           FetchXml(Request("POST", "uploads="), "InitiateMultipartUploadResult", reply));
       upload_ = absl::StrCat("uploadId=", Escape(result.child_value("UploadId")));
     }
-    const std::string query = absl::StrCat("partNumber=", ++parts_, "&", upload_);
-    const absl::StatusOr<HttpResponse> response = Fetch(Request("PUT", query, part_));
-    NJ_RETURN_IF_ERROR(TransientIfGone(response.status()));
-    absl::StrAppend(&sent_parts_, "<Part><PartNumber>", parts_, "</PartNumber><ETag>",
-                    response->etag, "</ETag></Part>");
-    part_.clear();
+    const auto send = [this](int number, const std::string& bytes) -> absl::StatusOr<std::string> {
+      const std::string query = absl::StrCat("partNumber=", number, "&", upload_);
+      const absl::StatusOr<HttpResponse> response = Fetch(Request("PUT", query, bytes));
+      NJ_RETURN_IF_ERROR(TransientIfGone(response.status()));
+      return absl::StrCat("<Part><PartNumber>", number, "</PartNumber><ETag>", response->etag,
+                          "</ETag></Part>");
+    };
+    sending_.push_back(std::async(std::launch::async, send, ++parts_, std::exchange(part_, {})));
+    return AwaitParts(kPartsAtOnce - 1);
+  }
+
+  // Until at most `left` are under way.
+  absl::Status AwaitParts(size_t left) {
+    while (sending_.size() > left) {
+      const absl::StatusOr<std::string> sent = sending_.front().get();
+      sending_.pop_front();
+      NJ_RETURN_IF_ERROR(sent.status());
+      sent_parts_ += *sent;
+    }
     return absl::OkStatus();
   }
 
   HttpRequest object_;
   std::string part_;
   std::string upload_;  // The query that names an unfinished multipart upload.
+  std::deque<std::future<absl::StatusOr<std::string>>> sending_;  // Each gives its <Part>.
   std::string sent_parts_;
   int parts_ = 0;
   absl::Status failure_;

@@ -91,11 +91,19 @@ void NoteWeightGap(const Rows& rows, pb::Slices& slices) {
 
 bool IsSparsePart(const pb::InputSpec& spec, int column) { return column >= PlainColumns(spec); }
 
-SliceTallies TallyColumn(const pb::InputSpec& spec, const Rows& rows, size_t column) {
+// May leave out the values whose rows weigh less than `least`.
+SliceTallies TallyColumn(const pb::InputSpec& spec, const Rows& rows, size_t column, double least) {
   SliceTallies tallies;
   if (!IsSparsePart(spec, static_cast<int>(column))) {
+    // A value weighs no more than its bucket, which spares most ids a place in the map.
+    constexpr size_t kBuckets = 4096;
+    const std::vector<Feature>& values = rows.columns[column];
+    std::vector<double> buckets(kBuckets);
     for (size_t row = 0; row < rows.size(); ++row)
-      AddRow(rows, row, tallies[rows.columns[column][row]]);
+      buckets[values[row] % kBuckets] += WeightOf(rows, row);
+    for (size_t row = 0; row < rows.size(); ++row) {
+      if (buckets[values[row] % kBuckets] >= least) AddRow(rows, row, tallies[values[row]]);
+    }
     return tallies;
   }
   absl::flat_hash_map<Feature, size_t> next_row;  // A row counts once, though it repeat an item.
@@ -149,8 +157,8 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
   std::vector<std::string> columns(profile.columns_size() + (HasLists(spec) ? 1 : 0));
   const size_t most = std::max<size_t>(kSlicesOfANight / columns.size(), 2);
   ForEachInParallel(columns.size(), [&](size_t column) {
-    columns[column] =
-        pack(ColumnKey(spec, static_cast<int>(column)), TallyColumn(spec, rows, column), most);
+    columns[column] = pack(ColumnKey(spec, static_cast<int>(column)),
+                           TallyColumn(spec, rows, column, kFrequentShare * all.rows), most);
     return absl::OkStatus();
   }).IgnoreError();
   if (HasStretches(spec, rows, profile))

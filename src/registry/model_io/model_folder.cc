@@ -83,6 +83,17 @@ absl::StatusOr<bool> IsOwnFile(const std::string& folder, const std::string& nam
   return !text || IsBlank(*text) || !absl::IsDataLoss(ParseManifest(name, *text).status());
 }
 
+absl::Status ForEachPartFile(
+    const std::string& folder, const Manifest& version,
+    absl::FunctionRef<absl::Status(const pb::ModelPart&, PartKind)> visit) {
+  return ForEachInParallel(
+      size_t{2} * version.index.parts_size(),
+      [&](size_t i) {
+        return visit(version.index.parts(static_cast<int>(i / 2)), kPartKinds[i % 2]);
+      },
+      IsRemoteUrl(folder) ? kThreadsForRequests : kUsualThreads);
+}
+
 bool Lists(const std::vector<uint32_t>& numbers, uint32_t number) {
   return std::ranges::count(numbers, number) > 0;
 }
@@ -90,19 +101,13 @@ bool Lists(const std::vector<uint32_t>& numbers, uint32_t number) {
 }  // namespace
 
 absl::Status CheckWhole(const std::string& folder, const Manifest& version) {
-  const auto& parts = version.index.parts();
-  return ForEachInParallel(parts.size(), [&](size_t i) {
-    const pb::ModelPart& part = parts[static_cast<int>(i)];
-    NJ_RETURN_IF_ERROR(FindPartFile(FileOf(folder, part, PartKind::kWeights)).status());
-    return FindPartFile(FileOf(folder, part, PartKind::kState)).status();
+  return ForEachPartFile(folder, version, [&](const pb::ModelPart& part, PartKind kind) {
+    return FindPartFile(FileOf(folder, part, kind)).status();
   });
 }
 
 absl::Status VerifyChecksums(const std::string& folder, const Manifest& version) {
-  NJ_RETURN_IF_ERROR(CheckWhole(folder, version));
-  return ForEachInParallel(size_t{2} * version.index.parts_size(), [&](size_t i) {
-    return VerifyPart(folder, version.index.parts(static_cast<int>(i / 2)), kPartKinds[i % 2]);
-  });
+  return ForEachPartFile(folder, version, std::bind_front(VerifyPart, folder));
 }
 
 absl::StatusOr<std::string> FindForeignFile(const std::string& folder) {

@@ -30,6 +30,7 @@ class Checksum {
 namespace {
 
 constexpr size_t kWriteBytes = size_t{256} << 10;
+constexpr size_t kBytesAhead = size_t{8} << 20;
 constexpr size_t kMaxBlockBytes = size_t{16} << 20;
 
 constexpr uint32_t kPartVersion = 1;
@@ -273,6 +274,7 @@ absl::Status ReadRunOfBlocks(const BlobInfo& blob, uint64_t begin, uint64_t end,
                              std::span<const ListedBlock> run, const pb::JobSpec& job,
                              ShardId shard, const PlaneVisitor& visit) {
   NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob, begin, end));
+  reader->Prefetch(kBytesAhead);  // Importing a block takes about as long as fetching it.
   BlockReader blocks(*reader, job, shard);
   for (const ListedBlock& listed : run) {
     NJ_ASSIGN_OR_RETURN(const ByteView bytes, blocks.Read(listed.bytes));

@@ -53,6 +53,8 @@ std::string InAscii(std::string_view text) {
                                            {"₩", "$$$$$$$$$$$$$$$$$$$$$"},  // Up to the rouble.
                                            {"￥", "$$"},
                                            {"R$", "$"}}};
+  const auto stays = [](char letter) { return absl::ascii_isascii(letter) && letter != 'R'; };
+  if (std::ranges::all_of(text, stays)) return std::string(text);
   std::string ascii;
   while (!text.empty()) {
     const auto place = [&](const Range& range) {
