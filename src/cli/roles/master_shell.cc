@@ -70,13 +70,6 @@ void ForgetReadBack(pb::MasterState& state) {
   }
 }
 
-// The input may have changed since workers looked for an earlier master.
-void ForgetInputCheck(pb::MasterState& state) {
-  auto sums = Carried<pb::EvalSums>(state.eval());
-  sums.clear_unchanged_files();
-  state.set_eval(sums.SerializeAsString());
-}
-
 class MasterShell : public Node, public MasterHost {
  public:
   MasterShell(const pb::Assignment& assignment, JobStore store, Descriptor page_socket)
@@ -161,7 +154,7 @@ class MasterShell : public Node, public MasterHost {
     if (setup.saved && setup.saved->summary().run() != setup.run) {
       ForgetReadBack(*setup.saved);
     }
-    if (is_publishing) ForgetInputCheck(*setup.saved);
+    joined_export_ = setup.saved && setup.saved->summary().state() == pb::JobStatus::EXPORTING;
     input_.emplace(seat_.job_record(), seat_.TakePlan());
     setup.host = address_.substr(0, address_.rfind(':'));
     setup.pid = static_cast<uint32_t>(getpid());
@@ -267,6 +260,8 @@ class MasterShell : public Node, public MasterHost {
 
   absl::Status PublishPatiently(pb::Publication publication) {
     const pb::JobRecord& job = seat_.job_record();
+    // Workers repeat the answers that they gave an earlier master, and the input may have changed.
+    if (joined_export_) publication.mutable_eval()->clear_unchanged_files();
     const absl::StatusOr<bool> is_new = input_->ShouldPublish(publication);
     // A newer job's publication removes the files that this reads.
     if (!is_new.ok()) return SettledOutcome(job.spec()).value_or(is_new.status());
@@ -302,6 +297,7 @@ class MasterShell : public Node, public MasterHost {
   Time submitted_;                   // On the steady clock, which nobody can set.
   std::optional<InputWatch> input_;  // Once made, only kPublishLane uses it.
   std::unique_ptr<PageServer> page_;
+  bool joined_export_ = false;  // An earlier master began it.
   bool page_failed_ = false;
   std::optional<Time> leave_at_;
   GateResults gate_results_;  // Only kPublishLane uses it.

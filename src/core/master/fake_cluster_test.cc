@@ -52,6 +52,7 @@ FakeCluster::FakeCluster(FakeShape shape) : tasks(shape.workers), shape_(shape) 
   for (uint32_t i = 0; i < shape.matrices; ++i) setup.job.add_matrices()->set_width(1);
   for (uint32_t i = 0; i < shape.splits; ++i) setup.plan.splits.push_back(std::to_string(i));
   setup.plan.scoring.resize(shape.eval_splits);
+  setup.plan.scoring.resize(shape.eval_splits + shape.closing_splits, {.closes = true});
   setup.plan.estimated_rows = shape.splits * kRowsInSplit;
   for (uint32_t i = 0; i < shape.machines; ++i) AddMachine();
   StartMaster();

@@ -163,6 +163,26 @@ TEST(Master, LaunchesAScorerWhenNoWorkerIsLeft) {
   EXPECT_EQ(cluster.publications.back().eval().size(), 300);
 }
 
+TEST(Master, ClosingSplitsWaitForEveryPartAndEveryOtherScore) {
+  FakeCluster cluster({.splits = 4, .eval_splits = 30, .closing_splits = 6});
+  bool holds_parts_back = true;
+  std::vector<uint32_t> scored;
+  cluster.edit = [&](pb::Control& message) {
+    if (message.has_eval_result()) scored.push_back(message.eval_result().index());
+    if (!holds_parts_back || !message.has_server_report()) return;
+    for (pb::ReplicaReport& replica : *message.mutable_server_report()->mutable_replicas()) {
+      if (replica.shard() == 2) replica.clear_exported();
+    }
+  };
+  cluster.RunUntil([&] { return scored.size() >= 30; });
+  cluster.Run(2s);
+  EXPECT_THAT(scored, testing::Each(testing::Lt(30)));
+  for (TaskIndex id = 0; id < 4; ++id) cluster.Exit(cluster.Worker(id), SIGKILL);
+  holds_parts_back = false;
+  EXPECT_EQ(RunToEnd(cluster).state(), pb::JobStatus::SUCCEEDED);
+  EXPECT_EQ(cluster.publications.back().eval().size(), 36);
+}
+
 TEST(Master, RatesAreSteadyAndHistoryIsBounded) {
   RunningCluster cluster({.workers = 1, .servers = 2});
   cluster.tasks[0].speed = 50;

@@ -34,7 +34,7 @@ class IdCounts {
   RowArray Lines() const;
   bool Restore(const RowBatch& lines);
 
-  // As Plane::kCounts, by ascending slot. docs/reference/model-format.md has the layout.
+  // As Plane::kCounts, by ascending slot. A row is a CountsLabel and 14 entries.
   absl::Status Export(const RowVisitor& visit) const;
   static bool IsPossible(const RowBatch& rows);
   void Import(const RowBatch& rows);

@@ -97,7 +97,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   }
   plan.estimated_rows = records;
   for (uint32_t left = random.OneOf({0, 1, 5}); left > 0; --left) {
-    plan.scoring.push_back({Pack(Records{.end = left})});
+    plan.scoring.push_back({.split = Pack(Records{.end = left}), .closes = left > 3});
   }
   for (uint32_t shard = 0; keeps_sample && shard < job.servers(); ++shard) {
     plan.scoring.push_back({.split = Pack(Records{.kept_by = shard}), .settles = true});
