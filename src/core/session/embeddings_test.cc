@@ -176,6 +176,28 @@ TEST(EmbeddingsTest, FollowTheRuleAtEveryWidthAndEncoding) {
   }
 }
 
+// Replicas may run on different processors. A build under TSan has no wide vectors.
+TEST(EmbeddingsTest, EveryProcessorGivesTheSameBits) {
+  uint64_t digest = 0;
+  for (const bool bfloat16 : {false, true}) {
+    pb::MatrixSpec matrix = Embeddings(40, 0, bfloat16);
+    matrix.set_bias_values(1);
+    matrix.set_l2(0.25F);
+    matrix.set_init_scale(0.1F);
+    ShardedTable table(1, matrix);
+    const auto keys = table.Route(IdRange(0, 100));
+    for (const Encoding encoding : {Encoding::kFloat32, Encoding::kBfloat16, Encoding::kInt8}) {
+      std::vector<float> gradients(4000);
+      for (float& gradient : gradients)
+        gradient = static_cast<float>(static_cast<int32_t>(Mix64(++digest))) * 0x1p-30F;
+      table.Push(*keys, gradients, encoding);
+      for (const float value : table.Pull(keys))
+        digest = Mix64(digest + std::bit_cast<uint32_t>(value));
+    }
+  }
+  EXPECT_EQ(digest, 5342140927532154775U);
+}
+
 TEST(EmbeddingsTest, StepsFarBelowTheLastBitStillAddUp) {
   std::vector<double> means;
   for (const bool bfloat16 : {false, true}) {

@@ -9,6 +9,7 @@
 #include "core/table/key_index.h"
 #include "core/table/noise.h"
 #include "core/table/row_kernels.h"
+#include "core/table/rowwise_adagrad.h"
 
 namespace nightjar {
 
@@ -124,23 +125,33 @@ void Read::DecodeEmbeddings(size_t part, float* rows) const {
   const RoutedKeys& keys = *parts_[part].keys;
   const pb::MatrixSpec& spec = SpecOf(parts_[part]);
   const size_t width = spec.width();
-  std::optional<Noise> noise;
-  if (spec.init_scale() > 0) noise.emplace(spec, NoiseSeed(spec, job_->seed(), keys.matrix));
-  std::fill_n(rows, keys.sent() * width, 0.0F);
-  const auto found = std::make_unique_for_overwrite<uint32_t[]>(keys.sent());
+  const auto mask_of = [&](ShardId shard) {
+    return reinterpret_cast<const uint64_t*>(AnswerTo(part, shard));
+  };
+  // The caller's rows are the larger, so they are written in their order.
+  const size_t row_bytes = width * ValueBytes(parts_[part].encoding);
+  std::vector<char> zeros(row_bytes);
+  std::vector<char*> sources(keys.sent(), zeros.data());
   for (ShardId shard = 0; shard < shards_.size(); ++shard) {
     const std::span<const uint32_t> origins = keys.OriginsIn(shard);
-    const auto* held = reinterpret_cast<const uint64_t*>(AnswerTo(part, shard));
-    size_t count = 0;
+    char* next = const_cast<char*>(AnswerTo(part, shard)) + MaskBytes(origins.size());
     for (size_t first = 0; first < origins.size(); first += 64) {
-      ForEachBit(held[first / 64], [&](size_t i) { found[count++] = origins[first + i]; });
+      ForEachBit(mask_of(shard)[first / 64], [&](size_t i) {
+        sources[origins[first + i]] = std::exchange(next, next + row_bytes);
+      });
     }
-    DecodeRows(AnswerTo(part, shard) + MaskBytes(origins.size()), width, parts_[part].encoding,
-               {found.get(), count}, rows);
-    for (size_t i = 0; noise && i < origins.size(); ++i) {
-      if ((held[i / 64] >> i % 64 & 1) != 0) continue;
-      noise->Fill(AsSpan<Key>(keys.KeysIn(shard))[i], {rows + origins[i] * width, width});
-    }
+  }
+  if (parts_[part].encoding == Encoding::kBfloat16) {
+    WidenRows(sources, width, rows);
+  } else {
+    GatherRows({sources}, width, rows);
+  }
+  if (spec.init_scale() == 0) return;
+  const Noise noise(spec, NoiseSeed(spec, job_->seed(), keys.matrix));
+  const auto origins = AsSpan<uint32_t>(keys.origins.view());
+  for (size_t i = 0; i < origins.size(); ++i) {
+    if (sources[origins[i]] != zeros.data()) continue;
+    noise.Fill(AsSpan<Key>(keys.wire_keys.view())[i], {rows + origins[i] * width, width});
   }
 }
 

@@ -48,6 +48,10 @@ NJ_VECTORIZED void LocateShortKeys(std::span<const Key> keys, uint32_t shards, u
   }
 }
 
+NJ_VECTORIZED void LocateIds(std::span<const Key> keys, uint32_t shards, uint32_t* shard_of) {
+  for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = ShardOfSlot(SlotOf(keys[i]), shards);
+}
+
 NJ_VECTORIZED Key Largest(std::span<const Key> keys) {
   Key largest = 0;
   for (const Key key : keys) largest = std::max(largest, key);
@@ -213,7 +217,7 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& 
     const Divider divide(shards);
     const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
     if (IsEmbedding(spec)) {
-      for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = ShardOfSlot(SlotOf(keys[i]), shards);
+      LocateIds(keys, shards, shard_of.get());
     } else {
       for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = divide(Mix64(keys[i])).remainder;
     }

@@ -4,6 +4,8 @@
 // they came, and every replica counts and admits for itself, from the same counts to the same end.
 // Rows are dropped only between jobs. See journal/embedding-table.md.
 
+#include <numeric>
+
 #include "core/table/id_counts.h"
 #include "core/table/key_index.h"
 #include "core/table/noise.h"
@@ -40,7 +42,12 @@ class EmbeddingTable final : public Table {
 
   void Apply(const Section& section) override {
     UpdateRows(section);
-    if (spec_.min_count() > 1) CountNewcomers();
+    if (spec_.min_count() > 1) {
+      counts_.Count({newcomers_.keys.data(), newcomers_.count}, newcomers_.marks.data(), admitted_);
+    } else {
+      admitted_.resize(newcomers_.count);
+      std::iota(admitted_.begin(), admitted_.end(), 0);
+    }
     AddNewcomers(section);
   }
 
@@ -49,7 +56,7 @@ class EmbeddingTable final : public Table {
     out += MaskBytes(section.count);
     Bytes unconverted;
     Search(section, value_bytes_, [&](const KeyIndex::Search& search) {
-      const uint64_t held = ~search.absent & UINT64_MAX >> (kBatch - search.count);
+      const uint64_t held = HeldIn(search);
       mask[search.first / kBatch] = held;
       char* rows[kBatch];
       size_t count = 0;
@@ -165,19 +172,26 @@ class EmbeddingTable final : public Table {
  private:
   static constexpr size_t kBatch = KeyIndex::Search::kMostKeys;
   static_assert(kBatch == 64, "a batch fills one word of a reply's mask");
+  static_assert(kBatch <= RowwiseAdagrad::kMostUpdates);
   static constexpr size_t kAhead = 32;
 
-  // A pushed key that had no row.
-  struct Newcomer {
-    Key key;
-    uint32_t gradient;  // Its offset, if the mark says that there is one.
-    uint8_t mark;
+  // A section's keys that had no row.
+  struct Newcomers {
+    size_t count = 0;
+    std::vector<Key> keys;
+    std::vector<uint8_t> marks;
+    std::vector<uint32_t> gradients;  // Offsets, where the mark says that there is one.
   };
 
   EmbeddingState& StateOf(char* row) const {
     return *reinterpret_cast<EmbeddingState*>(row + value_bytes_);
   }
   size_t OffsetOf(Plane plane) const { return plane == Plane::kValues ? 0 : value_bytes_; }
+
+  // A bit for each key that has a row.
+  static uint64_t HeldIn(const KeyIndex::Search& search) {
+    return ~search.absent & UINT64_MAX >> (kBatch - search.count);
+  }
 
   template <typename Visit>
   void Search(const Section& section, size_t bytes, Visit visit) const {
@@ -192,7 +206,12 @@ class EmbeddingTable final : public Table {
   void UpdateRows(const Section& section) {
     const EmbeddingPush push(section);
     const auto gradient_bytes = static_cast<uint32_t>(GradientBytes(spec_, section.encoding));
-    newcomers_.clear();
+    newcomers_.count = 0;
+    if (newcomers_.keys.size() < section.count) {
+      newcomers_.keys.resize(section.count);
+      newcomers_.marks.resize(section.count);
+      newcomers_.gradients.resize(section.count);
+    }
     uint32_t next = 0;
     Search(section, row_bytes_, [&](const KeyIndex::Search& search) {
       const uint8_t* const marks = &push.marks[search.first];
@@ -202,62 +221,57 @@ class EmbeddingTable final : public Table {
         offsets[i] = std::exchange(offset, offset + marks[i] / kHasGradient * gradient_bytes);
       }
       next = offset;
+      const uint64_t held = HeldIn(search);
+      ForEachBit(held, [&](size_t i) { tracked_.Prefetch(search.places[i]); });
+      ForEachBit(search.absent,
+                 [&, key = newcomers_.keys.data() + newcomers_.count,
+                  mark = newcomers_.marks.data() + newcomers_.count,
+                  gradient = newcomers_.gradients.data() + newcomers_.count](size_t i) mutable {
+                   *key++ = search.keys[i];
+                   *mark++ = marks[i];
+                   *gradient++ = offsets[i];
+                 });
+      newcomers_.count += std::popcount(search.absent);
       RowwiseAdagrad::Update updates[kBatch];
       size_t count = 0;
-      ForEachBit(~search.absent & UINT64_MAX >> (kBatch - search.count), [&](size_t i) {
+      ForEachBit(held, [&](size_t i) {
         char* const row = index_.RowAt(search.places[i]);
         tracked_.BeforeChange(search.places[i], row);
         StateOf(row).age = age_;
-        updates[count] = {row, push.gradients.data() + offsets[i], search.keys[i]};
-        count += marks[i] / kHasGradient;
+        if ((marks[i] & kHasGradient) == 0) return;
+        updates[count++] = {row, push.gradients.data() + offsets[i], search.keys[i]};
       });
       rule_.Apply({updates, count}, section.encoding, section.clock);
-      ForEachBit(search.absent, [&](size_t i) {
-        Newcomer& newcomer = newcomers_.emplace_back();
-        newcomer.key = search.keys[i];
-        newcomer.gradient = offsets[i];
-        newcomer.mark = marks[i];
-      });
     });
   }
 
-  // Leaves those that are admitted.
-  void CountNewcomers() {
-    IdCounts::Code codes[kAhead];
-    const auto prefetch = [&](size_t i) {
-      if (i < newcomers_.size())
-        counts_.Prefetch(codes[i % kAhead] = counts_.CodeOf(newcomers_[i].key));
-    };
-    for (size_t i = 0; i < kAhead; ++i) prefetch(i);
-    size_t admitted = 0;
-    for (size_t i = 0; i < newcomers_.size(); ++i) {
-      const IdCounts::Code code = codes[i % kAhead];
-      prefetch(i + kAhead);
-      newcomers_[admitted] = newcomers_[i];
-      admitted += counts_.Admits(code, newcomers_[i].mark & kMostOccurrences) ? 1 : 0;
-    }
-    newcomers_.resize(admitted);
-  }
-
+  // Gives the admitted ones their rows, and applies their pushes.
   void AddNewcomers(const Section& section) {
     const EmbeddingPush push(section);
-    for (size_t first = 0; first < newcomers_.size(); first += kBatch) {
-      const size_t end = std::min(first + kBatch, newcomers_.size());
-      KeyIndex::Place places[kBatch];  // Adding a row may move the others.
-      for (size_t i = first; i < end; ++i) {
-        if (i + kAhead < newcomers_.size()) index_.Prefetch(newcomers_[i + kAhead].key);
-        places[i - first] = FindOrAdd(newcomers_[i].key);
-      }
+    for (size_t i = 0; i < admitted_.size(); ++i)
+      newcomers_.keys[i] = newcomers_.keys[admitted_[i]];
+    const std::span<const Key> keys(newcomers_.keys.data(), admitted_.size());
+    index_.ForEachSearch(keys, kBatch, 0, [&](KeyIndex::Search& search) {
+      index_.FindOrAdd(search);
+      tracked_.Grow(index_.size());
+      ForEachBit(search.absent, [&](size_t i) { StartRow(search.places[i]); });
       RowwiseAdagrad::Update updates[kBatch];
       size_t count = 0;
-      for (size_t i = first; i < end; ++i) {
-        const Newcomer& newcomer = newcomers_[i];
-        updates[count] = {index_.RowAt(places[i - first]),
-                          push.gradients.data() + newcomer.gradient, newcomer.key};
-        count += newcomer.mark / kHasGradient;
+      for (size_t i = 0; i < search.count; ++i) {
+        const uint32_t newcomer = admitted_[search.first + i];
+        if ((newcomers_.marks[newcomer] & kHasGradient) == 0) continue;
+        updates[count++] = {index_.RowAt(search.places[i]),
+                            push.gradients.data() + newcomers_.gradients[newcomer], search.keys[i]};
       }
       rule_.Apply({updates, count}, section.encoding, section.clock);
-    }
+    });
+  }
+
+  void StartRow(KeyIndex::Place place) {
+    StateOf(index_.RowAt(place)).age = age_;
+    if (!noise_) return;
+    noise_->Fill(index_.KeyAt(place), fresh_);
+    EncodeFloats(stored_, fresh_.data(), width_, index_.RowAt(place));
   }
 
   KeyIndex::Place FindOrAdd(Key key) {
@@ -265,11 +279,7 @@ class EmbeddingTable final : public Table {
     const KeyIndex::Place place = index_.FindOrAdd(key);
     if (place != fresh) return place;
     tracked_.Grow(index_.size());
-    StateOf(index_.RowAt(place)).age = age_;
-    if (noise_) {
-      noise_->Fill(key, fresh_);
-      EncodeFloats(stored_, fresh_.data(), width_, index_.RowAt(place));
-    }
+    StartRow(place);
     return place;
   }
 
@@ -311,7 +321,8 @@ class EmbeddingTable final : public Table {
   TrackedRows tracked_;
   IdCounts counts_;
 
-  std::vector<Newcomer> newcomers_;  // These two are scratch space.
+  Newcomers newcomers_;             // These three are scratch space.
+  std::vector<uint32_t> admitted_;  // Indexes among the newcomers.
   std::vector<float> fresh_;
 };
 

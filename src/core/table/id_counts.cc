@@ -1,6 +1,8 @@
 #include "core/table/id_counts.h"
 
 #include "base/vectorize.h"
+#include "core/protocol/embedding_sections.h"
+#include "core/table/key_index.h"
 
 namespace nightjar {
 namespace {
@@ -36,11 +38,11 @@ constexpr uint32_t MakeCountEntry(uint64_t code, int bits, uint32_t count) {
 
 constexpr uint32_t HomeLine(uint32_t entry) { return (entry >> (32 - kHomeBits)) % kPageLines; }
 
-// The first entry on the way from `sought`'s line that is free or, if `kMatch`, stands for it.
+// The first entry from `line` on that is free or, if `kMatch`, stands for `sought`.
 template <bool kMatch>
 [[gnu::always_inline]] inline uint32_t& SeekEntry(uint32_t (&lines)[kPageLines][kLineEntries],
-                                                  uint32_t sought) {
-  for (uint32_t line = HomeLine(sought), seen = 0;; line = (line + 1) % kPageLines) {
+                                                  uint32_t line, uint32_t sought) {
+  for (uint32_t seen = 0;; line = (line + 1) % kPageLines) {
     uint32_t first = kLineEntries;
 #pragma GCC unroll 1  // Or it is not vectorized.
     for (uint32_t i = 0; i < kLineEntries; ++i) {
@@ -96,6 +98,17 @@ struct IdCounts::Page {
   }
 };
 
+struct IdCounts::Batch {
+  static constexpr size_t kMostKeys = 64;
+  static_assert(kFullPage + kMostKeys < size_t{kPageLines} * kLineEntries,
+                "splits wait for its end");
+
+  size_t count;
+  uint32_t pages[kMostKeys];
+  uint32_t lines[kMostKeys];
+  Entry fresh[kMostKeys];  // What each key's entry is if it is new, without a count.
+};
+
 IdCounts::IdCounts(const Slice& slice)
     : matrix_(slice.matrix),
       min_count_(slice.spec.min_count()),
@@ -116,29 +129,69 @@ uint64_t IdCounts::bytes() const {
   return used_.size() * sizeof(Page) + directory_.size() * sizeof(Link);
 }
 
-void IdCounts::Prefetch(Code code) const {
-  const Link link = LinkOf(code);
-  const Entry* home = PageAt(link.page).lines[HomeLine(code << link.depth >> 32)];
-  PrefetchFar(home);
+// Takes the first of `keys`, and asks for their memory.
+NJ_VECTORIZED void IdCounts::Locate(std::span<const Key> keys, Batch& batch) const {
+  const size_t count = batch.count = std::min(keys.size(), Batch::kMostKeys);
+  Code codes[Batch::kMostKeys];
+  for (size_t i = 0; i < count; ++i) codes[i] = CodeOfOrder(std::rotr(Mix64(keys[i]), kSlotBits));
+  for (size_t i = 0; i < count; ++i) {
+    const Link link = LinkOf(codes[i]);
+    batch.pages[i] = link.page;
+    batch.fresh[i] = MakeCountEntry(codes[i] << link.depth, kMostEntryBits, 0);
+  }
+  for (size_t i = 0; i < count; ++i) batch.lines[i] = HomeLine(batch.fresh[i]);
+  for (size_t i = 0; i < count; ++i) {
+    const Entry* line = PageAt(batch.pages[i]).lines[batch.lines[i]];
+    PrefetchFar(line);
+    // In a page that is nearly full, many lines overflow into the next.
+    if (used_[batch.pages[i]] > kFullPage * 3 / 4) PrefetchFar(line + kLineEntries);
+    tracked_.Prefetch(LineAt(line));
+  }
 }
 
-NJ_VECTORIZED bool IdCounts::Admits(Code code, uint32_t occurrences) {
-  const Link link = LinkOf(code);
-  const Entry fresh = MakeCountEntry(code << link.depth, kMostEntryBits, 0);
-  Entry& entry = SeekEntry<true>(PageAt(link.page).lines, fresh);
-  const uint32_t count = (entry & kCountMask) + occurrences;
-  const bool admits = count >= min_count_;
-  if (admits && entry == 0) return true;
-  BeforeChange(&entry);
-  used_[link.page] += entry == 0 ? 1 : 0;
-  entry = (entry == 0 ? fresh : entry & ~kCountMask) | (admits ? 0 : count);
-  if (used_[link.page] >= kFullPage) Split(link.page);
-  return admits;
+// Returns a bit for each key that is admitted. All entries are found before any is changed, because
+// a search's loads would wait for the address of the store before them.
+NJ_VECTORIZED uint64_t IdCounts::CountBatch(const Batch& batch, const uint8_t* marks) {
+  const auto seek = [&](size_t i) __attribute__((always_inline)) {
+    return &SeekEntry<true>(PageAt(batch.pages[i]).lines, batch.lines[i], batch.fresh[i]);
+  };
+  Entry* entries[Batch::kMostKeys];
+  for (size_t i = 0; i < batch.count; ++i) entries[i] = seek(i);
+  uint64_t admitted = 0;
+  for (size_t i = 0; i < batch.count; ++i) {
+    Entry* entry = entries[i];
+    // An earlier key has taken the free entry.
+    if (((*entry ^ batch.fresh[i]) & CodeMaskOf(*entry)) != 0) [[unlikely]]
+      entry = seek(i);
+    const Entry old = *entry;
+    const uint32_t count = (old & kCountMask) + (marks[i] & kMostOccurrences);
+    const bool admits = count >= min_count_;
+    admitted |= uint64_t{admits} << i;
+    if (admits && old == 0) continue;
+    BeforeChange(entry);
+    used_[batch.pages[i]] += old == 0 ? 1 : 0;
+    *entry = (old == 0 ? batch.fresh[i] : old & ~kCountMask) | (admits ? 0 : count);
+  }
+  return admitted;
 }
 
-void IdCounts::BeforeChange(const void* address) {
-  const size_t line = (static_cast<const char*>(address) - pages_.data()) / kCacheLine;
-  tracked_.BeforeChange(line, pages_.data() + line * kCacheLine);
+void IdCounts::Count(std::span<const Key> keys, const uint8_t* marks,
+                     std::vector<uint32_t>& admitted) {
+  admitted.clear();
+  Batch batches[2];
+  Batch* batch = &batches[0];
+  Batch* next = &batches[1];
+  Locate(keys, *batch);
+  for (size_t first = 0; first < keys.size(); first += batch->count, std::swap(batch, next)) {
+    const std::span<const Key> later = keys.subspan(first + batch->count);
+    Locate(later, *next);
+    ForEachBit(CountBatch(*batch, marks + first), [&](size_t i) { admitted.push_back(first + i); });
+    const size_t pages = used_.size();
+    for (const uint32_t page : std::span(batch->pages, batch->count)) {
+      if (used_[page] >= kFullPage) Split(page);
+    }
+    if (used_.size() != pages) Locate(later, *next);
+  }
 }
 
 void IdCounts::AddPages(size_t pages) {
@@ -208,7 +261,7 @@ NJ_VECTORIZED void IdCounts::ImportOne(Code code, int known_bits, uint32_t count
     return ImportOne(code | uint64_t{1} << (63 - known_bits), known_bits + 1, count);
   }
   const Entry entry = MakeCountEntry(code << link.depth, bits, count);
-  SeekEntry<false>(PageAt(link.page).lines, entry) = entry;
+  SeekEntry<false>(PageAt(link.page).lines, HomeLine(entry), entry) = entry;
   if (++used_[link.page] >= kFullPage) Split(link.page);
 }
 

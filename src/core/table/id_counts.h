@@ -15,16 +15,14 @@ namespace nightjar {
 // See journal/admission.md.
 class IdCounts {
  public:
-  using Code = uint64_t;
   // Every count falls by one each time that the matrix has aged by this many days.
   static constexpr uint32_t kDaysToFade = 3;
 
   explicit IdCounts(const Slice& slice);
 
-  Code CodeOf(Key key) const { return CodeOfOrder(std::rotr(Mix64(key), kSlotBits)); }
-  void Prefetch(Code code) const;
-  // True if the id has now reached the matrix's min_count. Its count then starts again from 0.
-  bool Admits(Code code, uint32_t occurrences);
+  // Adds the occurrences in each key's mark. Replaces `admitted` with the indexes of the keys that
+  // reach the matrix's min_count. Their counts start again from 0.
+  void Count(std::span<const Key> keys, const uint8_t* marks, std::vector<uint32_t>& admitted);
 
   uint64_t bytes() const;
 
@@ -40,8 +38,10 @@ class IdCounts {
   void Import(const RowBatch& rows);
 
  private:
+  using Code = uint64_t;
   using Entry = uint32_t;
   struct Page;
+  struct Batch;
   // A page has the codes that share their first `depth` bits.
   struct Link {
     uint32_t page : 27;
@@ -55,7 +55,14 @@ class IdCounts {
   Link LinkOf(Code code) const { return directory_[LinkIndex(code)]; }
   Page& PageAt(size_t page) const;
 
-  void BeforeChange(const void* address);
+  void Locate(std::span<const Key> keys, Batch& batch) const;
+  uint64_t CountBatch(const Batch& batch, const uint8_t* marks);
+  size_t LineAt(const void* address) const {
+    return (static_cast<const char*>(address) - pages_.data()) / kCacheLine;
+  }
+  [[gnu::always_inline]] void BeforeChange(const void* address) {
+    tracked_.BeforeChange(LineAt(address), pages_.data() + LineAt(address) * kCacheLine);
+  }
   void AddPages(size_t pages);
   void Enter(uint32_t page);
   void Split(uint32_t page);

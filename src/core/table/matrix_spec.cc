@@ -48,6 +48,7 @@ const char* FindFault(const pb::MatrixSpec& matrix, uint32_t shards) {
   if (IsEmbedding(matrix)) {
     if (!IsSparse(matrix)) return "rowwise-adagrad takes any 64-bit key, so it has no size";
     if (matrix.l1() > 0) return "rowwise-adagrad has no l1: min-count keeps the table small";
+    if (matrix.bias_values() > 1) return "rowwise-adagrad has at most one bias in a row";
     if (matrix.summed_rows() > 0) return "rowwise-adagrad has no rows of plain sums";
     return matrix.min_count() > kMaxMinCount ? "its min-count must be at most 127" : nullptr;
   }

@@ -1,6 +1,7 @@
 #include "core/table/rowwise_adagrad.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/vectorize.h"
 #include "core/table/arithmetic.h"
@@ -8,103 +9,118 @@
 namespace nightjar {
 namespace {
 
-// Rows are too short for a vectorized loop with its prologue. So they are cut into runs of this
-// fixed length, then at most one of half that, and then single values.
-constexpr size_t kRunValues = 16;
+// What is computed once for each row, such as a division, is done for this many rows together.
+constexpr size_t kRowsAtOnce = 64;
+
+template <typename Value, size_t kLength>
+struct LanesOf {
+  using Type [[gnu::vector_size(kLength * sizeof(Value))]] = Value;
+};
+template <typename Value, size_t kLength>
+using RunOf = typename LanesOf<Value, kLength>::Type;
 template <size_t kLength>
 using RunLength = std::integral_constant<size_t, kLength>;
 
+// Rows are too short for a vectorized loop with its prologue. So they are cut into runs of fixed
+// lengths, which are the same on every processor.
 template <typename Visit>
 [[gnu::always_inline]] inline void ForEachValueRun(size_t width, Visit visit) {
   size_t at = 0;
-  for (; at + kRunValues <= width; at += kRunValues) {
-    visit(at, RunLength<kRunValues>());
-  }
-  if (at + kRunValues / 2 <= width) {
-    visit(at, RunLength<kRunValues / 2>());
-    at += kRunValues / 2;
-  }
-  for (; at < width; ++at) {
-    visit(at, RunLength<1>());
-    asm("");  // Keeps this short loop from being vectorized.
+  for (; at + 16 <= width; at += 16) visit(at, RunLength<16>());
+  if (at == width) [[likely]]
+    return;
+  for (; at + 4 <= width; at += 4) visit(at, RunLength<4>());
+  for (; at < width; ++at) visit(at, RunLength<1>());
+}
+
+// GCC converts a vector well only to lanes of half or twice the size.
+template <size_t kLength, typename Value>
+[[gnu::always_inline]] inline void LoadRun(const Value* values, RunOf<float, kLength>& run) {
+  RunOf<Value, kLength> given;
+  std::memcpy(&given, values, sizeof given);
+  if constexpr (std::is_same_v<Value, int8_t>) {
+    const auto wider = __builtin_convertvector(given, RunOf<int16_t, kLength>);
+    run = __builtin_convertvector(__builtin_convertvector(wider, RunOf<int32_t, kLength>),
+                                  RunOf<float, kLength>);
+  } else if constexpr (std::is_same_v<Value, uint16_t>) {
+    const auto bits = __builtin_convertvector(given, RunOf<uint32_t, kLength>) << 16;
+    std::memcpy(&run, &bits, sizeof run);
+  } else {
+    run = given;
   }
 }
 
-// Combines a run's lanes in pairs, in the same order for any vector width.
-template <typename Value, typename Combine>
-[[gnu::always_inline]] inline Value CombineLanes(const Value (&lanes)[kRunValues],
+// Combines a run's halves, and so on down to one lane. `combine` changes its first argument.
+template <typename Value, size_t kLength, typename Combine>
+[[gnu::always_inline]] inline Value CombineLanes(const RunOf<Value, kLength>& run,
                                                  Combine combine) {
-  using Four [[gnu::vector_size(4 * sizeof(Value))]] = Value;
-  Four parts[4];
-  std::memcpy(parts, lanes, sizeof parts);
-  const Four four = combine(combine(parts[0], parts[2]), combine(parts[1], parts[3]));
-  return combine(combine(Value{four[0]}, Value{four[2]}), combine(Value{four[1]}, Value{four[3]}));
+  if constexpr (kLength == 1) {
+    return run[0];
+  } else if constexpr (kLength == 4) {
+    RunOf<Value, 4> all = run;
+    combine(all, __builtin_shufflevector(all, all, 2, 3, 0, 1));
+    combine(all, __builtin_shufflevector(all, all, 1, 0, 3, 2));
+    return all[0];
+  } else {
+    RunOf<Value, kLength / 2> low;
+    RunOf<Value, kLength / 2> high;
+    std::memcpy(&low, &run, sizeof low);
+    std::memcpy(&high, reinterpret_cast<const char*>(&run) + sizeof low, sizeof high);
+    combine(low, high);
+    return CombineLanes<Value, kLength / 2>(low, combine);
+  }
+}
+
+template <typename Pushed>
+[[gnu::always_inline]] inline float SumOfSquares(const Pushed* values, size_t size, float scale) {
+  float sum = 0;
+  ForEachValueRun(
+      size, [&]<size_t kLength>(size_t at, RunLength<kLength>) __attribute__((always_inline)) {
+        RunOf<float, kLength> run;
+        LoadRun<kLength>(values + at, run);
+        run *= scale;
+        run *= run;
+        sum += CombineLanes<float, kLength>(
+            run, [](auto& a, const auto& b) __attribute__((always_inline)) { a += b; });
+      });
+  return sum;
+}
+
+// No step can make a value overflow: it is at most the learning rate times the root of the width.
+template <typename Pushed, typename Stored>
+[[gnu::always_inline]] inline void MoveValues(const Pushed* gradient, size_t size, float step,
+                                              float decay, uint32_t seed, Stored* values) {
+  // The values of a row draw numbers that lie evenly apart.
+  constexpr uint32_t kGolden = 0x9e3779b9;
+  static constexpr auto kOffsets = [] {
+    std::array<uint32_t, 16> offsets{};
+    for (uint32_t i = 0; i < offsets.size(); ++i) offsets[i] = i * kGolden;
+    return offsets;
+  }();
+  ForEachValueRun(
+      size, [&]<size_t kLength>(size_t at, RunLength<kLength>) __attribute__((always_inline)) {
+        RunOf<float, kLength> pushed;
+        RunOf<float, kLength> run;
+        LoadRun<kLength>(gradient + at, pushed);
+        LoadRun<kLength>(values + at, run);
+        run -= step * pushed + decay * run;
+        if constexpr (std::is_same_v<Stored, float>) {
+          std::memcpy(values + at, &run, sizeof run);
+        } else {
+          RunOf<uint32_t, kLength> bits;
+          RunOf<uint32_t, kLength> draws;
+          std::memcpy(&bits, &run, sizeof bits);
+          std::memcpy(&draws, kOffsets.data(), sizeof draws);
+          draws += seed + static_cast<uint32_t>(at) * kGolden;
+          const auto rounded =
+              __builtin_convertvector((bits + (draws >> 16)) >> 16, RunOf<uint16_t, kLength>);
+          std::memcpy(values + at, &rounded, sizeof rounded);
+        }
+      });
 }
 
 inline float Widened(float value) { return value; }
 inline float Widened(uint16_t value) { return FromBfloat16(value); }
-
-// Some consecutive values of one gradient.
-template <typename Pushed>
-struct GradientPart {
-  [[gnu::always_inline]] float operator[](size_t i) const {
-    if constexpr (std::is_same_v<Pushed, int8_t>) {
-      return static_cast<float>(values[i]) * scale_or_limit;
-    } else {
-      return Saturate(Widened(values[i]), scale_or_limit);
-    }
-  }
-
-  [[gnu::always_inline]] float SumOfSquares() const {
-    float sum = 0;
-    ForEachValueRun(
-        size, [&]<size_t kLength>(size_t at, RunLength<kLength>) __attribute__((always_inline)) {
-          if constexpr (kLength == 1) {
-            sum += (*this)[at] * (*this)[at];
-          } else {
-            float squares[kRunValues] = {};
-#pragma GCC unroll 1  // Or it is not vectorized.
-            for (size_t i = 0; i < kLength; ++i) squares[i] = (*this)[at + i] * (*this)[at + i];
-            sum += CombineLanes(squares, std::plus());
-          }
-        });
-    return sum;
-  }
-
-  const Pushed* values;
-  size_t size;
-  float scale_or_limit;
-};
-
-struct RowStep {
-  float size;
-  float l2;
-  float limit;
-  uint32_t seed;
-};
-
-template <typename Pushed, typename Stored>
-[[gnu::always_inline]] inline void MoveValues(GradientPart<Pushed> gradient, RowStep step,
-                                              Stored* values) {
-  ForEachValueRun(
-      gradient.size, [&]<size_t kLength>(size_t at,
-                                         RunLength<kLength>) __attribute__((always_inline)) {
-        constexpr uint32_t kGolden = 0x9e3779b9;
-        const uint32_t seed = step.seed + static_cast<uint32_t>(at) * kGolden;
-#pragma GCC ivdep
-#pragma GCC unroll 1
-        for (uint32_t i = 0; i < kLength; ++i) {
-          const float old = Widened(values[at + i]);
-          const float moved =
-              Saturate(old - step.size * gradient[at + i] - step.l2 * old, step.limit);
-          if constexpr (std::is_same_v<Stored, float>) {
-            values[at + i] = moved;
-          } else {
-            values[at + i] = (std::bit_cast<uint32_t>(moved) + ((seed + i * kGolden) >> 16)) >> 16;
-          }
-        }
-      });
-}
 
 }  // namespace
 
@@ -115,73 +131,87 @@ RowwiseAdagrad::RowwiseAdagrad(const pb::MatrixSpec& matrix)
       rate_{1 / matrix.learning_rate(), std::max(matrix.beta(), kSmallestBeta)},
       bias_rate_(rate_),
       l2_(matrix.l2()),
-      largest_value_(kLargestValue),
       largest_squares_(kLargestSquares) {
   if (const float unit = matrix.bias_unit(); unit > 0) {
     bias_rate_ = {rate_.inverse / std::sqrt(unit), rate_.beta / unit};
   }
 }
 
-// A root and a division for each row would take as long as all else, so a batch's are taken
-// together, between one loop over the gradients and one over the rows.
 template <typename Pushed, typename Stored>
 [[gnu::always_inline]] inline void RowwiseAdagrad::ApplyAs(std::span<const Update> updates,
                                                            uint64_t seed) const {
   constexpr bool kScaled = std::is_same_v<Pushed, int8_t>;
   using PushedBias = std::conditional_t<kScaled, uint16_t, Pushed>;
   const RowwiseAdagrad rule = *this;  // A write to a row cannot change a copy.
+  const size_t count = updates.size();
   const size_t others = rule.width_ - rule.biases_;
-  const auto biases_of = [&](const Update& update) __attribute__((always_inline)) {
-    return GradientPart<PushedBias>{reinterpret_cast<const PushedBias*>(update.gradient),
-                                    rule.biases_, rule.largest_gradient_};
+  const auto biases_of = [&](size_t i) {
+    return reinterpret_cast<const PushedBias*>(updates[i].gradient);
   };
-  const auto others_of = [&](const Update& update) __attribute__((always_inline)) {
-    const PushedBias* rest = biases_of(update).values + rule.biases_;
-    return GradientPart<Pushed>{
-        reinterpret_cast<const Pushed*>(kScaled ? rest + 1 : rest), others,
-        kScaled ? Saturate(Widened(*rest), rule.largest_gradient_ / 128) : rule.largest_gradient_};
+  const auto others_of = [&](size_t i) {
+    return reinterpret_cast<const Pushed*>(biases_of(i) + rule.biases_ + (kScaled ? 1 : 0));
   };
-  const auto state_of = [&](const Update& update) {
-    return reinterpret_cast<EmbeddingState*>(update.row + rule.width_ * sizeof(Stored));
+  const auto values_of = [&](size_t i) { return reinterpret_cast<Stored*>(updates[i].row); };
+  const auto state_of = [&](size_t i) {
+    return reinterpret_cast<EmbeddingState*>(values_of(i) + rule.width_);
   };
-  const float per_bias = 1 / static_cast<float>(std::max<size_t>(rule.biases_, 1));
-  const float per_other = 1 / static_cast<float>(std::max<size_t>(others, 1));
+  const auto step_size = [&](Rate rate, float squares) {
+    return rule.share_ / (rate.beta + std::sqrt(squares) * rate.inverse + rule.l2_);
+  };
 
-  constexpr size_t kBatch = 64;
-  for (size_t first = 0; first < updates.size(); first += kBatch) {
-    const auto batch = updates.subspan(first, std::min(kBatch, updates.size() - first));
-    float steps[kBatch] = {};  // These two hold the sums of squares at first.
-    float bias_steps[kBatch] = {};
-    uint32_t seeds[kBatch];
-    for (size_t i = 0; i < batch.size(); ++i) {
-      EmbeddingState& state = *state_of(batch[i]);
-      const float added = others_of(batch[i]).SumOfSquares() * per_other;
-      const float bias_added = biases_of(batch[i]).SumOfSquares() * per_bias;
-      state.squares = steps[i] = std::min(state.squares + added, rule.largest_squares_);
-      state.bias_squares = bias_steps[i] =
-          std::min(state.bias_squares + bias_added, rule.largest_squares_);
-      const uint64_t sums = std::bit_cast<uint32_t>(steps[i] + bias_steps[i]);
-      seeds[i] = static_cast<uint32_t>(Mix64(seed + batch[i].key + (sums << 32)));
-    }
-    const auto step_size = [&](Rate rate, float squares) {
-      return rule.share_ / (rate.beta + std::sqrt(squares) * rate.inverse + rule.l2_);
-    };
-    for (float& step : steps) step = step_size(rule.rate_, step);
-    for (float& step : bias_steps) step = step_size(rule.bias_rate_, step);
-    for (size_t i = 0; i < batch.size(); ++i) {
-      const Update update = batch[i];
-      auto* const values = reinterpret_cast<Stored*>(update.row);
-      MoveValues(biases_of(update),
-                 {bias_steps[i], bias_steps[i] * rule.l2_, rule.largest_value_, seeds[i] << 16},
-                 values);
-      MoveValues(others_of(update), {steps[i], steps[i] * rule.l2_, rule.largest_value_, seeds[i]},
-                 values + rule.biases_);
+  float scales[kMostUpdates];
+  float squares[kMostUpdates] = {};
+  uint64_t keys[kMostUpdates] = {};
+  const float per_other = 1 / static_cast<float>(std::max<size_t>(others, 1));
+  for (size_t i = 0; i < count; ++i) {
+    float scale =
+        kScaled ? Saturate(Widened(biases_of(i)[rule.biases_]), rule.largest_gradient_) : 1;
+    float sum = SumOfSquares(others_of(i), others, scale);
+    while (sum > kLargestSquares) [[unlikely]] {
+        sum = SumOfSquares(others_of(i), others, scale /= 1024);
+      }
+    state_of(i)->squares = squares[i] =
+        std::min(state_of(i)->squares + sum * per_other, rule.largest_squares_);
+    scales[i] = scale;
+    keys[i] = updates[i].key;
+  }
+  float steps[kMostUpdates];
+  uint32_t seeds[kMostUpdates];
+  for (size_t i = 0; i < kMostUpdates; ++i) {
+    steps[i] = step_size(rule.rate_, squares[i]);
+    seeds[i] = Mix64(seed + keys[i] + (uint64_t{std::bit_cast<uint32_t>(squares[i])} << 32));
+  }
+  for (size_t i = 0; i < count; ++i) {
+    MoveValues(others_of(i), others, steps[i] * scales[i], steps[i] * rule.l2_, seeds[i],
+               values_of(i) + rule.biases_);
+  }
+  if (rule.biases_ == 0) return;
+
+  float pushed[kMostUpdates] = {};
+  for (size_t i = 0; i < count; ++i) pushed[i] = Widened(*biases_of(i));
+  for (float& gradient : pushed) gradient = Saturate(gradient, rule.largest_gradient_);
+  // These sums stay below the largest, since they stop growing at 2^24 times their terms.
+  for (size_t i = 0; i < count; ++i)
+    squares[i] = state_of(i)->bias_squares += pushed[i] * pushed[i];
+  for (size_t i = 0; i < kMostUpdates; ++i) {
+    const float step = step_size(rule.bias_rate_, squares[i]);
+    pushed[i] *= step;
+    steps[i] = step * rule.l2_;
+  }
+  for (size_t i = 0; i < count; ++i) {
+    Stored& bias = *values_of(i);
+    const float moved = Widened(bias) - (pushed[i] + steps[i] * Widened(bias));
+    if constexpr (std::is_same_v<Stored, float>) {
+      bias = moved;
+    } else {
+      bias = (std::bit_cast<uint32_t>(moved) + (seeds[i] & 0xffff)) >> 16;
     }
   }
 }
 
 NJ_VECTORIZED void RowwiseAdagrad::Apply(std::span<const Update> updates, Encoding encoding,
                                          TaskClock clock) const {
+  if (updates.empty()) return;
   const uint64_t seed = Mix64(clock.value());
   const auto apply = [&]<typename Stored>(Stored) __attribute__((always_inline)) {
     if (encoding == Encoding::kInt8) return ApplyAs<int8_t, Stored>(updates, seed);
@@ -199,40 +229,67 @@ NJ_VECTORIZED void EncodeInt8Rows(const pb::MatrixSpec& matrix, const float* arr
   const size_t biases = matrix.bias_values();
   const size_t others = width - biases;
   const size_t row_bytes = GradientBytes(matrix, Encoding::kInt8);
-  for (size_t row = 0; row < rows.size(); ++row, encoded += row_bytes) {
-    const float* later = array + rows[std::min(row + 16, rows.size() - 1)] * width;
-    __builtin_prefetch(later);
-    __builtin_prefetch(later + width - 1);
-    const float* values = array + rows[row] * width;
-    auto* const halves = reinterpret_cast<uint16_t*>(encoded);
-    encoded[row_bytes - 1] = 0;
-    for (size_t i = 0; i < biases; ++i) {
-      halves[i] = ToBfloat16(*values++);
-      asm("");
+  for (size_t first = 0; first < rows.size(); first += kRowsAtOnce) {
+    const size_t count = std::min(kRowsAtOnce, rows.size() - first);
+    int32_t largest[kRowsAtOnce] = {};  // Magnitudes rank like their bits.
+    for (size_t i = 0; i < count; ++i) {
+      const float* later = array + rows[std::min(first + i + kRowsAtOnce, rows.size() - 1)] * width;
+      __builtin_prefetch(later);
+      __builtin_prefetch(later + width - 1);
+      const float* values = array + rows[first + i] * width + biases;
+      const auto raise = [](auto& a, const auto& b) __attribute__((always_inline)) {
+        a = a > b ? a : b;
+      };
+      int32_t most = 0;
+      ForEachValueRun(
+          others, [&]<size_t kLength>(size_t at, RunLength<kLength>)
+                      __attribute__((always_inline)) {
+                        RunOf<int32_t, kLength> bits;
+                        std::memcpy(&bits, values + at, sizeof bits);
+                        bits &= INT32_MAX;
+                        raise(most, CombineLanes<int32_t, kLength>(bits, raise));
+                      });
+      largest[i] = most;
     }
-    int32_t largest = 0;  // Magnitudes rank like their bits.
-    const auto larger = [](auto a, auto b) { return a > b ? a : b; };
+    uint16_t scales[kRowsAtOnce];
+    float inverses[kRowsAtOnce];
+    for (size_t i = 0; i < kRowsAtOnce; ++i) {
+      // Rounded up, so that the largest value is at most 127 times it.
+      const float exact = std::bit_cast<float>(largest[i]) * (1.0F / 127) + kSmallestScale;
+      scales[i] = (std::bit_cast<uint32_t>(exact) + 0xffff) >> 16;
+      inverses[i] = 1 / FromBfloat16(scales[i]);
+    }
+    for (size_t i = 0; i < count; ++i, encoded += row_bytes) {
+      const float* values = array + rows[first + i] * width;
+      auto* halves = reinterpret_cast<uint16_t*>(encoded);
+      encoded[row_bytes - 1] = 0;
+      if (biases > 0) *halves++ = ToBfloat16(*values++);
+      *halves++ = scales[i];
+      ForEachValueRun(
+          others, [&]<size_t kLength>(size_t at,
+                                      RunLength<kLength>) __attribute__((always_inline)) {
+            RunOf<float, kLength> run;
+            LoadRun<kLength>(values + at, run);
+            run = run * inverses[i] + kRounder;
+            RunOf<uint32_t, kLength> bits;
+            std::memcpy(&bits, &run, sizeof bits);
+            const auto narrower = __builtin_convertvector(bits, RunOf<uint16_t, kLength>);
+            const auto multiples = __builtin_convertvector(narrower, RunOf<uint8_t, kLength>);
+            std::memcpy(reinterpret_cast<char*>(halves) + at, &multiples, sizeof multiples);
+          });
+    }
+  }
+}
+
+NJ_VECTORIZED void WidenRows(std::span<char* const> rows, size_t width, float* to) {
+  for (const char* row : rows) {
     ForEachValueRun(
-        others, [&]<size_t kLength>(size_t at, RunLength<kLength>) __attribute__((always_inline)) {
-          int32_t sizes[kRunValues] = {};
-#pragma GCC unroll 1
-          for (size_t i = 0; i < kLength; ++i)
-            sizes[i] = std::bit_cast<int32_t>(values[at + i]) & INT32_MAX;
-          largest = larger(largest, kLength == 1 ? sizes[0] : CombineLanes(sizes, larger));
+        width, [&]<size_t kLength>(size_t at, RunLength<kLength>) __attribute__((always_inline)) {
+          RunOf<float, kLength> run;
+          LoadRun<kLength>(reinterpret_cast<const uint16_t*>(row) + at, run);
+          std::memcpy(to + at, &run, sizeof run);
         });
-    // Rounded up, so that the largest value is at most 127 times it.
-    const float exact = std::max(std::bit_cast<float>(largest) * (1.0F / 127), kSmallestScale);
-    halves[biases] = (std::bit_cast<uint32_t>(exact) + 0xffff) >> 16;
-    const float inverse = 1 / FromBfloat16(halves[biases]);
-    auto* const multiples = reinterpret_cast<uint8_t*>(halves + biases + 1);
-    ForEachValueRun(
-        others, [&]<size_t kLength>(size_t at, RunLength<kLength>) __attribute__((always_inline)) {
-#pragma GCC ivdep
-#pragma GCC unroll 1
-          for (size_t i = 0; i < kLength; ++i) {
-            multiples[at + i] = std::bit_cast<uint32_t>(values[at + i] * inverse + kRounder);
-          }
-        });
+    to += width;
   }
 }
 
@@ -245,13 +302,13 @@ NJ_VECTORIZED bool IsSoundPush(const pb::MatrixSpec& matrix, const Section& sect
   if (section.encoding != Encoding::kInt8) return AllFinite(section.encoding, push.gradients);
   constexpr uint16_t kExponent = 0x7f80;
   const auto halves = AsSpan<uint16_t>(push.gradients);
-  bool finite = true;
-  for (size_t first = 0; first <= matrix.bias_values(); ++first) {
-    for (size_t i = first; i < halves.size(); i += row_bytes / sizeof(uint16_t)) {
-      finite &= (halves[i] & kExponent) != kExponent;
-    }
+  const size_t stride = row_bytes / sizeof(uint16_t);
+  const size_t scale_at = matrix.bias_values();
+  uint32_t carries = 0;  // Only the exponent of a value that is not finite overflows.
+  for (size_t i = 0; i < halves.size(); i += stride) {
+    carries |= ((halves[i] & kExponent) + 0x80U) | ((halves[i + scale_at] & kExponent) + 0x80U);
   }
-  return finite;
+  return carries < 0x8000;
 }
 
 }  // namespace nightjar

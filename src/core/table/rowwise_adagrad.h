@@ -8,13 +8,13 @@ namespace nightjar {
 
 // A row is its values, and then this.
 struct [[gnu::packed]] EmbeddingState {
-  float squares;       // The sum of the pushes' mean squares, over the values that are not biases.
-  float bias_squares;  // The same over those that are.
+  float squares;       // The sum of the pushes' mean squares, over all values but the bias.
+  float bias_squares;  // The same for the bias, if the row has one.
   uint16_t age;        // The matrix's, at the row's last push.
 };
 
 // With g a row's gradient, and a its sum once mean(g^2) has been added, the row moves by
-// -(g + l2 * row) / (beta + sqrt(a) / learning_rate + l2). Biases have their unit, as in Adagrad.
+// -(g + l2 * row) / (beta + sqrt(a) / learning_rate + l2). A bias has its unit, as in Adagrad.
 //
 // A step is often smaller than the last bit of a bfloat16, so such a value is rounded up or down at
 // random, with no bias. The draw depends only on the key, the push and the row's sum.
@@ -25,6 +25,8 @@ class RowwiseAdagrad {
     const char* gradient;
     Key key;
   };
+
+  static constexpr size_t kMostUpdates = 64;  // In one call. A row may have several.
 
   explicit RowwiseAdagrad(const pb::MatrixSpec& matrix);
 
@@ -49,14 +51,16 @@ class RowwiseAdagrad {
   float l2_;
   float share_ = 1;
   // With constant limits, GCC would use masks instead of min and max.
-  float largest_gradient_ = 1e15F;
-  float largest_value_;
+  float largest_gradient_ = 1e14F;
   float largest_squares_;
 };
 
 // Writes the gradients at `rows` of `array` end to end, under Encoding::kInt8.
 void EncodeInt8Rows(const pb::MatrixSpec& matrix, const float* array,
                     std::span<const uint32_t> rows, char* encoded);
+
+// Writes rows of bfloat16 end to end, as floats.
+void WidenRows(std::span<char* const> rows, size_t width, float* to);
 
 // Whether a parsed section has a gradient for each mark that says so, and all of them are finite.
 bool IsSoundPush(const pb::MatrixSpec& matrix, const Section& section);

@@ -34,6 +34,7 @@ class TrackedRows {
   // Call once rows have been dropped, which is allowed only before the first generation.
   void Shrink(size_t rows) { rows_ = rows; }
   size_t bytes() const { return stamped_ ? rows_ : 0; }
+  void Prefetch(size_t place) const { PrefetchFar(stamps_.data() + place); }
   // Call before every write to a row's state, except in Import and Restore.
   void BeforeChange(size_t place, const void* state) {
     if (frozen_.Awaits(place)) [[unlikely]] {
