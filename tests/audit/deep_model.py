@@ -9,23 +9,31 @@ from pathlib import Path
 import numpy as np
 from tracers import COLUMNS, U64, mix
 
-WEIGHTS, SQUARES = 0, 2  # Planes.
+WEIGHTS, SQUARES = 0, 3  # Planes.
 EMBEDDINGS, FIRST_DENSE_LAYER = 0, 2  # Matrices.
-BIAS = 0  # A key.
 BAND_ROWS = 64  # These lie on one shard.
 # Of a row's gradient, over the median one. Twice the least is well above the most.
 GRADIENT_RANGE = (0.8, 1.25)
-# Gradients fade over the last 5% of the rows. And if an attempt's first steps have one row, the
-# worker takes its ids for constants and pushes only a trace. A lost push would leave no row at all.
+# Steps fade over the last 5% of the rows. And if an attempt's first steps have one row, the
+# worker takes its ids for constants and pushes only zeros. A lost push would leave no row at all.
 MOST_FAINT = 0.07
 
 Rows = dict[int, np.ndarray]  # By key.
 Model = dict[tuple[int, int], Rows]  # By plane and matrix.
 
 
-def read_blocks(file: Path, job: dict, shard: int, model: Model) -> None:
+def read_values(data: bytes, count: int, plane: int, spec: dict) -> np.ndarray:
+    if plane == SQUARES:  # The linear weight's sum goes first, as the weight itself does.
+        states = np.frombuffer(data, [("others", "<f4"), ("linear", "<f4"), ("age", "<u2")])
+        return np.column_stack([states[name] for name in ("linear", "others", "age")])
+    if spec["bfloat16"]:
+        data = (np.frombuffer(data, "<u2").astype("<u4") << 16).tobytes()
+    return np.frombuffer(data, "<f4").reshape(count, -1)
+
+
+def read_blocks(file: Path, layout: dict, job: dict, shard: int, model: Model) -> None:
     data, at = file.read_bytes(), 16
-    while at < len(data):
+    while at < len(data) - int(layout["directory_bytes"]):
         head = struct.unpack_from("<HBBIIIQ", data, at)
         matrix, plane, has_gaps, count, key_bytes, value_bytes, first = head
         if has_gaps:
@@ -38,7 +46,7 @@ def read_blocks(file: Path, job: dict, shard: int, model: Model) -> None:
             band, turn = 1 << spec["band_bits"], (shard - spec["first_shard"]) % job["servers"]
             keys = [(key // band * job["servers"] + turn) * band + key % band for key in keys]
         at += 24 + -(-key_bytes // 8) * 8
-        values = np.frombuffer(data, "<f4", value_bytes // 4, at).reshape(count, -1)
+        values = read_values(data[at : at + value_bytes], count, plane, job["matrices"][matrix])
         at += -(-value_bytes // 8) * 8
         rows = model.setdefault((plane, matrix), {})
         assert rows.keys().isdisjoint(keys), f"{file.name} repeats a key"
@@ -49,8 +57,9 @@ def read_model(folder: Path) -> Model:
     described = json.loads((folder / "report.json").read_text())["model"]
     model: Model = {}
     for part in described["parts"]:
-        for ending in ".weights", ".state":
-            read_blocks(folder / (part["name"] + ending), described["job"], part["shard"], model)
+        for ending, layout in (".weights", "layout"), (".state", "state_layout"):
+            file = folder / (part["name"] + ending)
+            read_blocks(file, part[layout], described["job"], part["shard"], model)
     return model
 
 
@@ -78,7 +87,7 @@ def write_tracers(file: Path, rows: int) -> np.ndarray:
 
 
 def wrong_ids(model: Model, keys: np.ndarray) -> Iterator[str]:
-    expected, found = set(keys.ravel().tolist()), model[WEIGHTS, EMBEDDINGS].keys() - {BIAS}
+    expected, found = set(keys.ravel().tolist()), model[WEIGHTS, EMBEDDINGS].keys()
     if expected != found:
         yield f"{len(expected - found)} ids lack a row, and {len(found - expected)} rows an id"
 
@@ -88,7 +97,7 @@ def wrong_tracers(model: Model, keys: np.ndarray) -> Iterator[str]:
     yield from wrong_ids(model, keys)
     for plane, power in (WEIGHTS, 1), (SQUARES, 0.5):
         rows = model[plane, EMBEDDINGS]
-        sizes = np.array([abs(rows[key][0]) ** power for key in rows.keys() - {BIAS}])
+        sizes = np.array([abs(row[0]) ** power for row in rows.values()])
         shares = sizes / np.median(sizes)
         if len(wrong := shares[shares > GRADIENT_RANGE[1]]):
             yield f"in plane {plane}, {len(wrong)} ids were not trained once, as {wrong[0]:.2f}"

@@ -268,6 +268,16 @@ def test_each_value_has_a_row_until_it_expires(lab):
     assert len(rows_of(lab, 1)) == len(columns) * 8 + 1
 
 
+def test_a_value_gets_its_row_at_its_min_count_which_warm_starts_keep(lab):
+    ids = []
+    for night, given in enumerate([5, None, None, 1]):  # A visitor comes twice a night.
+        rows = [f"{(n + night) % 3 // 2},v{n % 500},once{night}x{n}\n" for n in range(1000)]
+        (lab.folder / f"night{night}").write_text("click,visitor,request\n" + "".join(rows))
+        options = {"list": None, "categorical": "visitor,request", "init": "model", "accept": "all"}
+        ids.append(train(lab, data=f"night{night}", min_count=given, **SMALL, **options)["ids"])
+    assert ids == [0, 0, 500, 1500]
+
+
 def test_losing_workers_a_server_and_the_master_loses_no_row_and_no_quality(lab):
     write_night(lab.folder / "night", 100_000, 1)
     _, best = write_night(lab.folder / "test", 10_000, 2)
@@ -300,6 +310,7 @@ def test_a_network_that_diverges_is_not_published(lab):
         ({"model": "fm", "width": 4}, "are for --model deep"),
         ({"rank": 4}, "--rank is for"),
         ({"model": "fm", "share": "ad,tags"}, "--share is for --model deep"),
+        ({"l1": 1}, "has no --l1"),
         ({"share": "ad"}, "two or more columns"),
         ({"share": "ad,tagz"}, "is not among the features"),
         ({"share": "ad,price", "numeric": "price"}, "for categories and lists"),

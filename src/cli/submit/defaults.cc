@@ -38,9 +38,10 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   if (options.rank && !kind.traits().takes_rank) {
     return absl::InvalidArgumentError("--rank is for --model mf and fm");
   }
-  if ((options.width || !options.layers.empty() || options.cross_layers) &&
+  if ((options.width || !options.layers.empty() || options.cross_layers || options.min_count) &&
       !kind.traits().has_network) {
-    return absl::InvalidArgumentError("--width, --layers and --cross-layers are for --model deep");
+    return absl::InvalidArgumentError(
+        "--width, --layers, --cross-layers and --min-count are for --model deep");
   }
   if (options.optimizer && !kind.traits().has_network) {
     return absl::InvalidArgumentError("--optimizer is for --model deep");

@@ -190,6 +190,8 @@ std::vector<OptionInfo> MakeTable() {
        Whole(&O::rank, 1, 4096)},
       {"Model", "width", "N", "deep: values in each embedding (16; libsvm: 64)", kValue,
        Whole(&O::width, 1, 256)},
+      {"Model", "min-count", "N", "deep: a value gets its embedding at this occurrence (1 to 5)",
+       kValue, Whole(&O::min_count, 1, kMaxMinCount)},
       {"Model", "layers", "N,...", "deep: units in each hidden layer (256,128)", kNames,
        AddHiddenLayer},
       {"Model", "cross-layers", "N", "deep: layers of DCN-v2 before the hidden ones (0)", kValue,

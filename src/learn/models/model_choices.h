@@ -40,6 +40,7 @@ struct ModelChoices {
   std::optional<uint32_t> rank;
   std::optional<uint32_t> width;
   std::vector<uint32_t> layers;
+  std::optional<uint32_t> min_count;
   std::optional<uint32_t> cross_layers;
   std::optional<pb::MatrixSpec::Rule> optimizer;  // Of a network.
   std::optional<uint32_t> expire_after;

@@ -210,6 +210,12 @@ void ParseVersionFields(const Json& json, Manifest& manifest) {
   }
 }
 
+uint64_t IdsWithRows(const pb::ModelIndex& index) {
+  uint64_t ids = 0;
+  for (const pb::ModelPart& part : index.parts()) ids += part.ids();
+  return ids;
+}
+
 // Empty if no matrix is hashed. `fullness` is that of the fullest.
 Json TableToJson(const pb::ModelIndex& index) {
   TableUse all;
@@ -268,11 +274,7 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
   }
   if (job.replayed()) json["replayed"] = true;
   if (job.no_publish()) json["no_publish"] = true;
-  if (std::ranges::any_of(job.matrices(), IsEmbedding)) {
-    uint64_t ids = 0;
-    for (const pb::ModelPart& part : index.parts()) ids += part.ids();
-    json["ids"] = ids;
-  }
+  if (std::ranges::any_of(job.matrices(), IsEmbedding)) json["ids"] = IdsWithRows(index);
   if (const Json table = TableToJson(index); !table.empty() && job.model() != pb::JobSpec::CUSTOM) {
     json["table"] = table;
   }
@@ -333,6 +335,10 @@ absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view 
   }
   for (int i = 0; const TableUse& use : MeasureMatrices(manifest.index)) {
     manifest.index.mutable_job()->mutable_matrices(i++)->set_fullness(use.fullness());
+  }
+  if (manifest.job().model() == pb::JobSpec::DEEP) {  // A warm start must have room for them.
+    manifest.index.mutable_job()->mutable_matrices(0)->set_expected_rows(
+        IdsWithRows(manifest.index));
   }
   for (const char* name : {"rmse", "logloss"}) {
     const Json& loss = Member(Member(json, "eval"), name);

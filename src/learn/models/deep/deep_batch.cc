@@ -3,24 +3,10 @@
 #include <array>
 #include <numeric>
 
-#include "core/table/idleness.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/models/lr/kernels.h"
 
 namespace nightjar {
-namespace {
-
-// Gradients of embeddings fade over the job's last rows. Otherwise the frequent values keep the
-// chance of the last few steps' clicks, which moved all predictions by 5%.
-float EmbeddingFade(const pb::JobSpec& job, uint64_t job_rows) {
-  constexpr float kFadingShare = 0.05F;
-  constexpr float kLeast = 0.02F;  // The job's size is an estimate.
-  const auto rows = static_cast<float>(job.matrices(kFirstLayerMatrix).schedule().job_rows());
-  if (rows == 0) return 1;
-  return std::clamp((1 - static_cast<float>(job_rows) / rows) / kFadingShare, kLeast, 1.0F);
-}
-
-}  // namespace
 
 DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
     : job_(job),
@@ -56,8 +42,8 @@ std::vector<KeyedValues> DeepBatch::Seal() {
   residuals_.resize(targets_.size());
   PlainVector<float>& embeddings = values_[kEmbeddingMatrix];
   embeddings.resize(features_.keys().size() * row_width_);
-  std::vector<KeyedValues> parts{
-      {kEmbeddingMatrix, Precision::kBfloat16, features_.keys(), std::span(embeddings)}};
+  std::vector<KeyedValues> parts{{kEmbeddingMatrix, Precision::kBfloat16, features_.keys(),
+                                  std::span(embeddings), features_.counts(), Precision::kInt8}};
   for (int matrix = kFirstLayerMatrix; matrix < job_.matrices_size(); ++matrix) {
     // A step without rows pushes nothing, or the optimizer would take its zeros for a gradient.
     const size_t rows = targets_.size() > 0 ? job_.matrices(matrix).rows() : 0;
@@ -98,7 +84,7 @@ std::span<const float> DeepBatch::Score() {
   return margins_;
 }
 
-void DeepBatch::LearnGroup(Learner& learner, size_t group, float fade) {
+void DeepBatch::LearnGroup(Learner& learner, size_t group) {
   if (!learner.pass.has_gradients()) learner.sums.assign(features_.repeated() * row_width_, 0.0F);
   const EmbeddedRows embedded = Forward(learner.pass, group);
   const size_t first = embedded.first_row;
@@ -115,7 +101,7 @@ void DeepBatch::LearnGroup(Learner& learner, size_t group, float fade) {
   const float unit = job_.series().weight_unit() > 0 ? job_.series().weight_unit() : 1;
   std::array<float, NetworkPass::kMostRows> slopes{};
   std::ranges::transform(residuals, slopes.begin(), [unit](float x) { return x / unit; });
-  ScatterSlopes(embedded, learner.pass.Backward({slopes.data(), rows}), slopes.data(), fade,
+  ScatterSlopes(embedded, learner.pass.Backward({slopes.data(), rows}), slopes.data(),
                 features_.repeated(), learner.sums.data());
 }
 
@@ -143,9 +129,7 @@ void DeepBatch::AddUp(size_t slice, size_t slices) {
 // tomorrow's rows would then lack. So would the two weekdays of a night that spans midnight.
 void DeepBatch::HoldConstantFeatures() {
   const auto hold = [&](uint32_t id) {
-    float* gradient = &values_[kEmbeddingMatrix][id * row_width_];
-    std::fill_n(gradient, row_width_, 0.0F);
-    *gradient = kTrace;  // So that it does not expire.
+    std::fill_n(&values_[kEmbeddingMatrix][id * row_width_], row_width_, 0.0F);
   };
   for (int column = 0; column < job_.input().columns_size(); ++column) {
     const std::span<const uint32_t> ids = features_.ColumnIds(column);
@@ -161,14 +145,13 @@ void DeepBatch::HoldConstantFeatures() {
   }
 }
 
-double DeepBatch::Learn(const StepContext& step) {
+double DeepBatch::Learn(const StepContext& /*step*/) {
   double loss = 0;
   if (targets_.size() > 0) {
     Load(learning_);
     while (learners_.size() < crew_->size()) learners_.push_back({NetworkPass(learning_)});
-    const float fade = EmbeddingFade(job_, step.job_rows);
     crew_->Share(groups(),
-                 [&](size_t member, size_t group) { LearnGroup(learners_[member], group, fade); });
+                 [&](size_t member, size_t group) { LearnGroup(learners_[member], group); });
     const size_t slices = 4 * crew_->size();
     crew_->Share(slices, [&](size_t /*member*/, size_t slice) { AddUp(slice, slices); });
     HoldConstantFeatures();

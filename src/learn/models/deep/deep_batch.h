@@ -35,7 +35,7 @@ class DeepBatch : public Batch {
   size_t groups() const;
   // Sets the group's margins.
   EmbeddedRows Forward(NetworkPass& pass, size_t group);
-  void LearnGroup(Learner& learner, size_t group, float fade);
+  void LearnGroup(Learner& learner, size_t group);
   // Writes the sum of the learners' gradients for one of `slices` equal parts of each matrix.
   void AddUp(size_t slice, size_t slices);
   void HoldConstantFeatures();

@@ -40,8 +40,8 @@ constexpr size_t kUsualEmbeddingWidth = 16;
 
 [[gnu::always_inline]] inline void ScatterOfWidth(size_t width, const EmbeddedRows e,
                                                   const GridView input_slopes,
-                                                  const float* margin_slopes, float scale,
-                                                  uint32_t repeated, float* sums) {
+                                                  const float* margin_slopes, uint32_t repeated,
+                                                  float* sums) {
   // Whether an id repeats cannot be foreseen, so nothing branches on it.
   float* const targets[2] = {e.values, sums};
   const auto add = [&](uint32_t id, size_t row, size_t column, float share)
@@ -59,11 +59,11 @@ constexpr size_t kUsualEmbeddingWidth = 16;
     for (size_t column = 0; column < e.columns; ++column) {
       const uint32_t* ids = e.ids + column * e.column_step;
       PrefetchEmbedding(targets[int{ids[next] < repeated}] + ids[next] * (1 + width), width);
-      add(ids[row], row, column, scale);
+      add(ids[row], row, column, 1);
     }
   }
   for (const uint32_t* id = e.item_ids; const ItemUse use : e.items) {
-    add(*id++, use.row - e.first_row, use.column, scale * use.share);
+    add(*id++, use.row - e.first_row, use.column, use.share);
   }
 }
 
@@ -77,13 +77,12 @@ NJ_VECTORIZED void GatherEmbeddings(const EmbeddedRows& embedded, Grid& inputs, 
 }
 
 NJ_VECTORIZED void ScatterSlopes(const EmbeddedRows& embedded, GridView input_slopes,
-                                 const float* margin_slopes, float scale, uint32_t repeated,
-                                 float* sums) {
+                                 const float* margin_slopes, uint32_t repeated, float* sums) {
   if (embedded.width == kUsualEmbeddingWidth) {
-    return ScatterOfWidth(kUsualEmbeddingWidth, embedded, input_slopes, margin_slopes, scale,
-                          repeated, sums);
+    return ScatterOfWidth(kUsualEmbeddingWidth, embedded, input_slopes, margin_slopes, repeated,
+                          sums);
   }
-  ScatterOfWidth(embedded.width, embedded, input_slopes, margin_slopes, scale, repeated, sums);
+  ScatterOfWidth(embedded.width, embedded, input_slopes, margin_slopes, repeated, sums);
 }
 
 }  // namespace nightjar

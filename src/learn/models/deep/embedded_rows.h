@@ -25,9 +25,9 @@ struct EmbeddedRows {
 // Writes the network's inputs, and each row's sum of linear weights.
 void GatherEmbeddings(const EmbeddedRows& embedded, Grid& inputs, float* margins);
 
-// Turns the derivatives by those into gradients, times `scale`. Ids below `repeated` add theirs to
+// Turns the derivatives by those into gradients. Ids below `repeated` add theirs to
 // their rows of `sums`. Each other id occurs once, so its gradient replaces its row of `values`.
 void ScatterSlopes(const EmbeddedRows& embedded, GridView input_slopes, const float* margin_slopes,
-                   float scale, uint32_t repeated, float* sums);
+                   uint32_t repeated, float* sums);
 
 }  // namespace nightjar

@@ -12,6 +12,7 @@
 #include "learn/models/deep/deep_batch.h"
 #include "learn/models/deep/deep_level.h"
 #include "learn/models/feature_matrices.h"
+#include "learn/models/id_estimate.h"
 #include "learn/models/lr/kind.h"
 #include "learn/models/table_sizing.h"
 
@@ -61,6 +62,27 @@ float EmbeddingsInRow(const InputSurvey& input) {
   return std::max(1.0F, entries / static_cast<float>(input.sample.size() + 1));
 }
 
+// Admission loses an id's first occurrences, which only a small job misses. So the default rises
+// with the series' rows, and a count that the user has named is kept.
+void PlanAdmission(const ModelRequest& request, const pb::JobSpec& job, pb::MatrixSpec& matrix) {
+  constexpr uint64_t kRowsForEachCount = 25'000'000;
+  constexpr uint64_t kLargestDefault = 5;
+  const pb::MatrixSpec& old = request.previous ? request.previous->matrices(kEmbeddingMatrix)
+                                               : pb::MatrixSpec::default_instance();
+  std::optional<uint32_t> named = request.options.min_count;
+  if (!named && old.min_count() > 0 && !old.grows()) named = old.min_count();
+  const uint64_t rows = request.input.estimated_rows;
+  const uint64_t usual =
+      std::min(1 + (job.series().rows() + rows) / kRowsForEachCount, kLargestDefault);
+  matrix.set_min_count(named.value_or(usual));
+  matrix.set_grows(!named);
+
+  const uint32_t in_one_epoch = (matrix.min_count() - 1) / job.epochs() + 1;
+  const IdEstimate ids = EstimateIds(request.input.sample, rows, in_one_epoch);
+  matrix.set_expected_ids(ids.distinct);
+  matrix.set_expected_rows(std::max(ids.admitted, old.expected_rows()));
+}
+
 // The constants of these two functions are measured in journal/deep-model.md.
 //
 // Embeddings start as zeros, so a value that the model has never seen adds nothing to a row, and an
@@ -69,18 +91,22 @@ void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job
   pb::MatrixSpec& matrix = *job.add_matrices();
   matrix.set_name("embeddings");
   matrix.set_width(1 + width);
-  matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
+  matrix.set_rule(pb::MatrixSpec::ROWWISE_ADAGRAD);
+  matrix.set_bfloat16(true);
   matrix.set_learning_rate(0.15F);
   matrix.set_beta(1.3F);
-  matrix.set_l1(request.options.l1.value_or(0) / job.series().weight_unit());
   matrix.set_l2(request.options.l2.value_or(0) / job.series().weight_unit());
-  matrix.set_summed_rows(1);
   matrix.set_bias_values(1);
   // An error of the level moves a row's linear weights all at once, so wide rows take less each.
   const float share = std::min(1.0F, 64.0F / EmbeddingsInRow(request.input));
   matrix.set_bias_unit(0.018F * share * share);
   for (int column = 0; column < job.input().columns_size(); ++column) matrix.add_columns(column);
+  // At full rate, frequent values would keep the chance of the last few steps' clicks.
+  const uint64_t rows = request.input.estimated_rows * job.epochs();
+  matrix.mutable_schedule()->set_job_rows(rows);
+  matrix.mutable_schedule()->set_falling_rows(rows / 20);
   SetExpiry(request, matrix);
+  PlanAdmission(request, job, matrix);
 }
 
 void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
@@ -99,10 +125,13 @@ void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
 
 // A cross layer learns as the first layer does. It has a low rank, since a full one would cost
 // twice the rest of the network.
-void AddCrossLayer(pb::JobSpec& job) {
+void AddCrossLayer(const pb::JobSpec* previous, pb::JobSpec& job) {
   constexpr size_t kCrossRank = 64;
   const size_t inputs = LayerInputs(job, kFirstLayerMatrix);
-  const size_t rank = std::min(inputs, kCrossRank);
+  const bool inherits =
+      previous != nullptr && previous->cross_layers() > 0 && IsDeepModel(*previous);
+  const size_t rank =
+      inherits ? previous->matrices(LayersEnd(*previous)).width() : std::min(inputs, kCrossRank);
   job.set_cross_layers(job.cross_layers() + 1);
   const auto add = [&](const char* half, size_t rows, size_t width) {
     pb::MatrixSpec& matrix = *job.add_matrices();
@@ -149,6 +178,9 @@ class Deep : public ModelKind {
       return absl::InvalidArgumentError(
           "--model deep gives each value a row of its own: size it with --width and --layers");
     }
+    if (options.l1 > 0) {
+      return absl::InvalidArgumentError("--model deep has no --l1: --min-count keeps it small");
+    }
     job.mutable_input()->set_distinct_items(HasLists(job.input()));
     NJ_ASSIGN_OR_RETURN(const DeepShape shape, ChooseDeepShape(request));
     if (job.input().format() == pb::InputSpec::LIBSVM) {
@@ -159,7 +191,7 @@ class Deep : public ModelKind {
     AddEmbeddings(request, shape.width, job);
     for (const uint32_t units : shape.layers) AddLayer(request, units, job);
     AddLayer(request, 1, job);
-    while (job.cross_layers() < shape.cross_layers) AddCrossLayer(job);
+    while (job.cross_layers() < shape.cross_layers) AddCrossLayer(request.previous, job);
     PlanLevel(request, job);
     if (IsDeepModel(job)) return absl::OkStatus();
     return absl::InvalidArgumentError(
