@@ -123,6 +123,28 @@ def test_ids_are_admitted_and_expire_as_counted(lab):
         assert set(noisy) == latest
 
 
+def test_mf_forgets_idle_users_only_if_asked(lab):
+    def users_after(night, **options):
+        data = lab.folder / f"2024-05-{night + 10}.tsv"
+        lines = (f"{1000 * night + i % 50}\t{i % 7}\t{1 + i % 5}\n" for i in range(2000))
+        data.write_text("".join(lines))
+        if night:
+            options |= {"init": "model", "accept": "unseen"}
+        lab.train(model="mf", format="ratings", data=data, epochs=1, **options).finish()
+        rows = lab.dump()
+        assert 2 < next(float(row[2]) for row in rows if row[:2] == ["0", "0"]) < 4  # The bias.
+        return sum(row[0] == "0" for row in rows) - 1
+
+    counts = [
+        users_after(0),
+        users_after(1),
+        users_after(2, expire_after=1),
+        users_after(3),
+        users_after(4),
+    ]
+    assert counts == [50, 100, 150, 200, 100]
+
+
 @pytest.mark.parametrize(
     ("table", "message"),
     [

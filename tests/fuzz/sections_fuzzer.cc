@@ -10,7 +10,14 @@ namespace nightjar {
 namespace {
 
 const pb::JobShape& Job() {
-  static const pb::JobShape job = MixedJob(2, 1 << 19);
+  static const pb::JobShape job = [] {
+    pb::JobShape mixed = MixedJob(2, 1 << 19);
+    pb::MatrixSpec& last = *mixed.add_matrices() =
+        TestMatrix(pb::MatrixSpec::ROWWISE_ADAGRAD, 0, 5);
+    last.set_bias_values(1);
+    last.set_min_count(3);
+    return mixed;
+  }();
   return job;
 }
 
@@ -51,9 +58,27 @@ bool Accepts(SectionKind kind, ByteView bytes) {
   StepTrailer trailer;
   RowUnpacker unpacker;
   const bool is_step = kind == SectionKind::kStep;
-  return ParseSections(Job(), kind, bytes, sections, is_step ? &trailer : nullptr).ok() &&
-         (!is_step || Recent().Recall(sections)) && unpacker.Unpack(Job(), sections) &&
-         weights->Check(sections).ok();
+  const bool sound =
+      ParseSections(Job(), kind, bytes, sections, is_step ? &trailer : nullptr).ok() &&
+      (!is_step || Recent().Recall(sections)) && unpacker.Unpack(Job(), sections) &&
+      weights->Check(sections).ok();
+  if (sound && is_step) weights->Apply(sections, 1);
+  return sound;
+}
+
+// Two ids of the embedding table, of which one has a gradient.
+Bytes EmbeddingSection() {
+  const auto matrix = static_cast<uint16_t>(Job().matrices_size() - 1);
+  Bytes bytes;
+  bytes.Put(SectionHeader{0, 2, matrix, Encoding::kInt8});
+  for (Key key = 0; bytes.size() < sizeof(SectionHeader) + 2 * sizeof key; ++key) {
+    if (ShardMap(Job()).ShardOf(Job().matrices(matrix), key) == 0) bytes.Put(key);
+  }
+  bytes.Put(uint64_t{1});
+  bytes.AppendPadded("\x82\x01");
+  bytes.AppendPadded("\x80\x3f\x80\x3c\x01\x02\x03\x04");
+  NJ_CHECK(Accepts(SectionKind::kStep, bytes.view()));
+  return bytes;
 }
 
 // Seven rows in the first region of the dense matrix.
@@ -87,9 +112,10 @@ void WriteSeeds(const std::string& folder) {
   const Bytes recalled = Recent().Shorten(Job(), After(StepHeader{}, step).view()).value();
   const Bytes packed_step = PackedSection(SectionKind::kStep);
   const Bytes packed_read = PackedSection(SectionKind::kRead);
+  const Bytes embeddings = EmbeddingSection();
   for (int name = 0;
        const ByteView seed : {step.view(), read.view(), packed_step.view(), packed_read.view(),
-                              recalled.view().substr(sizeof(StepHeader))}) {
+                              embeddings.view(), recalled.view().substr(sizeof(StepHeader))}) {
     NJ_CHECK(WriteBlob(JoinUrl(folder, std::to_string(name++)), seed).ok());
   }
 }

@@ -51,9 +51,9 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
         "--epochs needs --eval with --model deep: a second pass learns rare values by heart, which "
         "only held-out rows show");
   }
-  if (options.expire_after && !kind.traits().hashes_features && !kind.traits().has_network &&
-      !kind.traits().custom_worker) {
-    return absl::InvalidArgumentError("--expire-after is for --model lr, fm and deep, and for run");
+  if (options.expire_after && options.model == pb::JobSpec::COUNT) {
+    return absl::InvalidArgumentError(
+        "--expire-after is not for --model count, whose sums are exact");
   }
   if (options.latest_level.value_or(false) && !kind.traits().has_day_levels) {
     return absl::InvalidArgumentError("--level is for --model lr, fm and deep");

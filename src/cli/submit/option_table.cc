@@ -184,7 +184,7 @@ std::vector<OptionInfo> MakeTable() {
       {"Model", "matrices", "N", "Columns are dealt to this many matrices in turn", kValue,
        Whole(&O::matrices, 1, kMaxMatrices)},
       {"Model", "expire-after", "N",
-       "lr, fm, deep: a warm start drops weights unused for N days (30; 255 for never)", kValue,
+       "A warm start drops rows unused for N days; 255 is never (lr, fm, deep: 30)", kValue,
        Whole(&O::expire_after, 1, kMaxIdleDays)},
       {"Model", "rank", "N", "fm, mf: factors for each feature, user or item (8)", kValue,
        Whole(&O::rank, 1, 4096)},

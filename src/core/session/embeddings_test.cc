@@ -278,6 +278,24 @@ TEST(EmbeddingsTest, CountsFollowTheirIdsToAnyNumberOfServers) {
   }
 }
 
+// In a shard of two slots, the entries of a small table are as short as after a dozen splits.
+TEST(EmbeddingsTest, ACountOutlastsTheBitsOfItsEntry) {
+  std::vector<Key> ids;
+  for (Key key = 0; ids.size() < 2000; ++key) {
+    if (SlotOf(key) < 2) ids.push_back(key);
+  }
+  const std::vector<Key> early(ids.begin(), ids.begin() + 10);
+  ShardedTable table(1, Embeddings(1, 2));
+  table.Occur(early);
+  table = table.WarmStart(1 << (kSlotBits - 1), 0);
+  const uint64_t unsplit = table.Usage().bytes;
+  table.Push(*table.Route(ids, std::vector<uint32_t>(ids.size())), std::vector<float>(ids.size()));
+  EXPECT_GT(table.Usage().bytes, unsplit);
+  EXPECT_EQ(table.Usage().rows, 0);
+  table.Occur(early);
+  EXPECT_EQ(table.WithRows(early), early.size());
+}
+
 TEST(EmbeddingsTest, CountsFadeAndRowsExpireSoTheSizeStaysBounded) {
   pb::MatrixSpec matrix = Embeddings(1, 5);
   matrix.set_expire_after(2);

@@ -175,6 +175,14 @@ class EmbeddingTable final : public Table {
   static_assert(kBatch <= RowwiseAdagrad::kMostUpdates);
   static constexpr size_t kAhead = 32;
 
+  // A batch of a section's keys that have rows. Those with gradients come first.
+  struct FoundRows {
+    size_t count = 0;
+    size_t gradients = 0;
+    KeyIndex::Place places[kBatch];
+    RowwiseAdagrad::Update updates[kBatch];
+  };
+
   // A section's keys that had no row.
   struct Newcomers {
     size_t count = 0;
@@ -213,36 +221,51 @@ class EmbeddingTable final : public Table {
       newcomers_.gradients.resize(section.count);
     }
     uint32_t next = 0;
+    // Each batch is updated during the next one's turn, when its checkpoint stamps have arrived.
+    FoundRows found;
     Search(section, row_bytes_, [&](const KeyIndex::Search& search) {
+      Update(section, found);
       const uint8_t* const marks = &push.marks[search.first];
       uint32_t offsets[kBatch];
       uint32_t offset = next;
+      uint64_t with_gradient = 0;
       for (size_t i = 0; i < search.count; ++i) {
-        offsets[i] = std::exchange(offset, offset + marks[i] / kHasGradient * gradient_bytes);
+        const uint32_t has_one = marks[i] / kHasGradient;
+        offsets[i] = std::exchange(offset, offset + has_one * gradient_bytes);
+        with_gradient |= uint64_t{has_one} << i;
       }
       next = offset;
-      const uint64_t held = HeldIn(search);
-      ForEachBit(held, [&](size_t i) { tracked_.Prefetch(search.places[i]); });
-      ForEachBit(search.absent,
-                 [&, key = newcomers_.keys.data() + newcomers_.count,
-                  mark = newcomers_.marks.data() + newcomers_.count,
-                  gradient = newcomers_.gradients.data() + newcomers_.count](size_t i) mutable {
-                   *key++ = search.keys[i];
-                   *mark++ = marks[i];
-                   *gradient++ = offsets[i];
-                 });
-      newcomers_.count += std::popcount(search.absent);
-      RowwiseAdagrad::Update updates[kBatch];
       size_t count = 0;
-      ForEachBit(held, [&](size_t i) {
-        char* const row = index_.RowAt(search.places[i]);
-        tracked_.BeforeChange(search.places[i], row);
-        StateOf(row).age = age_;
-        if ((marks[i] & kHasGradient) == 0) return;
-        updates[count++] = {row, push.gradients.data() + offsets[i], search.keys[i]};
+      const auto note = [&, first_row = index_.RowAt(0), row_bytes = row_bytes_](size_t i) {
+        const KeyIndex::Place place = found.places[count] = search.places[i];
+        tracked_.Prefetch(place);
+        found.updates[count++] = {first_row + place * row_bytes, push.gradients.data() + offsets[i],
+                                  search.keys[i]};
+      };
+      ForEachBit(HeldIn(search) & with_gradient, note);
+      found.gradients = count;
+      ForEachBit(HeldIn(search) & ~with_gradient, note);
+      found.count = count;
+      Key* key = newcomers_.keys.data() + newcomers_.count;
+      uint8_t* mark = newcomers_.marks.data() + newcomers_.count;
+      uint32_t* gradient = newcomers_.gradients.data() + newcomers_.count;
+      ForEachBit(search.absent, [&](size_t i) {
+        *key++ = search.keys[i];
+        *mark++ = marks[i];
+        *gradient++ = offsets[i];
       });
-      rule_.Apply({updates, count}, section.encoding, section.clock);
+      newcomers_.count += search.count - count;
     });
+    Update(section, found);
+  }
+
+  void Update(const Section& section, const FoundRows& found) {
+    for (size_t i = 0, count = found.count; i < count; ++i) {
+      char* const row = found.updates[i].row;
+      tracked_.BeforeChange(found.places[i], row);
+      StateOf(row).age = age_;
+    }
+    rule_.Apply({found.updates, found.gradients}, section.encoding, section.clock);
   }
 
   // Gives the admitted ones their rows, and applies their pushes.

@@ -143,8 +143,7 @@ void SetExpiry(const ModelRequest& request, pb::MatrixSpec& matrix) {
 void SettleAges(const ModelRequest& request, pb::JobSpec& job) {
   const uint32_t day = LatestDay(request);
   for (pb::MatrixSpec& matrix : *job.mutable_matrices()) {
-    const bool custom = job.model() == pb::JobSpec::CUSTOM;
-    if (!IsEmbedding(matrix) && !(custom && matrix.expire_after() > 0)) continue;
+    if (!HasStamps(matrix)) continue;
     matrix.set_day(day);
     matrix.set_age(1);
   }

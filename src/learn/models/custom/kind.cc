@@ -44,6 +44,7 @@ class Custom : public ModelKind {
       if (!table.size) {
         matrix.set_expire_after(
             table.expire_after.value_or(request.options.expire_after.value_or(0)));
+        matrix.set_age(matrix.expire_after() > 0 ? 1 : 0);
       } else if (table.expire_after) {
         return absl::InvalidArgumentError("matrix " + table.name +
                                           ": only a matrix without a size has expire-after");

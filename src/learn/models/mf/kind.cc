@@ -83,6 +83,9 @@ absl::Status AddFactors(const ModelRequest& request, pb::JobSpec& job) {
     if (scale < 0.5F || scale > 2) matrix.set_bias_unit(scale);
     matrix.set_init_scale(0.01F * std::sqrt(scale));
     matrix.set_l1(options.l1.value_or(0));
+    matrix.set_expire_after(options.expire_after.value_or(
+        warm ? request.previous->matrices(kUserMatrix).expire_after() : 0));
+    matrix.set_age(matrix.expire_after() > 0 ? 1 : 0);
   }
   return absl::OkStatus();
 }
