@@ -90,6 +90,8 @@ void AddAgentCommand(CLI::App& app) {
       ->check(CLI::IsMember({"master", "server", "worker"}));
   add("--spares", "N", options.spares, "Workers to keep warm (1)")->check(CLI::Range(0, 1000));
   add("--drain-seconds", "N", options.drain_seconds, "The longest wait after SIGTERM (20)");
+  command->add_flag("--allow-code", options.allow_code,
+                    "Run what `run --code` sends: any program, for any holder of the secret");
   command->add_flag("--whole-cluster", options.whole_cluster)->group("");
   AddProgramArgument(command, options.program, "The worker for `nightjar run`, after --");
   command->footer(R"(Examples:

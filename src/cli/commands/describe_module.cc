@@ -29,8 +29,10 @@ absl::StatusOr<std::string> AskProgram(const std::vector<std::string>& program,
   const nlohmann::json question{{"answer", path},
                                 {"seed", request.job.seed.value_or(kDefaultSeed)},
                                 {"params", request.job.params}};
-  SpawnSpec spec{.arguments = program, .variables = {"NIGHTJAR_DESCRIBE=" + question.dump()}};
-  NJ_ASSIGN_OR_RETURN(spec.program, FindProgram(program[0]));
+  SpawnSpec spec{.arguments = program,
+                 .folder = request.code_folder,
+                 .variables = {"NIGHTJAR_DESCRIBE=" + question.dump()}};
+  NJ_ASSIGN_OR_RETURN(spec.program, FindProgram(program[0], spec.folder));
   NJ_ASSIGN_OR_RETURN(const pid_t pid, Spawn(spec));
   int status = 0;
   while (waitpid(pid, &status, 0) < 0 && errno == EINTR) {
@@ -43,7 +45,10 @@ absl::StatusOr<std::string> AskProgram(const std::vector<std::string>& program,
 
 }  // namespace
 
-absl::Status DescribeModule(const std::vector<std::string>& program, JobRequest& request) {
+absl::Status DescribeModule(JobRequest& request) {
+  const auto& sent = request.code.command();
+  const std::vector program =
+      sent.empty() ? request.program : std::vector(sent.begin(), sent.end());
   if (program.empty()) return absl::InvalidArgumentError(kNeedsTables);
   NJ_ASSIGN_OR_RETURN(std::string answer, AskProgram(program, request));
   JobOptions& job = request.job;

@@ -1,5 +1,6 @@
 #include "cli/commands/progress.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_format.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
@@ -52,6 +53,18 @@ void ProgressDisplay::Show(std::string line) {
 void ProgressDisplay::ShowPage(const std::string& url) {
   if (url.empty() || std::exchange(page_url_, url) == url) return;
   std::cerr << (terminal_ ? kClearLine : "") << "Watch it at " << url << '\n';
+}
+
+void ProgressDisplay::ShowCrash(const pb::JobStatus& status) {
+  const pb::Replacement& crash = status.last_worker_crash();
+  const std::string& words = crash.detail();
+  if (absl::StrContains(status.explanation(), words) ||
+      !shown_crashes_.insert(words.substr(words.rfind('\n') + 1)).second) {
+    return;
+  }
+  absl::FPrintF(stderr, "%sWorker %d crashed on %s, %.0f s into the job: %s\n",
+                terminal_ ? kClearLine : "", crash.process().id(), crash.host(), crash.seconds(),
+                words);
 }
 
 void AnnounceJob(const Submission& submission) {

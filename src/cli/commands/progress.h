@@ -1,6 +1,7 @@
 // What `train` tells its user.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "base/status.h"
@@ -21,6 +22,8 @@ class ProgressDisplay {
   void Show(std::string line);
   // On a line that stays, whenever the page has moved.
   void ShowPage(const std::string& url);
+  // Likewise the last words of a worker that has crashed, unless the job's failure will quote them.
+  void ShowCrash(const pb::JobStatus& status);
 
  private:
   const bool terminal_;
@@ -28,6 +31,7 @@ class ProgressDisplay {
   Time next_;
   bool shown_ = false;
   std::string page_url_;
+  std::set<std::string> shown_crashes_;  // By last line, since paths differ between machines.
 };
 
 void AnnounceJob(const Submission& submission);

@@ -88,6 +88,7 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
   } else if (display.IsDue()) {
     NJ_ASSIGN_OR_RETURN(const pb::JobStatus status, view.AskStatus(current));
     display.ShowPage(view.PageUrl(current));
+    display.ShowCrash(status);
     display.Show(ProgressLine(status));
   }
   return std::nullopt;
@@ -102,7 +103,10 @@ absl::StatusOr<pb::JobStatus> Follow(const ClusterView& view, const pb::JobSpec&
     const auto outcome = Look(view, job, local, display, guard);
     const absl::Status& error = outcome.status();
     if (error.ok()) {
-      if (const std::optional<pb::JobStatus>& ended = *outcome) return *ended;
+      if (const std::optional<pb::JobStatus>& ended = *outcome) {
+        display.ShowCrash(*ended);
+        return *ended;
+      }
       continue;
     }
     // The master undoes what someone without the secret does to the job's record.
@@ -133,11 +137,11 @@ absl::Status TrainOnAgents(const JobRequest& request, TrainGuard& guard) {
 }
 
 // Sets `has_job` once the folder's job is this command's own.
-absl::Status RunInFolder(const JobRequest& request, const std::vector<std::string>& program,
-                         const StateFolder& folder, TrainGuard& guard, bool& has_job) {
+absl::Status RunInFolder(const JobRequest& request, const StateFolder& folder, TrainGuard& guard,
+                         bool& has_job) {
   NJ_RETURN_IF_ERROR(CheckDiskIsNotFull(folder.root()));
   NJ_ASSIGN_OR_RETURN(const std::string secret, ReadOrCreateSecret(folder.secret_file()));
-  LocalCluster cluster(folder, program);
+  LocalCluster cluster(folder, request.code_archive ? std::vector<std::string>() : request.program);
   NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(folder.store_url(), secret));
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, folder));
   AnnounceJob(submission);
@@ -151,19 +155,21 @@ absl::Status RunInFolder(const JobRequest& request, const std::vector<std::strin
       (conclusion.refused && store.Discard(job).ok())) {
     folder.RemoveServers(job);
   }
-  if ((outcome.state() == pb::JobStatus::FAILED && !conclusion.refused) || !program.empty()) {
+  if ((outcome.state() == pb::JobStatus::FAILED && !conclusion.refused) ||
+      !request.program.empty()) {
     std::cerr << "The logs are in " << folder.logs(job).string() << '\n';
   }
   return conclusion.status;
 }
 
-absl::Status TrainLocally(const JobRequest& request, const std::vector<std::string>& program,
-                          TrainGuard& guard) {
+absl::Status TrainLocally(const JobRequest& request, TrainGuard& guard) {
   const std::string& out = request.job.out;
   const std::string beside_out = IsRemoteUrl(out) ? "nightjar.state" : out + ".state";
   const StateFolder folder(request.state.empty() ? beside_out : request.state);
   NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, folder, folder.secret_file()));
-  if (!program.empty()) NJ_RETURN_IF_ERROR(FindProgram(program[0]).status());
+  if (!request.program.empty() && !request.code_archive) {
+    NJ_RETURN_IF_ERROR(FindProgram(request.program[0]).status());
+  }
   if (const absl::Status made = MakeFolders(folder.root()); !made.ok()) {
     if (!request.state.empty()) return made;
     return absl::FailedPreconditionError(
@@ -175,20 +181,19 @@ absl::Status TrainLocally(const JobRequest& request, const std::vector<std::stri
 
   const bool was_used = folder.HasBeenUsed();
   bool has_job = false;
-  absl::Status result = RunInFolder(request, program, folder, guard, has_job);
+  absl::Status result = RunInFolder(request, folder, guard, has_job);
   // A command that starts nothing removes only a folder that it has made itself. What a custom
   // worker printed is only in the logs.
-  const bool is_spent = has_job ? result.ok() && program.empty() : !was_used;
+  const bool is_spent = has_job ? result.ok() && request.program.empty() : !was_used;
   if (request.state.empty() && is_spent) folder.RemoveAll();
   return result;
 }
 
 }  // namespace
 
-absl::Status Train(const JobRequest& request, const std::vector<std::string>& program,
-                   TrainGuard& guard) {
+absl::Status Train(const JobRequest& request, TrainGuard& guard) {
   absl::Status result =
-      request.store.empty() ? TrainLocally(request, program, guard) : TrainOnAgents(request, guard);
+      request.store.empty() ? TrainLocally(request, guard) : TrainOnAgents(request, guard);
   if (request.json) std::cout << RefusalReport(result).value_or("");
   return result;
 }

@@ -5,6 +5,7 @@
 #include "cli/commands/describe_module.h"
 #include "cli/commands/train.h"
 #include "cli/roles/spawn.h"
+#include "cli/submit/code_folder.h"
 #include "cli/submit/input_options.h"
 #include "data/input/encode/column_names.h"
 #include "data/input/plan/summary.h"
@@ -45,21 +46,32 @@ void AddJobOptions(CLI::App& command, const std::shared_ptr<TrainArguments>& arg
   }
 }
 
+absl::Status PrepareProgram(JobRequest& request) {
+  if (request.code_folder.empty() && !request.store.empty()) {
+    if (request.program.empty()) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        "with --store, send the worker with --code FOLDER, or name the worker to each agent "
+        "instead");
+  }
+  if (request.program.empty()) {
+    return absl::InvalidArgumentError("name the worker: nightjar run JOB.toml -- PROGRAM...");
+  }
+  if (request.code_folder.empty()) return absl::OkStatus();
+  NJ_RETURN_IF_ERROR(PackCode(request));
+  // An interpreter may be on the agents only.
+  if (!request.store.empty() && !request.code.command(0).starts_with("./")) return absl::OkStatus();
+  return FindProgram(request.code.command(0), request.code_folder).status();
+}
+
 absl::Status ParseAndTrain(const TrainArguments& arguments, WorkerKind worker_kind,
                            TrainGuard& guard) {
   NJ_ASSIGN_OR_RETURN(JobRequest request,
                       ParseJobRequest(arguments.job_file, arguments.options, worker_kind));
-  if (worker_kind == WorkerKind::kCustom && request.store.empty() == arguments.program.empty()) {
-    return absl::InvalidArgumentError(
-        request.store.empty() ? "name the worker: nightjar run JOB.toml -- PROGRAM..."
-                              : "with --store, name the worker to each agent instead: an agent "
-                                "never runs a command that is sent to it");
-  }
-  if (request.job.model == pb::JobSpec::TORCH) {
-    NJ_RETURN_IF_ERROR(DescribeModule(arguments.program, request));
-  }
+  if (!arguments.program.empty()) request.program = arguments.program;
+  if (worker_kind == WorkerKind::kCustom) NJ_RETURN_IF_ERROR(PrepareProgram(request));
+  if (request.job.model == pb::JobSpec::TORCH) NJ_RETURN_IF_ERROR(DescribeModule(request));
   request.replayed = arguments.replayed;
-  return Train(request, arguments.program, guard);
+  return Train(request, guard);
 }
 
 absl::Status Run(const TrainArguments& arguments, WorkerKind worker_kind) {
@@ -155,6 +167,7 @@ void AddRunCommand(CLI::App& app) {
   AddJobOptions(*command, arguments);
   command->footer(R"(Examples:
   nightjar run job.toml -- python3 worker.py
+  nightjar run job.toml --store etcd://10.0.0.1:2379 --code . --param depth=3 -- python3 worker.py
   nightjar run job.toml --store etcd://10.0.0.1:2379    # Each agent was given -- PROGRAM)");
   SetAction(command, [arguments] { return Run(*arguments, WorkerKind::kCustom); });
 }

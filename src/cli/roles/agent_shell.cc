@@ -80,6 +80,7 @@ class AgentShell : public Node, public AgentHost {
   AgentShell(const AgentSetup& agent, ChildSetup children, JobStore store, Descriptor signals,
              std::unique_ptr<EventLoop> loop)
       : machine_(agent.offer.machine()),
+        allows_code_(agent.offer.allows_code()),
         setup_(std::move(children)),
         store_(std::move(store)),
         signals_(std::move(signals)),
@@ -89,6 +90,7 @@ class AgentShell : public Node, public AgentHost {
         agent_(agent, *loop_, *loop_, *this) {}
 
   absl::Status Run() {
+    setup_.folder.RemoveCodeCopies();  // A killed agent leaves one.
     loop_->Watch(signals_.get(), [this] { OnSignals(); });
     loop_->Drive(*this, [this] { return agent_.exit().has_value(); });
     children_.reset();
@@ -97,6 +99,7 @@ class AgentShell : public Node, public AgentHost {
     if (result.ok() && !machine_.whole_cluster()) timer = std::jthread(ExitUnlessStopped);
     handover_.Stop();
     loop_->StopBackground();
+    setup_.folder.RemoveCodeCopies();
     if (agent_.may_have_seat()) Resign();
     return result;
   }
@@ -124,6 +127,13 @@ class AgentShell : public Node, public AgentHost {
     if (!machine_.whole_cluster()) setup.earlier_cpu_seconds = OwnCpuSeconds();
     setup.on_master_listens = [this] { agent_.OnMasterListens(); };
     setup.before_work = [this] { warmer_ = {}; };
+    if (!job.code_sha256().empty()) {
+      setup.program.clear();
+      if (allows_code_ && machine_.runs_workers()) {
+        setup.code = &code_;
+        code_.Join(job);
+      }
+    }
     handover_.OnJoin(job.job());
     loop_->Run(
         kParcelLane, [this, id = job.job()] { RemoveHalfCopies(setup_.folder, id); }, [] {});
@@ -133,6 +143,7 @@ class AgentShell : public Node, public AgentHost {
 
   void LeaveJob() override {
     children_.reset();
+    code_.Leave();
     handover_.OnJoin("");
   }
 
@@ -183,6 +194,7 @@ class AgentShell : public Node, public AgentHost {
     *known_.mutable_delegates() = check_in.known.delegates();
     *known_.mutable_reserves() = check_in.known.reserves();
     handover_.SetDelegates(known_.delegates());
+    code_.SetDelegates(known_.delegates());
     RememberCluster(setup_.folder, known_);
     const std::string standing = !check_in.ready.ok() ? ""
                                  : check_in.seated    ? "in the cluster, as a delegate"
@@ -240,6 +252,9 @@ class AgentShell : public Node, public AgentHost {
   pb::HandoverAnswer AnswerHandover(const pb::HandoverQuestion& question) override {
     return AnswerFromStore(store_, question);
   }
+  pb::CodeAnswer AnswerCode(const pb::CodeQuestion& question) override {
+    return code_.Answer(question);
+  }
   pb::AgentLogs ReadLogs(const pb::LogQuery& query) override {
     return ReadJobLogs(setup_.folder, query);
   }
@@ -293,6 +308,7 @@ class AgentShell : public Node, public AgentHost {
   }
 
   const pb::AgentReport machine_;
+  const bool allows_code_;
   const ChildSetup setup_;
   const JobStore store_;
   const Descriptor signals_;
@@ -306,6 +322,7 @@ class AgentShell : public Node, public AgentHost {
   SuspendedWatch watch_;
 
   Handover handover_{setup_.folder, store_, machine_.name()};
+  CodeSupply code_{setup_.folder, store_, *loop_};
   std::jthread warmer_;
   std::optional<Children> children_;
   pb::CurrentJob joined_;  // As the children were made.
@@ -409,6 +426,7 @@ absl::StatusOr<bool> RunUnderOneName(AgentOptions options) {
   *agent.offer.mutable_machine() = machine;
   agent.offer.set_runs_master(options.runs_master);
   agent.offer.set_has_program(!options.program.empty());
+  agent.offer.set_allows_code(options.allow_code);
   std::unique_ptr<EventLoop> loop = EventLoop::Create(secret);
   if (options.runs_master && !options.whole_cluster) {
     NJ_ASSIGN_OR_RETURN(agent.member.address,

@@ -28,7 +28,10 @@ struct AgentOptions {
   uint32_t spares = 1;
   uint32_t drain_seconds = 20;
   std::vector<std::string> program;  // The worker for custom jobs.
-  bool whole_cluster = false;        // Runs one local job, and exits when it has ended.
+  // Run the programs that jobs bring. Off by default, since every holder of the secret can then run
+  // anything as this user: journal/job-code.md.
+  bool allow_code = false;
+  bool whole_cluster = false;  // Runs one local job, and exits when it has ended.
 };
 
 // Returns after SIGINT, or after SIGTERM and a drain. Call it before any thread is started.

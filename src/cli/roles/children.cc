@@ -23,6 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kSpareDelay = 1s;  // Short jobs and bursts of launches do not pay for spares.
+constexpr std::streamoff kTracebackBytes = 4000;
 constexpr int kCrowdedWorkerNiceness = 5;
 constexpr Duration kDescendantSearchInterval = 200ms;  // A search opens a file for each thread.
 constexpr Duration kQuotaLookInterval = 2s;
@@ -84,7 +85,7 @@ Children::Children(EventLoop& loop, ChildSetup setup, const pb::CurrentJob& job)
       custom_worker_(job.custom_worker()),
       disk_bytes_(MeasureRoom(setup_.folder, job)),
       server_disks_(setup_.folder.ServersOf(job_)) {
-  if (custom_worker_ && setup_.program.empty()) setup_.worker_spares = 0;
+  if (custom_worker_ && setup_.program.empty() && setup_.code == nullptr) setup_.worker_spares = 0;
 }
 
 Children::~Children() {
@@ -193,9 +194,16 @@ absl::StatusOr<Children::Child> Children::SpareOrNew(const pb::ProcessId& proces
 absl::StatusOr<Children::Child> Children::SpawnRole(Role role, fs::path log) {
   SpawnSpec spec = OwnCommand({RoleName(role)});
   if (role == pb::ProcessId::WORKER && custom_worker_) {
-    if (setup_.program.empty()) return absl::NotFoundError("this agent has no worker program");
-    NJ_ASSIGN_OR_RETURN(spec.program, FindProgram(setup_.program[0]));
     spec.arguments = setup_.program;
+    if (setup_.code != nullptr) {
+      NJ_ASSIGN_OR_RETURN(spec.arguments, setup_.code->TakeCommand());
+      spec.folder = setup_.folder.code(job_);
+      spec.variables.push_back("PWD=" + spec.folder.string());
+    }
+    if (spec.arguments.empty()) return absl::NotFoundError("this agent has no worker program");
+    NJ_ASSIGN_OR_RETURN(spec.program, FindProgram(spec.arguments[0], spec.folder));
+    // Output that Python wrote only as it exits would push its traceback from the log's end.
+    spec.variables.emplace_back("PYTHONUNBUFFERED=1");
   }
   spec.huge_pages =
       role == pb::ProcessId::SERVER || (role == pb::ProcessId::WORKER && !custom_worker_);
@@ -245,8 +253,10 @@ std::optional<pb::ProcessReport> Children::OnWaitStatus(pid_t pid, int wait_stat
   const bool is_master = child.process.role() == pb::ProcessId::MASTER;
   if (Crashed(wait_status)) {
     // The master words its own account of a worker's or server's exit.
-    change.set_last_words((is_master ? DescribeExit(wait_status) + ": " : "") +
-                          LastWords(child.log));
+    const bool is_users = custom_worker_ && child.process.role() == pb::ProcessId::WORKER;
+    change.set_last_words(
+        (is_master ? DescribeExit(wait_status) + ": " : "") +
+        (is_users ? LastWords(child.log, kTracebackBytes) : LastWords(child.log)));
   }
   spdlog::info("{} ended with {}", NameOf(child.process), DescribeExit(wait_status));
   if (is_master) {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "cli/roles/code_supply.h"
 #include "cli/roles/oom_watch.h"
 #include "cli/roles/spawn.h"
 #include "cluster/agent/host.h"
@@ -16,6 +17,7 @@ struct ChildSetup {
   StateFolder folder;
   pb::Assignment common;             // The secret, where to listen, and the store.
   std::vector<std::string> program;  // The custom worker, if any.
+  CodeSupply* code = nullptr;        // Takes its place, if the job brings its own.
   int folder_lock = -1;  // Servers hold it too, so the next agent waits until they are gone.
   uint32_t cores = 1;
   uint32_t worker_spares = 0;
@@ -30,6 +32,7 @@ class Children : public Launcher {
   Children(EventLoop& loop, ChildSetup setup, const pb::CurrentJob& job);
   ~Children() override;
 
+  bool AwaitsCode() override { return setup_.code != nullptr && setup_.code->Awaits(); }
   absl::StatusOr<pb::ProcessReport> Start(const pb::Launch& launch, size_t neighbours) override;
   ConnectionId LinkTo(Pid pid) override { return living_.at(static_cast<pid_t>(pid)).link; }
   void Kill(Pid pid) override;

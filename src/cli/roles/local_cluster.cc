@@ -51,8 +51,9 @@ absl::Status LocalCluster::Start() {
     return absl::InternalError(
         absl::StrCat("the local agent keeps failing: ", LastWords(folder_.agent_log())));
   }
-  SpawnSpec spec = OwnCommand({"agent", "--whole-cluster", "--store", folder_.store_url(),
-                               "--state", folder_.root(), "--secret-file", folder_.secret_file()});
+  SpawnSpec spec =
+      OwnCommand({"agent", "--whole-cluster", "--allow-code", "--store", folder_.store_url(),
+                  "--state", folder_.root(), "--secret-file", folder_.secret_file()});
   if (!program_.empty()) spec.arguments.emplace_back("--");
   spec.arguments.insert(spec.arguments.end(), program_.begin(), program_.end());
   spec.log = folder_.agent_log();

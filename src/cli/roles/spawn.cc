@@ -9,6 +9,7 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "io/net/agent_channel.h"
@@ -32,6 +33,11 @@ std::vector<char*> Pointers(std::vector<std::string>& strings) {
 
 std::vector<std::string> Environment(const SpawnSpec& spec) {
   std::vector<std::string> variables = spec.variables;
+  const auto is_replaced = [&](absl::string_view variable) {
+    return std::ranges::any_of(spec.variables, [&](const std::string& own) {
+      return absl::StartsWith(variable, own.substr(0, own.find('=') + 1));
+    });
+  };
   // The C library reads these only as a program starts. It asks for huge pages only when its first
   // arena grows by at least one. The user's own settings come later, and so prevail.
   std::string tunables = spec.huge_pages ? "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:"
@@ -41,7 +47,7 @@ std::vector<std::string> Environment(const SpawnSpec& spec) {
     absl::string_view variable = *entry;
     if (absl::ConsumePrefix(&variable, kTunablesPrefix)) {
       absl::StrAppend(&tunables, tunables.empty() ? "" : ":", variable);
-    } else if (!absl::StartsWith(variable, kAgentFdVariable)) {
+    } else if (!absl::StartsWith(variable, kAgentFdVariable) && !is_replaced(variable)) {
       variables.emplace_back(variable);
     }
   }
@@ -64,7 +70,9 @@ std::vector<std::string> Environment(const SpawnSpec& spec) {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  execve(spec.program.c_str(), arguments, environment);
+  if (spec.folder.empty() || chdir(spec.folder.c_str()) == 0) {
+    execve(spec.program.c_str(), arguments, environment);
+  }
   constexpr std::string_view kMessage = "the program could not be run\n";
   std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
   _exit(kExitCannotRun);
@@ -82,13 +90,13 @@ SpawnSpec OwnCommand(std::vector<std::string> command) {
   return {.program = kOwnProgram, .arguments = std::move(command)};
 }
 
-absl::StatusOr<std::string> FindProgram(const std::string& name) {
+absl::StatusOr<std::string> FindProgram(const std::string& name, const fs::path& folder) {
   if (absl::StrContains(name, '/')) {
-    if (IsProgram(name)) return name;
+    if (IsProgram(folder / name)) return fs::absolute(folder / name);
   } else if (const char* path = std::getenv("PATH")) {
     for (const auto folder : absl::StrSplit(path, ':')) {
       const fs::path path = fs::path(std::string(folder)) / name;
-      if (IsProgram(path)) return path;
+      if (IsProgram(path)) return fs::absolute(path);
     }
   }
   return absl::InvalidArgumentError(absl::StrCat("there is no program '", name, "' to run"));

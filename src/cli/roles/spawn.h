@@ -14,18 +14,20 @@ namespace nightjar {
 struct SpawnSpec {
   std::string program;                 // A path; PATH is not searched.
   std::vector<std::string> arguments;  // From argv[0].
-  std::filesystem::path log;  // Receives its output and errors. Empty: it shares our errors.
-  int channel = -1;           // Becomes its agent channel.
-  int held = -1;              // Stays open in it.
-  bool huge_pages = false;    // For its heap, which then costs far fewer faults and TLB misses.
-  std::vector<std::string> variables = {};  // NAME=VALUE, added to our environment.
+  std::filesystem::path log;     // Receives its output and errors. Empty: it shares our errors.
+  int channel = -1;              // Becomes its agent channel.
+  int held = -1;                 // Stays open in it.
+  bool huge_pages = false;       // For its heap, which then costs far fewer faults and TLB misses.
+  std::filesystem::path folder;  // Its working folder. Empty: ours.
+  std::vector<std::string> variables;  // Each NAME=VALUE, in place of any that we have.
 };
 
 // Runs this program's `command`, even if its file has since been replaced.
 SpawnSpec OwnCommand(std::vector<std::string> command);
 
-// Searches PATH as a shell would.
-absl::StatusOr<std::string> FindProgram(const std::string& name);
+// Searches PATH as a shell would. A name with a slash is relative to `folder`.
+absl::StatusOr<std::string> FindProgram(const std::string& name,
+                                        const std::filesystem::path& folder = {});
 
 // The child leads a new process group, and is killed when the calling thread ends.
 absl::StatusOr<pid_t> Spawn(const SpawnSpec& spec);

@@ -117,6 +117,7 @@ absl::StatusOr<Listing> ListAgents(const ClusterView& view) {
                     {"domain", machine.domain()},
                     {"roles", roles},
                     {"has_program", agent.has_program()},
+                    {"allows_code", agent.allows_code()},
                     {"cores", machine.cores()},
                     {"memory_bytes", machine.memory_bytes()},
                     {"disk_bytes", machine.disk_bytes()}});

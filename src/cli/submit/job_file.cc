@@ -176,6 +176,15 @@ absl::StatusOr<JobFile> ReadJobTable(const toml::table& root) {
       file.matrices_toml = tables.str();
       continue;
     }
+    if (name == "program") {
+      if (!node.is_array() || !node.is_homogeneous(toml::node_type::string)) {
+        return ErrorAt(key.source(),
+                       R"('program' must be a list, such as ["python3", "train.py"])");
+      }
+      for (const toml::node& word : *node.as_array())
+        file.program.push_back(word.as_string()->get());
+      continue;
+    }
     const auto option = std::ranges::find(OptionTable(), name, &OptionInfo::name);
     if (option == OptionTable().end()) {
       return ErrorAt(key.source(), absl::StrCat("unknown key '", std::string(key.str()), "'"));

@@ -6,7 +6,8 @@
 namespace nightjar {
 
 struct JobFile {
-  OptionTexts options;  // Keys may be spelt with '-' or '_'; here they have '-'.
+  OptionTexts options;               // Keys may be spelt with '-' or '_'; here they have '-'.
+  std::vector<std::string> program;  // What follows -- on a command line.
   std::vector<MatrixOptions> matrices;
   std::string matrices_text;  // In a form that ignores layout and comments.
   std::string matrices_toml;

@@ -55,9 +55,25 @@ std::string Lacking(const Roster& roster, const JobRequest& request) {
                         needed, " agents that may run servers, not ", servers);
   }
   if (workers > 0) return "";
+  if (request.code_archive) return "no agent that may run workers was started with --allow-code";
   return HasCustomWorker(request.job.model)
              ? "no agent that may run workers was started with `-- PROGRAM`"
              : "no agent may run workers";
+}
+
+// Waiting would not help, unless --agents says that more are on their way.
+absl::Status CheckSomeAllowCode(const std::vector<pb::AgentRecord>& agents,
+                                const JobRequest& request) {
+  const auto runs_it = [](const pb::AgentRecord& agent) {
+    return agent.allows_code() && agent.machine().runs_workers();
+  };
+  if (!request.code_archive || agents.size() < std::max(request.agents, 1U) ||
+      std::ranges::any_of(agents, runs_it)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      absl::StrCat("the job brings its code, and of the cluster's ", agents.size(),
+                   " agents none that may run workers was started with --allow-code"));
 }
 
 // An agent that reaches the store by loopback listens only there, unless it is given --host.
@@ -166,10 +182,12 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
     NJ_ASSIGN_OR_RETURN(Roster live, ReadRoster(store));
     if (live.ours.empty() && live.strangers > 0) return WrongSecret(request);
     std::vector<pb::AgentRecord>& agents = live.ours;
+    NJ_RETURN_IF_ERROR(CheckSomeAllowCode(agents, request));
     std::erase_if(agents, [](const pb::AgentRecord& agent) { return agent.machine().draining(); });
     Offer offer;
     for (pb::AgentRecord& agent : agents) {
-      if (HasCustomWorker(request.job.model) && !agent.has_program()) {
+      if (HasCustomWorker(request.job.model) &&
+          !RunsCustomWorker(agent, request.code_archive != nullptr)) {
         agent.mutable_machine()->set_runs_workers(false);
       }
       offer.push_back(agent.machine());
@@ -211,6 +229,12 @@ absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request) {
   NJ_ASSIGN_OR_RETURN(const Roster live, ReadRoster(store));
   if (live.strangers > 0 && live.strangers >= live.ours.size()) return WrongSecret(request);
   return store.DiscardCurrent(/*even_unfinished=*/request.fresh);
+}
+
+absl::Status CheckCodeIsAllowed(const JobStore& store, const JobRequest& request) {
+  if (!request.code_archive) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const Roster live, ReadRoster(store));
+  return CheckSomeAllowCode(live.ours, request);
 }
 
 void GiveNotice(const JobStore& store, const JobOptions& options) {

@@ -21,6 +21,9 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
 // that of most of its agents. Then clears away a current job that was written without it.
 absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request);
 
+// Fails if the job brings code, and the cluster's agents are there but none would run it.
+absl::Status CheckCodeIsAllowed(const JobStore& store, const JobRequest& request);
+
 // Tells idle agents how much memory a server will need, if that is large and known before planning.
 void GiveNotice(const JobStore& store, const JobOptions& options);
 

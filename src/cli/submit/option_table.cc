@@ -222,6 +222,8 @@ std::vector<OptionInfo> MakeTable() {
       {"Learning", "seed", "N", "For initial values", kValue,
        Whole(&O::seed, 0, std::numeric_limits<uint64_t>::max())},
 
+      {kWorkerGroup, "code", "FOLDER", "Send this folder with the job, and run PROGRAM in it",
+       kPath, Text([](JobRequest& r) { return &r.code_folder; })},
       {kWorkerGroup, "param", "KEY=VALUE", "For the worker's task.job.params; may be repeated",
        kRepeated, AddParam},
 
@@ -390,6 +392,9 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
 
   JobRequest request;
   request.owner = UserName();
+  request.program = std::move(file.program);
+  NJ_RETURN_IF_ERROR(Require(request.program.empty() || worker_kind != WorkerKind::kBuiltIn,
+                             "'program' in a job file is only for `run`"));
   request.job.matrix_tables = std::move(file.matrices);
   if (!request.job.matrix_tables.empty()) {
     request.given["[[matrix]]"] = file.matrices_text;

@@ -4,6 +4,7 @@
 #include <array>
 #include <functional>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -23,6 +24,11 @@ struct JobRequest {
   std::string secret_file;
   std::string metrics_file;
   std::string owner;
+  std::vector<std::string> program;  // The custom worker's command.
+  std::string code_folder;
+  // PackCode makes these two of the last two. The archive is a serialized pb::CodeArchive.
+  pb::JobCode code;
+  std::shared_ptr<const std::string> code_archive;
   int64_t deadline_unix_ms = 0;  // 0: none.
   uint32_t priority = 0;
   uint32_t agents = 0;

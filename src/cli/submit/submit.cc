@@ -187,6 +187,11 @@ class Submitter {
         return job != nullptr;
       }));
     }
+    if (request_.step_timeout_ms != own_->step_timeout_ms() ||
+        request_.start_timeout_ms != own_->start_timeout_ms()) {
+      std::cerr << "The running job keeps its timeouts. To change them, cancel it and repeat this "
+                   "command.\n";
+    }
     return Submission{Submission::kAttached, stored_.spec()};
   }
 
@@ -329,6 +334,7 @@ class Submitter {
     job.set_no_worse(options.no_worse);
     job.set_no_publish(options.no_publish);
     job.set_replayed(request_.replayed);
+    if (request_.code_archive) *job.mutable_code() = request_.code;
     job.mutable_params()->insert(options.params.begin(), options.params.end());
     job.set_report_interval_ms(options.report_interval_ms.value_or(kDefaultReportIntervalMs));
     if (options.keep) job.set_keep(*options.keep);
@@ -386,7 +392,9 @@ class Submitter {
     NJ_RETURN_IF_ERROR(WithdrawReplacedJob(job));
     NJ_RETURN_IF_ERROR(CommitTo(job.id()));
     NJ_RETURN_IF_ERROR(store_.WriteJob(std::move(record), plan));
+    if (job.has_code()) NJ_RETURN_IF_ERROR(store_.WriteCode(job.id(), *request_.code_archive));
     pb::CurrentJob next;
+    next.set_code_sha256(job.code().sha256());
     next.set_job(job.id());
     next.set_agents(static_cast<uint32_t>(offer.size()));
     next.set_custom_worker(HasCustomWorker(job.model()));
@@ -545,6 +553,7 @@ class QueuedSubmitter {
     Submitter submitter(request_, store_, kNoFolder, &place_, current);
     NJ_ASSIGN_OR_RETURN(std::optional<Submission> answer, submitter.Examine());
     if (answer) return answer;
+    if (is_first_look) NJ_RETURN_IF_ERROR(CheckCodeIsAllowed(store_, request_));
     if (is_first_look && !submitter.ReplacesOwnJob()) {
       NJ_RETURN_IF_ERROR(submitter.EndOwnSuspendedJob());
       NJ_ASSIGN_OR_RETURN(may_start, place_.IsFirst(job));

@@ -348,7 +348,10 @@ pb::CurrentJob Agent::GiveUpMaster(Time now, const std::string& reason) {
 JobSession& Agent::JoinJob(Time now) {
   pb::AgentReport report = machine();
   report.set_incarnation(jitter_.Next());
-  if (current_.job.custom_worker() && !offer_.has_program()) report.set_runs_workers(false);
+  if (current_.job.custom_worker() &&
+      !RunsCustomWorker(offer_, !current_.job.code_sha256().empty())) {
+    report.set_runs_workers(false);
+  }
   return session_.emplace(now, network_, host_.JoinJob(current_.job), std::move(report),
                           current_.job, host_.RecallStoreMark(current_.job.job()));
 }

@@ -17,6 +17,8 @@ using Pid = uint32_t;
 class Launcher {
  public:
   virtual ~Launcher() = default;
+  // Whether a worker that is due must wait for the job's code.
+  virtual bool AwaitsCode() { return false; }
   // Returns its pid, and a server's folder. The job has `neighbours` other processes here.
   virtual absl::StatusOr<pb::ProcessReport> Start(const pb::Launch& launch, size_t neighbours) = 0;
   // The connection to a worker or server that has just been started.
@@ -87,6 +89,7 @@ class AgentHost {
   // Stores a piece of what another agent hands over.
   virtual absl::Status TakeParcel(const pb::Parcel& /*parcel*/) { return absl::OkStatus(); }
   virtual pb::HandoverAnswer AnswerHandover(const pb::HandoverQuestion& /*question*/) { return {}; }
+  virtual pb::CodeAnswer AnswerCode(const pb::CodeQuestion& /*question*/) { return {}; }
   virtual pb::AgentLogs ReadLogs(const pb::LogQuery& /*query*/) { return {}; }
 };
 

@@ -38,6 +38,10 @@ std::optional<CurrentRecord> Member::OnMessage(Time now, ConnectionId connection
     TakeParcel(connection, std::move(*message.mutable_parcel()));
     return std::nullopt;
   }
+  if (message.has_code_question()) {
+    AnswerCode(connection, message.code_question());
+    return std::nullopt;
+  }
   if (message.has_handover_question()) {
     AnswerHandover(connection, std::move(*message.mutable_handover_question()));
     return std::nullopt;
@@ -72,6 +76,16 @@ void Member::AnswerIfAsked(ConnectionId connection, const pb::LogQuery& query) {
         *answer->mutable_logs() = host.ReadLogs(query);
         answer->mutable_logs()->set_agent(name);
         answer->mutable_logs()->set_asker(query.asker());
+      },
+      [this, connection, answer] { SendCluster(network_, connection, *answer); });
+}
+
+void Member::AnswerCode(ConnectionId connection, const pb::CodeQuestion& question) {
+  auto answer = std::make_shared<pb::ClusterMessage>();
+  background_.Run(
+      kCodeAnswerLane,
+      [&host = host_, question, answer] {
+        *answer->mutable_code_answer() = host.AnswerCode(question);
       },
       [this, connection, answer] { SendCluster(network_, connection, *answer); });
 }

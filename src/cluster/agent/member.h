@@ -18,6 +18,8 @@ enum AgentLane : uint32_t {
   kHandoverLane,
   kParcelLane,
   kAnswerLane,
+  kCodeFetchLane,
+  kCodeAnswerLane,
   kWatchLane
 };
 
@@ -83,6 +85,7 @@ class Member {
   void StartCheckIn(Time now, CheckIn check_in);
   void OnNotice(const pb::Notice& notice);
   void AnswerIfAsked(ConnectionId connection, const pb::LogQuery& query);
+  void AnswerCode(ConnectionId connection, const pb::CodeQuestion& question);
   void AnswerHandover(ConnectionId connection, pb::HandoverQuestion question);
   void TakeParcel(ConnectionId connection, pb::Parcel parcel);
   void GiveUpName();

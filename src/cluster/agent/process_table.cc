@@ -36,7 +36,8 @@ void ProcessTable::Discard(uint32_t server) {
 bool ProcessTable::StartSome() {
   int started = 0;
   for (auto next = queue_.begin(); next != queue_.end();) {
-    if (!ClearFolder(next->process())) {
+    const bool is_worker = next->process().role() == pb::ProcessId::WORKER;
+    if ((is_worker && launcher_.AwaitsCode()) || !ClearFolder(next->process())) {
       ++next;
       continue;
     }

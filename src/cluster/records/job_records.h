@@ -20,4 +20,8 @@ inline bool NeedsReplicas(const pb::CurrentJob& job) {
   return !job.succeeded() && !job.discarded();
 }
 
+inline bool RunsCustomWorker(const pb::AgentRecord& agent, bool job_brings_code) {
+  return job_brings_code ? agent.allows_code() : agent.has_program();
+}
+
 }  // namespace nightjar

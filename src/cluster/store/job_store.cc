@@ -23,7 +23,7 @@ constexpr char kOverdueWhilePublishing[] =
 constexpr char kSuspendedInBackup[] =
     "the store was restored from a backup, and cannot tell whether this suspended job was "
     "cancelled since; the same command resumes it";
-constexpr size_t kPlanChunkBytes = 1'000'000;
+constexpr size_t kChunkBytes = 1'000'000;
 constexpr size_t kIdTimeDigits = 11;
 constexpr int kMostUnansweredSwaps = 3;
 constexpr char kCurrentKey[] = "current";
@@ -31,6 +31,24 @@ constexpr char kDelegatesPrefix[] = "candidates/";  // Stored, so it keeps an ea
 
 std::string PlanKey(const std::string& job, uint32_t chunk) {
   return JobKey(job, absl::StrCat("plan/", chunk));
+}
+
+std::string CodeKey(const std::string& job, size_t chunk) {
+  return absl::StrCat("code/", job, "/", chunk);
+}
+
+// From the last chunk down, so that an interrupted call leaves none that the next cannot find.
+absl::Status RemoveCode(Store& store, const std::string& job) {
+  std::vector<StoreVersion> versions;
+  while (true) {
+    NJ_ASSIGN_OR_RETURN(const StoreEntry chunk, store.Get(CodeKey(job, versions.size())));
+    if (chunk.version == kAbsent) break;
+    versions.push_back(chunk.version);
+  }
+  for (; !versions.empty(); versions.pop_back()) {
+    NJ_RETURN_IF_ERROR(store.CompareAndDelete(CodeKey(job, versions.size() - 1), versions.back()));
+  }
+  return absl::OkStatus();
 }
 
 template <typename Record>
@@ -171,9 +189,9 @@ absl::Status JobStore::WriteJob(pb::JobRecord record, const pb::InputPlan& plan)
   const std::string job = record.spec().id();
   const std::string packed = Compress(plan.SerializeAsString());
   uint32_t chunks = 0;
-  for (size_t offset = 0; offset < packed.size(); offset += kPlanChunkBytes) {
+  for (size_t offset = 0; offset < packed.size(); offset += kChunkBytes) {
     pb::PlanChunk chunk;
-    chunk.set_data(packed.substr(offset, kPlanChunkBytes));
+    chunk.set_data(packed.substr(offset, kChunkBytes));
     NJ_RETURN_IF_ERROR(
         SwapOnce(*store_, PlanKey(job, chunks++), kAbsent, EncodeRecord(chunk)).status());
   }
@@ -200,13 +218,44 @@ absl::StatusOr<pb::InputPlan> JobStore::ReadPlan(const pb::JobRecord& record) co
   return plan;
 }
 
+absl::Status JobStore::WriteCode(const std::string& job, const std::string& archive) const {
+  const std::string sealed = Encrypt(secret_, Compress(archive));
+  for (size_t offset = 0; offset < sealed.size(); offset += kChunkBytes) {
+    pb::CodeChunk chunk;
+    chunk.set_data(sealed.substr(offset, kChunkBytes));
+    chunk.set_last(offset + kChunkBytes >= sealed.size());
+    NJ_RETURN_IF_ERROR(
+        SwapOnce(*store_, CodeKey(job, offset / kChunkBytes), kAbsent, EncodeRecord(chunk))
+            .status());
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<pb::CodeChunk> JobStore::ReadCodeChunk(const std::string& job,
+                                                      uint32_t chunk) const {
+  return ReadExisting<pb::CodeChunk>(*store_, CodeKey(job, chunk));
+}
+
+absl::StatusOr<pb::CodeArchive> JobStore::OpenCode(std::string_view chunks,
+                                                   const std::string& sha256) const {
+  const std::optional<std::string> packed = Decrypt(secret_, chunks);
+  const std::optional<std::string> plain = packed ? Decompress(*packed) : std::nullopt;
+  pb::CodeArchive archive;
+  if (plain && Sha256Hex(*plain) == sha256 && archive.ParseFromString(*plain)) return archive;
+  return absl::DataLossError("the code in the store does not have the hash that the job names");
+}
+
 absl::Status JobStore::RemoveForgottenJobs(const pb::CurrentJob& current) const {
   NJ_ASSIGN_OR_RETURN(const std::vector<StoreEntry> entries, store_->List("jobs/"));
   for (const StoreEntry& entry : entries) {
     const std::string job = entry.key.substr(entry.key.find('/') + 1, kJobIdDigits);
-    if (!IsJobId(job) || job > NewestJob(current) || FindJobRecord(current, job) != nullptr)
-      continue;
-    NJ_RETURN_IF_ERROR(store_->Delete(entry.key));
+    if (!IsJobId(job) || job > NewestJob(current)) continue;
+    const pb::CurrentJob* listed = FindJobRecord(current, job);
+    if (entry.key == JobKey(job, "spec") &&
+        (listed == nullptr || (!NeedsReplicas(*listed) && !listed->code_sha256().empty()))) {
+      NJ_RETURN_IF_ERROR(RemoveCode(*store_, job));
+    }
+    if (listed == nullptr) NJ_RETURN_IF_ERROR(store_->Delete(entry.key));
   }
   return absl::OkStatus();
 }

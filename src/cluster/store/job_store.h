@@ -4,6 +4,7 @@
 //   jobs/ID/spec       pb::JobRecord
 //   jobs/ID/plan/N     pb::PlanChunk
 //   jobs/ID/master[/N] pb::MasterRecord
+//   code/ID/N          pb::CodeChunk; apart, so that a list of jobs/ stays small
 //   candidates/HASH    pb::Delegates; agents with another secret have another HASH
 //   queue/RANDOM       pb::Ticket
 //   history/TIME-ID    pb::PastJob
@@ -74,6 +75,13 @@ class JobStore {
   absl::Status WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const;
   absl::StatusOr<pb::JobRecord> ReadJob(const std::string& job) const;
   absl::StatusOr<pb::InputPlan> ReadPlan(const pb::JobRecord& record) const;
+  // Call it after WriteJob, by whose record the code is found and removed.
+  absl::Status WriteCode(const std::string& job, const std::string& archive) const;
+  absl::StatusOr<pb::CodeChunk> ReadCodeChunk(const std::string& job, uint32_t chunk) const;
+  // Undoes WriteCode's packing of the joined chunks. DataLoss unless the archive has this hash.
+  absl::StatusOr<pb::CodeArchive> OpenCode(std::string_view chunks,
+                                           const std::string& sha256) const;
+  // Also removes the code of the jobs that cannot be resumed.
   absl::Status RemoveForgottenJobs(const pb::CurrentJob& current) const;
 
   absl::StatusOr<MasterLog> ReadMaster(const std::string& job) const {

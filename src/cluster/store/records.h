@@ -31,6 +31,7 @@ inline bool HasSoundNames(const std::string&, const pb::Ticket&) { return true; 
 inline bool HasSoundNames(const std::string&, const pb::PastJob&) { return true; }
 inline bool HasSoundNames(const std::string&, const pb::Delegates&) { return true; }
 inline bool HasSoundNames(const std::string&, const pb::PlanChunk&) { return true; }
+inline bool HasSoundNames(const std::string&, const pb::CodeChunk&) { return true; }
 inline bool HasSoundNames(const std::string&, const pb::MasterRecord&) { return true; }
 
 template <typename Record>

@@ -95,7 +95,8 @@ StateFolder::Path StateFolder::OfJob(const char* kind, const std::string& job) c
 }
 
 std::vector<fs::path> StateFolder::OwnFolders() const {
-  return {root_ / "logs", root_ / "servers", root_ / kClusterOf, store_folder()};
+  return {root_ / "logs", root_ / "servers", root_ / "job-code", root_ / kClusterOf,
+          store_folder()};
 }
 
 bool StateFolder::HasBeenUsed() const {
@@ -145,6 +146,10 @@ absl::StatusOr<fs::path> StateFolder::SetServerAside(const std::string& job, uin
 }
 
 void StateFolder::RemoveServers(const std::string& job) const { RemoveTree(OfJob("servers", job)); }
+
+void StateFolder::RemoveCodeCopies() const {
+  for (const std::string& job : JobsIn(root_ / "job-code")) RemoveTree(code(job));
+}
 
 std::vector<std::string> StateFolder::JobsOf(const std::string& cluster) const {
   std::vector<std::string> jobs = JobsIn(root_ / kClusterOf);
@@ -196,6 +201,7 @@ void StateFolder::RemoveSpentJobs(const pb::CurrentJob& current, const std::stri
 }
 
 void StateFolder::RemoveAll() const {
+  RemoveCodeCopies();
   std::error_code ignored;
   for (const std::string& job : JobsOf(kLocalCluster)) {
     RemoveServers(job);

@@ -3,6 +3,7 @@
 //   name, agent.lock, health, cluster, signs-records
 //   servers/JOB/N/               one server's replicas
 //   logs/JOB/ROLE-N.ATTEMPT.log
+//   job-code/JOB/                the job's program, while the job runs here
 //   cluster-of/JOB               whose job that is
 //   store/, secret, train.lock, logs/agent.log    local clusters only
 //
@@ -41,6 +42,7 @@ class StateFolder {
   std::string store_url() const { return "sqlite://" + store_folder().string(); }
   Path agent_log() const { return root_ / "logs/agent.log"; }
   Path logs(const std::string& job) const { return OfJob("logs", job); }
+  Path code(const std::string& job) const { return OfJob("job-code", job); }
   Path server(const std::string& job, uint32_t id) const {
     return OfJob("servers", job) / std::to_string(id);
   }
@@ -61,6 +63,8 @@ class StateFolder {
   // Takes the server's folder out of use at once. Returns where it went, to be removed at leisure.
   absl::StatusOr<Path> SetServerAside(const std::string& job, uint32_t id) const;
   void RemoveServers(const std::string& job) const;
+  // Of every job, since an agent fetches it anew whenever it joins one.
+  void RemoveCodeCopies() const;
   // For a local cluster, whose job `previous` has given way to `job`.
   void RemoveServersOfOtherJobs(const std::string& job, const std::string& previous) const;
   // Notes that the listed jobs are this cluster's. Removes the servers of its earlier jobs that

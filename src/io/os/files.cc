@@ -20,7 +20,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kLeastSecretBytes = 16;
 constexpr uint64_t kLeastFreeBytes = 1 << 20;
-constexpr std::streamoff kLastWordsBytes = 600;
 
 std::string RestOf(std::ifstream& file) {
   std::ostringstream text;
@@ -107,12 +106,12 @@ absl::StatusOr<std::string> ReadOrCreateSecret(const fs::path& path) {
   return secret;
 }
 
-std::string LastWords(const fs::path& log) {
+std::string LastWords(const fs::path& log, std::streamoff most_bytes) {
   std::ifstream file(log, std::ios::ate);
   const std::streamoff size = file.tellg();
-  file.seekg(std::max<std::streamoff>(0, size - kLastWordsBytes));
+  file.seekg(std::max<std::streamoff>(0, size - most_bytes));
   std::string words = RestOf(file);
-  if (size > kLastWordsBytes) words.erase(0, words.find('\n') + 1);
+  if (size > most_bytes) words.erase(0, words.find('\n') + 1);
   // A report is refused whole unless its text is UTF-8, which a log need not be.
   for (char& letter : words) {
     if (!absl::ascii_isprint(letter) && letter != '\n') letter = '?';

@@ -35,6 +35,6 @@ std::filesystem::path SharedSecretFile(const std::string& given);
 absl::StatusOr<std::string> ReadOrCreateSecret(const std::filesystem::path& path);
 
 // The last lines of a log, or nothing.
-std::string LastWords(const std::filesystem::path& log);
+std::string LastWords(const std::filesystem::path& log, std::streamoff most_bytes = 600);
 
 }  // namespace nightjar

@@ -40,6 +40,12 @@ bool SameSignature(std::string_view a, std::string_view b) {
   return a.size() == b.size() && sodium_memcmp(a.data(), b.data(), a.size()) == 0;
 }
 
+std::string Sha256Hex(std::string_view bytes) {
+  std::string hash(crypto_hash_sha256_BYTES, '\0');
+  crypto_hash_sha256(Out(hash), In(bytes), bytes.size());
+  return absl::BytesToHexString(hash);
+}
+
 std::string DeriveJobKey(std::string_view secret, std::string_view job) {
   return absl::BytesToHexString(Sign(secret, {"key of job ", job}));
 }

@@ -15,6 +15,8 @@ std::string Sign(std::string_view secret, std::initializer_list<std::string_view
 // Takes the same time wherever the two differ.
 bool SameSignature(std::string_view a, std::string_view b);
 
+std::string Sha256Hex(std::string_view bytes);
+
 // Stands in for the secret in a job's workers and servers. It opens only that job's connections.
 std::string DeriveJobKey(std::string_view secret, std::string_view job);
 

@@ -25,6 +25,13 @@ std::string Shorten(const std::string& text) {
   return text.substr(0, end);
 }
 
+// A traceback's last line names the error.
+std::string CauseAndLastLine(const std::string& text) {
+  const size_t last = text.rfind('\n');
+  if (text.size() <= kDetailLength || last == std::string::npos) return text;
+  return text.substr(0, text.find_first_of(":\n")) + ": " + text.substr(last + 1);
+}
+
 }  // namespace
 
 StateEditor::StateEditor(MasterSetup setup, StateStore& store, Observations& observations)
@@ -131,8 +138,11 @@ void StateEditor::RecordReplacement(Slot slot, const Verdict& verdict) {
   entry.set_seconds(observed_.seconds);
   *entry.mutable_process() = slot.Process(cluster_.attempt(slot).number());
   entry.set_cause(verdict.cause);
-  entry.set_detail(Shorten(verdict.detail));
+  entry.set_detail(Shorten(CauseAndLastLine(verdict.detail)));
   entry.set_host(cluster_.HostOf(slot));
+  if (!slot.is_server() && verdict.cause == pb::Replacement::CRASHED) {
+    (*summary.mutable_last_worker_crash() = entry).set_detail(verdict.detail);
+  }
 }
 
 void StateEditor::EndAttempt(Slot slot) {

@@ -104,6 +104,7 @@ void ReopenJob(pb::MasterState& state) {
   if (summary.state() <= pb::JobStatus::SUCCEEDED || state.outdated()) return;
   summary.set_state(summary.rows_trained() > 0 ? pb::JobStatus::RUNNING : pb::JobStatus::STARTING);
   summary.clear_explanation();
+  summary.clear_last_worker_crash();
   state.clear_publishing();
   state.clear_eval();
   for (pb::ShardState& shard : *state.mutable_shards()) shard.clear_part();
