@@ -144,11 +144,13 @@ def write_worker(lab: Lab, before_joining: str, in_each_step: str, steps: int) -
 
 
 def run_worker(
-    lab: Lab, before_joining: str = "", in_each_step: str = "", workers: int = 3
+    lab: Lab, before_joining: str = "", in_each_step: str = "", workers: int = 3, **options: object
 ) -> tuple[float, Status]:
     """Runs such a worker, and checks that every step counted once."""
     program = ["--", *write_worker(lab, before_joining, in_each_step, STEPS)]
-    job = lab.train("job.toml", *program, command="run", workers=workers, servers=3, staleness=1)
+    job = lab.train(
+        "job.toml", *program, command="run", workers=workers, servers=3, staleness=1, **options
+    )
     stall, status = watch(job)
     job.finish()
     assert int(lab.dump()[0][2]) == workers * STEPS
@@ -158,21 +160,22 @@ def run_worker(
 def worker_sleeps(lab: Lab, full: bool) -> None:
     """A custom worker goes to sleep for good in its own code."""
     lines = "if task.step == 10 and first_to('sleep'): time.sleep(3600)"
-    stall, status = run_worker(lab, in_each_step=lines)
+    stall, status = run_worker(lab, in_each_step=lines, step_timeout="5s")
     assert stall < LONGEST_STALL and causes(status) == ["hung"]
 
 
 def worker_never_joins(lab: Lab, full: bool) -> None:
     """One custom worker hangs before it joins."""
-    stall, status = run_worker(lab, before_joining="if first_to('sleep'): time.sleep(3600)")
+    lines = "if first_to('sleep'): time.sleep(3600)"
+    stall, status = run_worker(lab, before_joining=lines, step_timeout="5s", start_timeout="5s")
     assert stall < LONGEST_STALL and causes(status) == ["hung"]
 
 
 def long_steps(lab: Lab, full: bool) -> None:
-    """Some steps of one task honestly take longer than a hang may. It is suspected only once."""
+    """Some steps of one task are long, but within the timeout. It is left alone."""
     lines = "if task.id == 1 and task.step in (10, 15, 20): time.sleep(9)"
     _, status = run_worker(lab, in_each_step=lines)
-    assert status["attempts_replaced"] <= 1
+    assert status["attempts_replaced"] == 0
 
 
 def long_steps_everywhere(lab: Lab, full: bool) -> None:

@@ -50,7 +50,9 @@ absl::StatusOr<MasterSetup> MasterSeat::TakeOver() {
   setup.description = job_record_.spec().SerializeAsString();
   setup.plan = PlanWork(job_record_.spec(), plan_);
   setup.attempt = attempt_;
-  if (const auto current = store_.ReadCurrent(); current.ok()) {
+  if (const auto current = Retry([&] { return store_.ReadCurrent(); }); current.ok()) {
+    setup.job.set_step_timeout_ms(current->record.step_timeout_ms());
+    setup.job.set_start_timeout_ms(current->record.start_timeout_ms());
     setup.agents = current->record.agents();
     setup.run = current->record.run();
   }

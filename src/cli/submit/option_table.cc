@@ -144,6 +144,18 @@ absl::Status SetPriority(const std::string& text, JobRequest& request) {
   return Assign(request.priority, ParseWhole(text, 0, 1000));
 }
 
+Apply Timeout(uint32_t JobRequest::*milliseconds) {
+  return [=](const std::string& text, JobRequest& request) {
+    absl::Duration span;
+    if (!absl::ParseDuration(text, &span) || span < absl::Seconds(1) || span > absl::Hours(1000)) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("must be like 90s, 10m or 2h, from 1s to 1000h, not '", text, "'"));
+    }
+    request.*milliseconds = static_cast<uint32_t>(absl::ToInt64Milliseconds(span));
+    return absl::OkStatus();
+  };
+}
+
 absl::Status AddParam(const std::string& text, JobRequest& request) {
   constexpr size_t kMostBytes = 16 << 10;  // They travel with every launch.
   const size_t equals = text.find('=');
@@ -226,6 +238,11 @@ std::vector<OptionInfo> MakeTable() {
        kPath, Text([](JobRequest& r) { return &r.code_folder; })},
       {kWorkerGroup, "param", "KEY=VALUE", "For the worker's task.job.params; may be repeated",
        kRepeated, AddParam},
+      {kWorkerGroup, "step-timeout", "TIME", "Replace a worker whose step takes longer (20s)",
+       kValue, Timeout(&JobRequest::step_timeout_ms)},
+      {kWorkerGroup, "start-timeout", "TIME",
+       "The same before it joins, and in its first three steps (10m)", kValue,
+       Timeout(&JobRequest::start_timeout_ms)},
 
       {kWhereGroup, "state", "DIR", "Where a local cluster keeps its state and logs", kPath,
        Text([](JobRequest& r) { return &r.state; })},
@@ -416,8 +433,8 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   const auto given = [&](const char* name) {
     return command_line.contains(name) || file.options.contains(name);
   };
-  // Their order makes no other job.
-  request.given.erase("param");
+  // A job can be resumed with other timeouts, and with its params in another order.
+  for (const char* name : {"step-timeout", "start-timeout", "param"}) request.given.erase(name);
   for (const auto& [key, value] : request.job.params) request.given["param " + key] = value;
   for (const OptionInfo& option : OptionTable()) {
     if (option.group == kWorkerGroup && worker_kind == WorkerKind::kBuiltIn &&

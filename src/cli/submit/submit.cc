@@ -445,6 +445,8 @@ class Submitter {
     next.set_out(request_.job.out);
     next.set_since_unix_ms(UnixMillis());
     next.set_deadline_unix_ms(request_.deadline_unix_ms);
+    next.set_step_timeout_ms(request_.step_timeout_ms);
+    next.set_start_timeout_ms(request_.start_timeout_ms);
     if (!local_) next.set_priority(request_.priority);
     const pb::CurrentJob& seen = current_.record;
     // Before the swap, after which any command may remove their records.

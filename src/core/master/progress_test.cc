@@ -24,6 +24,16 @@ class StallingCluster : public RunningCluster {
   bool awaits_input = false;  // In long steps.
   bool idles = false;         // Likewise.
 
+  // One that is past its first steps.
+  void UseCustomWorker() {
+    setup.job.set_custom_worker(true);
+    edit = [stall = edit](pb::Control& message) {
+      stall(message);
+      if (message.has_worker_report()) message.mutable_worker_report()->set_warmed_up(true);
+    };
+    StartMaster();
+  }
+
   // The next step of the task takes this long, in whichever attempt tries it.
   void LongStep(TaskIndex task, Duration length) { steps_[task] = {length, tasks[task].steps}; }
   // Only in so many attempts.
@@ -105,11 +115,11 @@ TEST(Progress, HangsDoNotAddUpOverStepsThatLeaveTheCursorWhereItWas) {
   }
 }
 
-TEST(Progress, ALongStepGetsThroughThoughEachSuccessorFirstSavesOthersOnTheSameBatch) {
-  for (const Duration length : {9s, 60s}) {
+TEST(Progress, TimeoutsFailAJobThoughEachSuccessorFirstSavesOtherStepsOnTheSameBatch) {
+  for (const uint32_t timeout_ms : {0, 70'000}) {
     StallingCluster cluster;
-    cluster.setup.job.set_custom_worker(true);
-    cluster.StartMaster();
+    cluster.setup.job.set_step_timeout_ms(timeout_ms);
+    cluster.UseCustomWorker();
     cluster.edit = [stall = cluster.edit](pb::Control& message) {
       stall(message);
       if (!message.has_worker_report()) return;
@@ -117,17 +127,22 @@ TEST(Progress, ALongStepGetsThroughThoughEachSuccessorFirstSavesOthersOnTheSameB
       message.mutable_worker_report()->set_saved_record(7);
     };
     cluster.Run(2s);
+    const auto failed = [&] { return cluster.stored->summary().state() == pb::JobStatus::FAILED; };
     int tries = 0;
-    for (bool done = false; !done && tries < 10; ++tries) {
+    for (bool done = false; !done && !failed() && tries < 10; ++tries) {
       const AttemptNumber attempt = cluster.Running(kWorker, 1);
-      cluster.LongStep(1, length);
+      cluster.LongStep(1, 60s);
       cluster.RunUntil(
-          [&] { return cluster.AllStepsDone() || cluster.Running(kWorker, 1) != attempt; }, 100s);
+          [&] {
+            return failed() || cluster.AllStepsDone() || cluster.Running(kWorker, 1) != attempt;
+          },
+          100s);
       done = cluster.AllStepsDone();
       cluster.LongStep(1, 0s);
       cluster.Run(3s);
     }
-    EXPECT_EQ(tries, length == 9s ? 3 : 7);
+    EXPECT_EQ(tries, timeout_ms == 0 ? 5 : 1);
+    EXPECT_EQ(failed(), timeout_ms == 0);
   }
 }
 
@@ -229,8 +244,6 @@ TEST(Progress, LongStepsGetThroughAndAreThenExpectedOfAnyTask) {
 TEST(Progress, OnlyAWorkerThatComputesGetsTwiceOneLongStep) {
   for (const bool idle : {false, true}) {
     StallingCluster cluster;
-    cluster.setup.job.set_custom_worker(true);
-    cluster.StartMaster();
     cluster.LongStep(1, 60s);
     cluster.RunUntil([&] { return cluster.AllStepsDone(); }, 200s);
     cluster.Run(10s);
@@ -241,14 +254,14 @@ TEST(Progress, OnlyAWorkerThatComputesGetsTwiceOneLongStep) {
   }
 }
 
-TEST(Progress, ANewMasterStillGivesASuccessorMoreTime) {
+TEST(Progress, ANewMasterLetsAStepRunUpToItsTimeout) {
   StallingCluster cluster;
-  cluster.LongStep(1, 14s);
-  cluster.TimeToReplace(1);
-  cluster.setup.job.set_custom_worker(true);
+  cluster.UseCustomWorker();
+  cluster.LongStep(1, 19s);
+  cluster.Run(8s);
   cluster.StartMaster();
-  EXPECT_LT(cluster.RunUntil([&] { return cluster.AllStepsDone(); }), 16s);
-  EXPECT_EQ(cluster.Replaced(), 1);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.AllStepsDone(); }), 13s);
+  EXPECT_EQ(cluster.Replaced(), 0);
 }
 
 TEST(Progress, WhenAllStallAlikeOnlyOneIsTried) {
@@ -361,16 +374,18 @@ TEST(Progress, ALoadThatShowsProgressMayTakeAnyTime) {
   EXPECT_EQ(cluster.Replaced(), 1);
 }
 
-TEST(Progress, LongScoringIsCutOffThreeTimesHoweverManyTasksCouldTryIt) {
+TEST(Progress, ScoringThatTimesOutFailsTheJobHoweverManyTasksCouldTryIt) {
   FakeCluster cluster({.workers = 8, .machines = 20, .splits = 100, .eval_splits = 1});
   cluster.setup.job.set_custom_worker(true);
   cluster.StartMaster();
   cluster.edit = [&](pb::Control& message) {
     if (message.has_eval_result()) message.Clear();
     if (message.worker_report().done()) message.mutable_worker_report()->set_unaided_ms(3'600'000);
+    if (message.has_worker_report()) message.mutable_worker_report()->set_warmed_up(true);
   };
-  cluster.Run(100s);
-  EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), 3);
+  cluster.Run(200s);
+  EXPECT_EQ(cluster.stored->summary().replaced_by_cause(pb::Replacement::HUNG), 4);
+  EXPECT_THAT(cluster.stored->summary().explanation(), testing::HasSubstr("--step-timeout"));
 }
 
 // Eight tasks have three splits to score, and the first `hangs` tries never end.

@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kMaxUnsavedBytes = size_t{128} << 20;
 constexpr size_t kMaxDamagedLocations = 5;
+// A compiler such as PyTorch's runs in the first step, and again when a later one has other shapes.
+constexpr uint64_t kWarmUpSteps = 3;
 constexpr Duration kBetweenLooks = 200ms;  // For an answer, by a caller that polls.
 // A program computes if it uses more than one part in so many of a core. Timers take less.
 constexpr int kLeastComputing = 500;
@@ -111,6 +113,9 @@ class SessionImpl final : public Session {
       unsaved.shares.push_back({std::make_shared<Bytes>(std::move(frame)), bytes});
     }
     for (const MatrixId matrix : unsaved.ticked) ++clocks_[matrix];
+    // A task without a split may push zeros, and has not yet run its model.
+    const bool has_input = summary.cursor.end != position_ || (works && !master_.LacksGrant());
+    if ((!HasInput() || has_input) && next_step() >= seeking_steps_) ++worked_steps_;
     position_ = summary.cursor.end;
     // A new attempt commits empty steps to catch up with the other tasks. If those counted as
     // progress, one that always crashes on its next row would restart for ever.
@@ -519,6 +524,7 @@ class SessionImpl final : public Session {
     if (!joined_) report.mutable_program()->insert(setup_.program.begin(), setup_.program.end());
     report.set_saved_steps(outbox_.saved_steps);
     report.set_seeking_steps(seeking_steps_);
+    report.set_warmed_up(worked_steps_ >= kWarmUpSteps);
     report.mutable_clocks()->Add(saved_clocks_.begin(), saved_clocks_.end());
     master_.DescribeSplits(report);
     if (HasInput()) report.set_saved_record(saved_record_);
@@ -554,6 +560,7 @@ class SessionImpl final : public Session {
   std::map<ShardId, pb::Welcome> welcomes_;  // Until every shard has sent one.
   bool joined_ = false;
   StepNumber seeking_steps_ = 0;
+  uint64_t worked_steps_ = 0;
   ResumePoint resume_;
 
   std::vector<TaskClock> clocks_;

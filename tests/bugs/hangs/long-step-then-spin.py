@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A custom worker's first step takes 18 s. Later it hangs once in a busy loop, and is left there for twice that
-long. The task must go on within 30 s. The other task's first step takes 12 s, so that neither is cut off.
+"""A custom worker's first step takes 18 s. Later it hangs once in a busy loop.
+The task must go on within 30 s. The other task's first step takes 12 s, so that neither is cut off.
 
 --control: the first steps are as short as the others. Needs root, for private namespaces.
 """

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Four attempts of one task hang at the same step. Tasks must go on within 30 s of the last hang, but
-the fourth attempt is given two minutes. --control: three attempts hang."""
+"""Four attempts of one task hang at the same step. Tasks must go on within 30 s of the last hang.
+--control: three attempts hang."""
 
 import subprocess
 import sys

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A task hangs three times at one step, so the user interrupts the job and resumes it. The first hang of the new run costs two minutes.
+"""A task hangs three times at one step, so the user interrupts the job and resumes it. The first hang of the new run must not cost more than the others.
 
---control: the first run is interrupted in its first hang. Needs root, for private namespaces.
+--control: the first run is interrupted in its second hang. Needs root, for private namespaces.
 """
 
 import signal
@@ -11,7 +10,7 @@ import sys
 
 import rig
 
-folder, hangs = rig.begin(200), 1 if "--control" in sys.argv else 4
+folder, hangs = rig.begin(200), 2 if "--control" in sys.argv else 4
 signal.signal(signal.SIGINT, signal.default_int_handler)
 rig.call("ip", "link", "set", "lo", "up")
 toml, worker = rig.ticking_job(folder)

@@ -16,6 +16,8 @@ struct StallShape {
   uint32_t steps = 20'000;
   uint64_t snapshot_log_bytes = 1 << 30;
   bool custom_worker = true;
+  uint32_t step_timeout_ms = 0;
+  uint32_t start_timeout_ms = 0;
 };
 
 // A calm cluster with a machine for each server, and none to spare.
@@ -102,6 +104,8 @@ class StalledJob {
                           .trial = Trial::kHangs,
                           .step_ms = 100});
     scenario.job.set_custom_worker(shape.custom_worker);
+    scenario.job.set_step_timeout_ms(shape.step_timeout_ms);
+    scenario.job.set_start_timeout_ms(shape.start_timeout_ms);
     scenario.job.set_snapshot_log_bytes(shape.snapshot_log_bytes);
     scenario.server_machines = shape.servers;
     scenario.worker_machines = shape.worker_machines;
@@ -131,27 +135,63 @@ TEST(Stalls, ExportsThatHangInEveryServerCostOneVerdict) {
   }
 }
 
-TEST(Stalls, AHangAfterOneLongStepEndsWithinThePromise) {
+TEST(Stalls, EveryAttemptMayStartSlowlyAndALaterHangEndsWithinThePromise) {
   StalledJob job({});
   job.Submit();
+  job.LongStep(0, 150s);
   job.TimeUntilAllSave(20);
-  job.LongStep(0, 40s);
-  job.TimeUntilAllSave(50);
-  job.Victim("worker1.").hangs = 1;
+  EXPECT_EQ(job.status().attempts_replaced(), 0);
+  job.Victim("worker1.1@").hangs = 1;
   EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
+  job.Victim("worker2.1@").hangs = 1;
+  job.Victim("worker2.2@");
+  job.TimeUntil([&] { return job.Named("worker2.1@").empty(); });
+  job.LongStep(2, 150s);
+  job.TimeUntilAllSave(20);
+  EXPECT_EQ(job.status().replaced_by_cause(pb::Replacement::HUNG), 2);
 }
 
-TEST(Stalls, LongStepsThatRecurAreLeftAlone) {
-  StalledJob job({});
+TEST(Stalls, AStartEndsAtItsTimeout) {
+  StalledJob job({.start_timeout_ms = 60'000});
   job.Submit();
-  uint32_t replaced = 0;
+  Process& worker = job.Victim("worker0.1@");
+  worker.hangs = 1;
+  const Duration lived = job.TimeUntil([&] { return !worker.alive(); });
+  EXPECT_GE(lived, 60s);
+  EXPECT_LT(lived, 60s + kOneFault);
+  EXPECT_LT(job.TimeUntilAllSave(8), kOneFault);
+}
+
+TEST(Stalls, StepsWithinTheirTimeoutAreLeftAlone) {
+  StalledJob job({.step_timeout_ms = 45'000});
+  job.Submit();
   for (const TaskIndex task : {0, 0, 0, 1, 2}) {
     job.TimeUntilAllSave(50);
-    if (task == 0) replaced = job.status().attempts_replaced();
     job.LongStep(task, 40s);
   }
-  EXPECT_EQ(job.status().attempts_replaced(), replaced);
-  EXPECT_LE(replaced, 4);
+  EXPECT_EQ(job.status().attempts_replaced(), 0);
+}
+
+TEST(Stalls, EveryHangOfACustomWorkerEndsWithinThePromiseAndTheFifthFailsTheJob) {
+  for (const int hangs : {4, 5}) {
+    StalledJob job({});
+    job.Submit();
+    job.TimeUntilAllSave(20);
+    for (int attempt = 1; attempt <= hangs; ++attempt) {
+      Process& worker = job.Victim(absl::StrCat("worker1.", attempt, "@"));
+      worker.hangs = 1;
+      EXPECT_LT(job.TimeUntil([&] {
+        return !worker.alive() || job.status().state() == pb::JobStatus::FAILED;
+      }),
+                kPromise - 2s)
+          << attempt;
+    }
+    if (hangs == 4) {
+      EXPECT_LT(job.TimeUntilAllSave(8), 5s);
+    } else {
+      EXPECT_THAT(job.status().explanation(), testing::HasSubstr("--step-timeout"));
+    }
+  }
 }
 
 TEST(Stalls, EveryHangOfABuiltInWorkerEndsWithinThePromise) {

@@ -12,7 +12,7 @@ class Liveness {
   // Gathers what the servers say, for the calls that follow.
   void Survey();
   std::optional<Verdict> Judge(Slot slot) const;
-  pb::StepLengths step_lengths() const { return progress_.step_lengths(); }
+  std::optional<Duration> longest_start() const { return progress_.longest_start(); }
 
  private:
   std::optional<Verdict> JudgeExit(Slot slot) const;

@@ -3,9 +3,9 @@
 #include <absl/strings/str_format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "core/master/judgement/placement.h"
+#include "core/master/judgement/step_timeout.h"
 
 namespace nightjar {
 namespace {
@@ -18,8 +18,6 @@ constexpr uint32_t kHangsInARow = 3;
 // get faster as a job goes on, so that is remembered for good.
 constexpr int kForgetting = 100;
 constexpr int kNeverForgetting = 1'000'000;
-// An attempt that has saved fewer steps has yet to show that its steps are short.
-constexpr uint64_t kFirstSteps = 3;
 // One task alone loads the previous model, so it has no peers to be compared with.
 constexpr Duration kUsualComparison = 2 * kPromise;
 
@@ -45,10 +43,6 @@ bool AwaitsStorage(Stall::Activity activity) {
 // remote storage, so their first limit is a rung higher.
 bool ComesInPieces(Stall::Activity activity) {
   return activity == Stall::kLoading || activity == Stall::kExport;
-}
-
-bool IsUsersWork(const pb::JobShape& job, Stall::Activity activity) {
-  return job.custom_worker() && !AwaitsStorage(activity);
 }
 
 // The server's disk is slow, but finishes one write after another. Replacing the server would not
@@ -86,27 +80,11 @@ bool HangsOnWorkingDisk(const ServerView& server) {
   return server.disk_answered && server.last_heard - *server.disk_answered >= kDiskBacklog;
 }
 
-Progress::Progress(const Cluster& cluster)
-    : cluster_(cluster), watches_(cluster.slots.size()), recurring_step_(kForgetting) {
-  // Only a user's own program may be slow in ways that nothing shows yet.
+Progress::Progress(const Cluster& cluster) : cluster_(cluster), watches_(cluster.slots.size()) {
   for (const auto activity : {Stall::kStarting, Stall::kReading, Stall::kStep, Stall::kSync}) {
-    if (!IsUsersWork(cluster.job, activity)) Learn(activity, {});
+    Learn(activity, {});
   }
   peers_[Stall::kComparing].usual.emplace(kNeverForgetting).Observe({}, kUsualComparison);
-  const pb::StepLengths& known = cluster.draft.step_lengths();
-  if (known.usual_seconds() > 0) Learn(Stall::kStep, 1s * known.usual_seconds());
-  recurring_step_.Observe(cluster.clock.now(), 1s * known.recurring_seconds());
-}
-
-pb::StepLengths Progress::step_lengths() const {
-  const auto seconds = [&](const RecentMaximum& longest) {
-    const Duration length = longest.At(cluster_.clock.now());
-    return kTimesUsual * length > kStallLimit ? std::lround(Seconds(length)) : 0;
-  };
-  pb::StepLengths lengths;
-  lengths.set_usual_seconds(seconds(peers_[Stall::kStep].usual.value_or(RecentMaximum())));
-  lengths.set_recurring_seconds(seconds(recurring_step_));
-  return lengths;
 }
 
 size_t Progress::IndexOf(Slot slot) const {
@@ -129,54 +107,14 @@ void Progress::Learn(Stall::Activity activity, Duration lasted) {
   peers.longest_wait.Observe(now, lasted);
 }
 
-// Notes a step's length as recurring if an earlier step was about as long. That step must have
-// ended before this one began, or both may have had one cause. A process's first step does not
-// count, since it may be a warm-up.
-void Progress::LearnStep(Duration lasted, bool warms_up) {
-  const Moment now = cluster_.clock.now();
-  const std::optional<RecentMaximum>& longest = peers_[Stall::kStep].usual;
-  if (!longest || lasted > std::max(kStallLimit, kTimesUsual * longest->At(now))) {
-    novel_step_ended_ = now;
-  } else if (!warms_up && now - lasted + kStallLimit / 2 >= novel_step_ended_) {
-    recurring_step_.Observe(now, lasted);
-  }
-}
-
-void Progress::CountCuts(TaskIndex task, bool was_cut) {
-  const auto found = cuts_.find(task);
-  if (found == cuts_.end() && !was_cut) return;
-  const Observations& observed = cluster_.observed;
-  const auto place = observed.task_places.find(task);
-  if (place == observed.task_places.end()) return;  // The job has no input.
-  const WorkerView& worker = cluster_.workers[task];
-  const bool has_worked =
-      worker.heard && observed.task_advanced[task] - worker.first_heard >= kPromise;
-  if (found != cuts_.end() && (found->second.place != place->second || has_worked))
-    cuts_.erase(found);
-  if (was_cut) ++cuts_.try_emplace(task, Cuts{place->second}).first->second.count;
-}
-
 // How often the attempt's work has been cut off, also in other tasks.
 uint32_t Progress::TriesOf(Slot slot) const {
   uint32_t tries = cluster_.attempt(slot).stalls();
   if (slot.is_server()) return tries;
-  // A saved step resets `stalls`. But a successor may save a few steps that leave its cursor alone,
-  // and then be cut off as hung again. Those steps may be real work on one batch, or may only catch
-  // up with the other tasks on the way to the same long step. The master cannot tell which, so two
-  // cuts with the cursor in one place count as one try.
-  if (const auto cuts = cuts_.find(slot.id); cuts != cuts_.end())
-    tries = std::max(tries, cuts->second.count / 2);
   const std::optional<uint32_t>& scoring = cluster_.workers[slot.id].sent.scoring;
   const auto& stalls = cluster_.observed.scoring_stalls;
   const auto split = scoring ? stalls.find(*scoring) : stalls.end();
   return split == stalls.end() ? tries : std::max(tries, split->second);
-}
-
-uint64_t Progress::StepsOfAttempt(Slot slot, const Watch& watch) const {
-  const pb::WorkerReport& report = cluster_.workers[slot.id].report;
-  const uint64_t saved = report.saved_steps();
-  return saved -
-         std::min(saved, std::max(watch.first_step.value_or(saved), report.seeking_steps()));
 }
 
 void Progress::Follow(Slot slot) {
@@ -191,11 +129,14 @@ void Progress::Follow(Slot slot) {
       slot.is_server() || !cluster_.task(slot.id).done() || cluster_.workers[slot.id].sent.scoring;
   if (before.on_trial && before.has_work && !now.on_trial && now.stalls <= before.stalls)
     cured_at_[slot.role] = cluster_.clock.now();
-  if (!slot.is_server()) CountCuts(slot.id, before.attempt != 0 && now.stalls > before.stalls);
-  if (before.attempt == now.attempt) now.first_step = before.first_step;
-  if (!slot.is_server() && !now.first_step && cluster_.workers[slot.id].report.joined())
-    now.first_step = cluster_.workers[slot.id].report.saved_steps();
-  now.warms_up = !slot.is_server() && attempt.stalls() == 0 && StepsOfAttempt(slot, now) == 0;
+  if (!slot.is_server() && cluster_.job.custom_worker()) {
+    if (before.attempt == now.attempt) now.longest_in_start = before.longest_in_start;
+    if (cluster_.workers[slot.id].report.warmed_up()) {
+      longest_start_ = std::max(longest_start_.value_or(Duration{}), now.longest_in_start);
+    } else if (now.stall) {
+      now.longest_in_start = std::max(now.longest_in_start, now.stall->lasted);
+    }
+  }
   const bool was_stalled = before.stall && before.attempt == now.attempt;
   const bool goes_on = was_stalled && now.stall && now.stall->activity == before.stall->activity &&
                        now.stall->lasted >= before.stall->lasted;
@@ -216,7 +157,6 @@ void Progress::Follow(Slot slot) {
   // The work went on for up to a report's interval after the last report that showed it.
   const Duration lasted =
       before.witnessed + std::min(before.witnessed, Millis(cluster_.job.report_interval_ms()));
-  if (activity == Stall::kStep) LearnStep(lasted, before.warms_up);
   Learn(activity, lasted);
 }
 
@@ -280,9 +220,7 @@ Duration Progress::LeastLimit(Slot slot, Stall::Activity activity, bool urgent) 
       activity == Stall::kExport ? cluster_.observed.export_stalls : TriesOf(slot);
   if (urgent && tries < kHangsInARow && IsPastDeadline(slot)) return {};
   constexpr uint32_t kUnproven = kHangsInARow - 1;  // The last rung within the promise.
-  // A user's own work that was cut off once may simply be longer than any seen so far.
-  const bool has_usual =
-      peers_[activity].usual && (tries == 0 || !IsUsersWork(cluster_.job, activity));
+  const bool has_usual = peers_[activity].usual.has_value();
   const uint32_t first = !urgent                   ? kUnproven
                          : ComesInPieces(activity) ? 1
                          : has_usual               ? 0
@@ -308,21 +246,18 @@ Duration Progress::Limit(Slot slot, const Watch& watch, bool urgent) const {
          CrowdingAllowance(*cluster_.MachineOf(slot));
 }
 
-// The built-in trainers compute or read all through a step. A user's program may instead wait for
-// something of its own, and is believed once steps have taken that long more than once.
+// The built-in trainers compute or read all through a step.
 bool Progress::IsIdleTooLong(Slot slot, const Watch& watch) const {
   if (watch.stall->activity != Stall::kStep) return false;
-  Duration limit = kIdleLimit;
-  if (IsUsersWork(cluster_.job, Stall::kStep)) {
-    if (TriesOf(slot) > 0 || StepsOfAttempt(slot, watch) < kFirstSteps) return false;
-    limit = std::max(limit, kTimesUsual * recurring_step_.At(cluster_.clock.now()));
-  }
   return std::min(watch.witnessed, Millis(cluster_.workers[slot.id].report.idle_ms())) >=
-         limit + CrowdingAllowance(*cluster_.MachineOf(slot));
+         kIdleLimit + CrowdingAllowance(*cluster_.MachineOf(slot));
 }
 
 std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
   const Watch& watch = watches_[IndexOf(slot)];
+  if (watch.stall && IsUsersWork(cluster_.job, slot, watch.stall->activity)) {
+    return JudgeByTimeout(cluster_, slot.id, watch.stall->activity, watch.witnessed);
+  }
   if (watch.witnessed < kStallLimit) return std::nullopt;
   const Stall::Activity activity = watch.stall->activity;
   const bool common = SharesCause(slot, *watch.stall);

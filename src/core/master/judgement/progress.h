@@ -3,7 +3,8 @@
 // One rule covers every activity. A process is stalled while it spends time on one piece of work
 // without waiting for anyone else. It is hung once that has lasted twice as long as such work has
 // lately taken anywhere in the job. If its predecessors were found hung too, it gets longer.
-// A worker that does not even compute gets more than the promise only if it may need that.
+// A worker that does not even compute never gets more than the promise. A custom worker's own
+// work is judged by step_timeout.h instead.
 // docs/reference/liveness.md has the limits.
 #pragma once
 
@@ -28,8 +29,8 @@ class Progress {
   void Survey();
   // `awaited`: the rest of the job is waiting for this attempt, or soon will be.
   std::optional<Verdict> Judge(Slot slot, bool awaited) const;
-  // In whole seconds, and only those that raise a limit, so that they seldom change.
-  pb::StepLengths step_lengths() const;
+  // A custom worker's longest pause before it warmed up. Nothing until one has.
+  std::optional<Duration> longest_start() const { return longest_start_; }
 
  private:
   struct Watch {
@@ -40,13 +41,7 @@ class Progress {
     Moment heard{};
     bool on_trial = false;  // Its predecessor was found hung, and it has made no progress yet.
     bool has_work = false;  // Only then can its trial show anything.
-    std::optional<uint64_t> first_step;  // The first of its own, once a worker has joined.
-    bool warms_up = false;               // It is at that step, which was not cut off before.
-  };
-  // How often a task was cut off as hung with its cursor in one place.
-  struct Cuts {
-    std::pair<uint64_t, uint64_t> place;
-    uint32_t count = 0;
+    Duration longest_in_start{};  // Of a worker's stalls before it warmed up.
   };
   // All attempts that are at one activity.
   struct Peers {
@@ -58,11 +53,8 @@ class Progress {
 
   size_t IndexOf(Slot slot) const;
   void Learn(Stall::Activity activity, Duration lasted);
-  void LearnStep(Duration lasted, bool warms_up);
   void Follow(Slot slot);
-  void CountCuts(TaskIndex task, bool was_cut);
   uint32_t TriesOf(Slot slot) const;
-  uint64_t StepsOfAttempt(Slot slot, const Watch& watch) const;
   bool IsIdleTooLong(Slot slot, const Watch& watch) const;
   bool IsPastDeadline(Slot slot) const;
   bool SharesCause(Slot slot, const Stall& stall) const;
@@ -72,11 +64,9 @@ class Progress {
 
   const Cluster& cluster_;
   std::vector<Watch> watches_;  // In the order of Cluster::slots.
-  std::map<TaskIndex, Cuts> cuts_;
   std::array<Peers, Stall::kActivities> peers_;
-  RecentMaximum recurring_step_;       // A length that steps have had more than once.
-  Moment novel_step_ended_{};          // The latest that took far longer than any before.
-  std::array<uint32_t, 2> at_work_{};  // By role.
+  std::optional<Duration> longest_start_;
+  std::array<uint32_t, 2> at_work_{};              // By role.
   std::array<std::optional<Moment>, 2> cured_at_;  // When replacing a hung attempt last helped.
 };
 

@@ -6,6 +6,7 @@
 
 #include "core/master/judgement/placement.h"
 #include "core/master/judgement/relief.h"
+#include "core/master/judgement/step_timeout.h"
 
 namespace nightjar {
 namespace {
@@ -23,7 +24,7 @@ bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
 
 void Attempts::Replace(size_t scorers_wanted) {
   liveness_.Survey();
-  state_.SetStepLengths(liveness_.step_lengths());
+  if (const auto start = liveness_.longest_start()) state_.NoteStart(*start);
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     if (const auto cause = FindOtherRelease(cluster_, id)) return state_.Fail(*cause);
     TrackWholeness(id);
@@ -135,6 +136,13 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   const bool finished = !slot.is_server() && cluster_.task(slot.id).done();
   const bool stalled = verdict.stalled > Duration{};
   if (stalled) state_.CountStall(slot, verdict);
+  if (verdict.timed_out && state_.CountTimeout(slot.id) >= kTimeoutsInARow) {
+    return state_.Fail(absl::StrCat(slot.Name(), " timed out ", kTimeoutsInARow,
+                                    " times without progress, last on ", cluster_.HostOf(slot),
+                                    ": ", verdict.detail,
+                                    ". If it needs longer, repeat the command with a larger "
+                                    "--step-timeout, or --start-timeout for its first steps"));
+  }
   if (!finished || stalled) state_.RecordReplacement(slot, verdict);
   state_.EndAttempt(slot);
   if (!finished) state_.NumberNextAttempt(slot);

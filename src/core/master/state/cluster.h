@@ -28,6 +28,7 @@ struct Verdict {
   bool in_export = false;            // That is where it stalled.
   bool never_ran = false;            // Its machine could not start the program.
   bool out_of_memory = false;
+  bool timed_out = false;  // By a custom worker's limits: see judgement/step_timeout.h.
 };
 
 // Nothing can be changed through it. StateEditor has the transitions.

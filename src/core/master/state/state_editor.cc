@@ -228,12 +228,28 @@ void StateEditor::CountStall(Slot slot, const Verdict& verdict) {
   }
 }
 
+uint32_t StateEditor::CountTimeout(TaskIndex id) {
+  pb::AttemptState& attempt = this->attempt(Slot::Worker(id));
+  attempt.set_follows_timeout(true);
+  // A held-out split passes from task to task.
+  if (const auto split = cluster_.workers[id].sent.scoring) return observed_.scoring_stalls[*split];
+  attempt.set_timeouts(attempt.timeouts() + 1);
+  return attempt.timeouts();
+}
+
+void StateEditor::NoteStart(Duration lasted) {
+  const auto seconds =
+      static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(lasted).count());
+  draft_.set_longest_start_seconds(std::max(draft_.longest_start_seconds(), seconds));
+}
+
 void StateEditor::ForgiveCrashes(Slot slot) {
   attempt(slot).clear_crashes();
   attempt(slot).clear_kills();
   attempt(slot).clear_stalls();
   if (slot.is_server())
     draft_.mutable_machines(static_cast<int>(attempt(slot).machine()))->clear_outgrown_memory();
+  attempt(slot).clear_timeouts();
 }
 
 void StateEditor::SetWhole(ServerId id, bool whole) {
@@ -370,6 +386,7 @@ void StateEditor::GrantNextSplit(TaskIndex id) {
 
 void StateEditor::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
   pb::TaskState& task = this->task(id);
+  if (report.warmed_up()) task.mutable_attempt()->clear_follows_timeout();
   if (report.saved_steps() > task.steps()) {
     task.set_steps(report.saved_steps());
     // A successor also reports the empty steps that its predecessor saved just before it crashed.

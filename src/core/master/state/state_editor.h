@@ -59,10 +59,12 @@ class StateEditor {
   void CountCrash(Slot slot);
   void CountKill(Slot slot) { attempt(slot).set_kills(attempt(slot).kills() + 1); }
   // Its attempt is about to be replaced as hung. The successor gets more time.
+  // Call it after CountStall. Returns how often the same work has now timed out.
+  uint32_t CountTimeout(TaskIndex id);
   void CountStall(Slot slot, const Verdict& verdict);
   // It has made progress, so its crashes, kills and stalls no longer count against it.
   void ForgiveCrashes(Slot slot);
-  void SetStepLengths(const pb::StepLengths& lengths) { *draft_.mutable_step_lengths() = lengths; }
+  void NoteStart(Duration lasted);
   void SetWhole(ServerId id, bool whole);
 
   // Machines.

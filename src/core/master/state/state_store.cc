@@ -102,13 +102,19 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
 void ReopenJob(pb::MasterState& state) {
   pb::JobStatus& summary = *state.mutable_summary();
   if (summary.state() <= pb::JobStatus::SUCCEEDED || state.outdated()) return;
+  const bool has_failed = summary.state() == pb::JobStatus::FAILED;
   summary.set_state(summary.rows_trained() > 0 ? pb::JobStatus::RUNNING : pb::JobStatus::STARTING);
   summary.clear_explanation();
   summary.clear_last_worker_crash();
   state.clear_publishing();
   state.clear_eval();
   for (pb::ShardState& shard : *state.mutable_shards()) shard.clear_part();
-  for (pb::TaskState& task : *state.mutable_tasks()) task.mutable_attempt()->clear_crashes();
+  for (pb::TaskState& task : *state.mutable_tasks()) {
+    task.mutable_attempt()->clear_crashes();
+    task.mutable_attempt()->clear_timeouts();
+    // The user may have raised --start-timeout, as the failure advised.
+    if (has_failed) task.mutable_attempt()->clear_follows_timeout();
+  }
   for (pb::ServerState& server : *state.mutable_servers()) {
     server.mutable_attempt()->clear_crashes();
   }
