@@ -92,6 +92,12 @@ void AddAgentCommand(CLI::App& app) {
   add("--drain-seconds", "N", options.drain_seconds, "The longest wait after SIGTERM (20)");
   command->add_flag("--allow-code", options.allow_code,
                     "Run what `run --code` sends: any program, for any holder of the secret");
+  command
+      ->add_flag("--allow-open-store", options.allow_open_store,
+                 "Use an etcd on another machine without a login or certificate")
+      ->envname("NIGHTJAR_ALLOW_OPEN_STORE");
+  command->add_flag("--adopt-unsigned", options.adopt_unsigned,
+                    "Trust the unsigned records of a job that release 0.1.0 left unfinished");
   command->add_flag("--whole-cluster", options.whole_cluster)->group("");
   AddProgramArgument(command, options.program, "The worker for `nightjar run`, after --");
   command->footer(R"(Examples:

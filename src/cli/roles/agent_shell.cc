@@ -78,13 +78,14 @@ absl::StatusOr<std::string> ListenAsBefore(EventLoop& loop, const pb::ListenSpec
 class AgentShell : public Node, public AgentHost {
  public:
   AgentShell(const AgentSetup& agent, ChildSetup children, JobStore store, Descriptor signals,
-             std::unique_ptr<EventLoop> loop)
+             std::unique_ptr<EventLoop> loop, bool adopt_unsigned)
       : machine_(agent.offer.machine()),
         allows_code_(agent.offer.allows_code()),
         setup_(std::move(children)),
         store_(std::move(store)),
         signals_(std::move(signals)),
         loop_(std::move(loop)),
+        may_adopt_(adopt_unsigned),
         known_(agent.member.remembered),
         watch_(store_, agent.member.address),
         agent_(agent, *loop_, *loop_, *this) {}
@@ -188,7 +189,8 @@ class AgentShell : public Node, public AgentHost {
   void LeaveStore() override { store_.Disconnect(); }
 
   absl::StatusOr<pb::AgentReport> OnCheckIn(const CheckIn& check_in) override {
-    absl::Status adopted = AdoptUnsignedJob(store_, setup_.folder);
+    absl::Status adopted = may_adopt_ ? AdoptUnsignedJob(store_, setup_.folder) : absl::OkStatus();
+    may_adopt_ = !adopted.ok();
     NoteAgentHealth(setup_.folder, adopted.ok() ? check_in.ready : adopted);
     NJ_RETURN_IF_ERROR(LogRefusal("look for an earlier release's job", adopted));
     *known_.mutable_delegates() = check_in.known.delegates();
@@ -228,6 +230,14 @@ class AgentShell : public Node, public AgentHost {
   void RemoveSpentJobs(const pb::CurrentJob& current) override {
     setup_.folder.RemoveSpentJobs(current,
                                   machine_.whole_cluster() ? kLocalCluster : current.cluster());
+    if (machine_.whole_cluster()) return;
+    for (const auto& [job, bytes] : setup_.folder.ForeignReplicaBytes(current)) {
+      if (!named_foreign_jobs_.insert(job).second) continue;
+      spdlog::warn(
+          "{} takes {} MiB for a job of another cluster or secret, so this agent will never remove "
+          "it. Delete it unless that job is to be resumed",
+          setup_.folder.server(job, 0).parent_path().string(), bytes >> 20);
+    }
   }
   void RemoveServers(const std::string& job) override { setup_.folder.RemoveServers(job); }
   absl::Status HandOver(const pb::CurrentJob& job) override {
@@ -313,9 +323,11 @@ class AgentShell : public Node, public AgentHost {
   const JobStore store_;
   const Descriptor signals_;
   const std::unique_ptr<EventLoop> loop_;
-  // Each of these six belongs to one background lane.
+  // Each of these belongs to one background lane.
   bool current_error_ = false;
   bool delegates_error_ = false;
+  bool may_adopt_;  // Only at the start.
+  std::set<std::string> named_foreign_jobs_;
   pb::KnownCluster known_;
   std::string standing_;
   std::map<std::string, absl::Status> handover_errors_;  // By job.
@@ -394,6 +406,12 @@ absl::StatusOr<bool> RunUnderOneName(AgentOptions options) {
   NJ_ASSIGN_OR_RETURN(const std::string secret,
                       ReadOrCreateSecret(SharedSecretFile(options.secret_file)));
   NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(options.store, secret, options.store_access));
+  if (!options.allow_open_store && IsOpenEtcd(options.store, options.store_access)) {
+    return absl::InvalidArgumentError(
+        "this etcd is beyond loopback and is given no --store-login or --store-cert, so whoever "
+        "reaches it could delete the jobs' records. If its network is trusted, add "
+        "--allow-open-store");
+  }
   if (!AwaitOwnAddress(options, signals)) return false;
   const StateFolder folder(options.state);
   NJ_RETURN_IF_ERROR(MakeFolders(folder.root()));
@@ -432,9 +450,9 @@ absl::StatusOr<bool> RunUnderOneName(AgentOptions options) {
     NJ_ASSIGN_OR_RETURN(agent.member.address,
                         ListenAsBefore(*loop, options.listen, agent.member.remembered));
   }
-  absl::Status result =
-      AgentShell(agent, std::move(setup), std::move(store), std::move(signals), std::move(loop))
-          .Run();
+  absl::Status result = AgentShell(agent, std::move(setup), std::move(store), std::move(signals),
+                                   std::move(loop), options.adopt_unsigned)
+                            .Run();
   AwaitChildren(3s);
   const bool is_name_taken = absl::IsAlreadyExists(result);
   NJ_RETURN_IF_ERROR(is_name_taken ? ForgetName(folder, held_servers, result) : result);

@@ -31,6 +31,10 @@ struct AgentOptions {
   // Run the programs that jobs bring. Off by default, since every holder of the secret can then run
   // anything as this user: journal/job-code.md.
   bool allow_code = false;
+  // The operator's word that no stranger can write to etcd, or could under 0.1.0. Off by default,
+  // as the agent cannot tell: journal/bugs/operators-word.md.
+  bool allow_open_store = false;
+  bool adopt_unsigned = false;
   bool whole_cluster = false;  // Runs one local job, and exits when it has ended.
 };
 

@@ -221,7 +221,7 @@ absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request) {
   const auto current = store.ReadCurrent();
   if (current.ok() && current->exists()) return absl::OkStatus();
   if (!absl::IsUnauthenticated(current.status())) NJ_RETURN_IF_ERROR(current.status());
-  // An agent adopts an earlier release's job before it registers.
+  // An agent with --adopt-unsigned signs an earlier release's job before it registers.
   if (!current.ok()) {
     NJ_RETURN_IF_ERROR(
         AwaitAgents(store, request, [&] { return CheckDeadline(request); }).status());

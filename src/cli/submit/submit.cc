@@ -137,6 +137,12 @@ class Submitter {
     }
     NJ_ASSIGN_OR_RETURN(std::optional<Submission> held, ExamineNew());
     if (held || own_->ended() || request_.state.empty() || IsStepOfSameReplay()) return held;
+    // --fresh would not mend a folder that has lost its report.
+    NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(request_.job.out));
+    const Manifest* sole = folder.SoleUnreportedVersion();
+    if (sole != nullptr && sole->job().id() != own_->job()) {
+      NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), request_.job.out));
+    }
     return absl::FailedPreconditionError(absl::StrCat(
         request_.state, " holds an unfinished job with ", difference,
         ". Resume it with the options and files that it had, or discard it with --fresh"));
@@ -413,6 +419,10 @@ class Submitter {
       return absl::OkStatus();
     }
     const absl::StatusOr<pb::JobRecord> record = store_.ReadJob(old->job());
+    if (record.ok()) {
+      std::cerr << "The job that this one replaces was publishing. Waiting for "
+                << PublicUrl(record->spec().out()) << ", to make sure that it no longer can.\n";
+    }
     const absl::Status stopped =
         record.ok() ? WithdrawPublication(record->spec(), old->run()) : record.status();
     // A job that cannot be reached must not stand in the way of its replacement. If it does

@@ -33,13 +33,8 @@ void RememberCluster(const StateFolder& folder, const pb::KnownCluster& known) {
 }
 
 absl::Status AdoptUnsignedJob(const JobStore& store, const StateFolder& folder) {
-  std::error_code ignored;
-  if (exists(folder.signing_mark(), ignored)) return absl::OkStatus();
-  if (folder.HoldsServers()) {
-    NJ_RETURN_IF_ERROR(
-        store.AdoptCurrent([&](const std::string& job) { return !folder.ServersOf(job).empty(); }));
-  }
-  return ReadOrCreateWord(folder.signing_mark(), "1").status();
+  if (!folder.HoldsServers()) return absl::OkStatus();
+  return store.AdoptCurrent([&](const std::string& job) { return !folder.ServersOf(job).empty(); });
 }
 
 void NoteAgentHealth(const StateFolder& folder, const absl::Status& ready) {

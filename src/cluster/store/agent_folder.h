@@ -11,8 +11,8 @@ pb::KnownCluster RecallCluster(const StateFolder& folder, const std::string& sto
 // Only a hint, so it is not synced, and a failure is ignored.
 void RememberCluster(const StateFolder& folder, const pb::KnownCluster& known);
 
-// The first time in a folder, adopts a job that a release without signatures left in the store.
-// Anyone could forge such records, so the folder must hold a server of that job. Blocks.
+// Signs a job that a release without signatures left in the store, if the folder holds a server of
+// it. Anyone could have written such records, so call it only on the operator's word. Blocks.
 absl::Status AdoptUnsignedJob(const JobStore& store, const StateFolder& folder);
 
 // A sign of life, for a scheduler's probes. Call it every kAgentCheckIn.

@@ -282,6 +282,9 @@ absl::Status JobStore::AdoptCurrent(const std::function<bool(const std::string&)
   if (current.signer != Signer::kNobody) return absl::OkStatus();
   const auto claimed = DecodeUnverified(current);
   if (!claimed.ok() || !is_known(claimed->record.job())) return absl::OkStatus();
+  // No release that left records unsigned sent code, and a signature would let it run.
+  const auto brings_code = [](const pb::CurrentJob& job) { return !job.code_sha256().empty(); };
+  if (std::ranges::any_of(JobRecords(claimed->record), brings_code)) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(std::vector<StoreEntry> entries,
                       store_->List(JobKey(claimed->record.job(), "")));
   entries.push_back(current);  // Last, since agents act as soon as it is signed.

@@ -28,7 +28,8 @@ absl::Status CheckSigner(const StoreEntry& entry) {
   return absl::UnauthenticatedError(absl::StrCat(
       "the store's record '", entry.key, "' ",
       entry.signer == Signer::kNobody
-          ? "is not signed: it is from an earlier release, or from someone without the secret"
+          ? "is not signed: it is from an earlier release, or from someone without the secret. To "
+            "resume a job of 0.1.0, start its agents with --adopt-unsigned"
           : "was written with another secret, or altered"));
 }
 

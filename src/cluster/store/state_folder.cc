@@ -131,6 +131,14 @@ uint64_t StateFolder::BytesLeftTo(const pb::CurrentJob& current) const {
   return total;
 }
 
+std::map<std::string, uint64_t> StateFolder::ForeignReplicaBytes(
+    const pb::CurrentJob& current) const {
+  std::map<std::string, uint64_t> bytes = ReplicaBytes();
+  for (const std::string& job : JobsOf(current.cluster())) bytes.erase(job);
+  for (const pb::CurrentJob& job : JobRecords(current)) bytes.erase(job.job());
+  return bytes;
+}
+
 absl::Status StateFolder::PrepareServer(const std::string& job, uint32_t id) const {
   NJ_RETURN_IF_ERROR(MakeFolders(server(job, id)));
   const fs::path mark = server(job, id) / kSequenceFile;

@@ -1,6 +1,6 @@
 // An agent's state folder, which is also a local cluster's:
 //
-//   name, agent.lock, health, cluster, signs-records
+//   name, agent.lock, health, cluster
 //   servers/JOB/N/               one server's replicas
 //   logs/JOB/ROLE-N.ATTEMPT.log
 //   job-code/JOB/                the job's program, while the job runs here
@@ -31,8 +31,6 @@ class StateFolder {
 
   const Path& root() const { return root_; }
   Path name_file() const { return root_ / "name"; }
-  // Absent only until an agent that signs its records has first used this folder.
-  Path signing_mark() const { return root_ / "signs-records"; }
   Path agent_lock() const { return root_ / "agent.lock"; }
   Path health_file() const { return root_ / "health"; }
   Path cluster_file() const { return root_ / "cluster"; }
@@ -57,6 +55,9 @@ class StateFolder {
   std::map<std::string, uint64_t> ReplicaBytes() const;
   // What the current job's replicas take, and those that RemoveSpentJobs would remove.
   uint64_t BytesLeftTo(const pb::CurrentJob& current) const;
+  // ReplicaBytes for the jobs that this cluster will never remove, such as those of an earlier
+  // secret.
+  std::map<std::string, uint64_t> ForeignReplicaBytes(const pb::CurrentJob& current) const;
   // Creates the server's folder, with an empty mark for NoteStoreSequence.
   absl::Status PrepareServer(const std::string& job, uint32_t id) const;
 

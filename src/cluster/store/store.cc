@@ -1,10 +1,29 @@
 #include "cluster/store/store.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
 
 #include "cluster/store/backends.h"
+#include "io/os/logins.h"
+#include "io/os/loopback.h"
 
 namespace nightjar {
+
+bool IsOpenEtcd(const std::string& url, const pb::StoreAccess& access) {
+  const std::string bare = WithoutLogin(url);
+  if (!IsEtcdUrl(url) || WithLogin(url) != bare || !access.login().empty() ||
+      !access.cert().empty()) {
+    return false;
+  }
+  const std::string location = bare.substr(bare.find("://") + 3);
+  const std::vector<std::string> members =
+      absl::StrSplit(location.substr(0, location.find('/')), ',');
+  return std::ranges::any_of(members, [](const std::string& member) {
+    return !IsLoopback(member.substr(0, member.rfind(':')));
+  });
+}
 
 absl::StatusOr<std::unique_ptr<Store>> Store::Open(std::string_view url,
                                                    const pb::StoreAccess& access) {

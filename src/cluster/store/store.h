@@ -38,6 +38,10 @@ inline bool IsEtcdUrl(std::string_view url) {
   return url.starts_with("etcd://") || url.starts_with("etcds://");
 }
 
+// Whether the URL names an etcd beyond loopback that is used with neither a login nor a
+// certificate.
+bool IsOpenEtcd(const std::string& url, const pb::StoreAccess& access);
+
 // Calls block, for a few seconds at most, and may come from several threads. All are linearizable,
 // and a write that returned is durable. Unavailable means try again; a write that failed so may
 // have landed, or may still land.

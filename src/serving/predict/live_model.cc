@@ -17,6 +17,28 @@ namespace {
 constexpr Duration kLongestRest = 300s;
 constexpr Duration kForksPatience = 5s;
 
+// Lives while its thread opens a model or scores files. The libraries that do so have locks of
+// their own, which a child that is forked meanwhile may inherit held.
+class StorageCall {
+ public:
+  StorageCall() { ++running_; }
+  StorageCall(const StorageCall&) = delete;
+  StorageCall& operator=(const StorageCall&) = delete;
+  ~StorageCall() { --running_; }
+
+  static void NoteForkInChild() { forked_during_one_ |= running_ > 0; }
+  static absl::Status CheckIsSafe() {
+    if (!forked_during_one_) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        "this process was forked while another thread opened a model or scored files, so it cannot "
+        "read files or new versions. Fork before such threads start, or use Python's `spawn`");
+  }
+
+ private:
+  static inline std::atomic<int> running_ = 0;
+  static inline bool forked_during_one_ = false;
+};
+
 // Values such as 1 and `true` are clicks anyway, so naming only those is like naming none.
 std::set<std::string> SpecialPositives(const pb::InputSpec& input) {
   const ClickReader usual({});
@@ -128,6 +150,7 @@ class LiveModel::ForkHandlers {
 
   void ResumeInChild() {
     announced_ = 0;
+    StorageCall::NoteForkInChild();
     for (LiveModel* model : models_) {
       // The parent's threads are not here: their uses will never end, and none can be joined.
       for (LiveScorer* scorer : model->scorers_) scorer->uses_ = 0;
@@ -148,11 +171,14 @@ absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& ur
   if (!(poll_seconds >= 0 && poll_seconds <= kLongestPoll)) {
     return absl::InvalidArgumentError("the seconds between polls must be from 0 to a billion");
   }
+  ForkHandlers& forks = ForkHandlers::Get();  // They must also see a fork during the first load.
+  NJ_RETURN_IF_ERROR(StorageCall::CheckIsSafe());
+  const StorageCall call;
   NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> first, Model::Load(url));
   // The process may change its folder later.
   std::unique_ptr<LiveModel> model(
       new LiveModel(AbsoluteUrl(url), poll_seconds, columns, std::move(first)));
-  ForkHandlers::Get().Add(model.get());
+  forks.Add(model.get());
   return model;
 }
 
@@ -213,6 +239,7 @@ std::invoke_result_t<Read> LiveModel::ReadUnlessForkWaits(bool is_long, Read rea
 }
 
 absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
+  NJ_RETURN_IF_ERROR(StorageCall::CheckIsSafe());
   const auto look = [&] { return ReadManifest(url_); };
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadUnlessForkWaits(/*is_long=*/false, look));
   if (const std::lock_guard lock(mutex_); manifest.job().id() == current_->job().id()) return false;
@@ -376,6 +403,8 @@ std::shared_ptr<const Model> LiveModel::VersionFor(const Names& names) {
 }
 
 absl::Status LiveModel::ScoreFiles(absl::FunctionRef<absl::Status(const Model&)> score) {
+  NJ_RETURN_IF_ERROR(StorageCall::CheckIsSafe());
+  const StorageCall call;
   std::unique_lock lock(mutex_);
   scores_files_ = true;
   // Files get the same scores as the latest values did, if they can.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job's web server goes down as it publishes, and the command is killed. `--fresh` with a local --out needs
 nothing from that server, and must start at once. --control: the server comes back first."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job is cancelled, and the secret is replaced between jobs. Another job for the same --out then
 succeeds, which should free the first one's replicas."""
 

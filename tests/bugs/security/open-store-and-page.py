@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A client of etcd that lacks the cluster's secret deletes a running job's keys. The job should still
 publish. --control deletes nothing. Needs etcdctl."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """An agent's first start after an upgrade from 0.1.0 signs whatever unsigned records name a job in its
 folder, whoever wrote them. Here a client of etcd without the secret has rewritten them.
 --control keeps the mark by which the agents know that they have signed before. Needs etcdctl."""

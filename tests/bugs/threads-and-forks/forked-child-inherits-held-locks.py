@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Threads of a Python scorer score files on a web server while another forks children that do the same. Each
 child must finish. --control has the threads score dicts."""
 

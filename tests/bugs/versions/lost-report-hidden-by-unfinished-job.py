@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A folder's second job is interrupted, and the folder loses report.json. Like one of 0.2.0, it has
 no copy of that, and its version has no checksum. The next night should be told of the loss, and not
 to use --fresh. --control leaves the copies. Needs a C compiler."""
