@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs one job under Slurm: etcd on the first node, and an agent on every node.
 #
+#   export NIGHTJAR_ALLOW_OPEN_STORE=1
 #   sbatch --nodes=20 examples/train.sbatch --data /shared/logs --format criteo --out /shared/model
 #
 # The arguments are those of `nightjar train`. Every node needs `nightjar` on its PATH, and must see
@@ -12,6 +13,11 @@
 #SBATCH --exclusive
 #SBATCH --no-kill
 set -euo pipefail
+
+if [[ -z ${NIGHTJAR_STORE:-}${NIGHTJAR_ALLOW_OPEN_STORE:-} ]]; then
+  echo "This starts an etcd without authentication. Allow that with NIGHTJAR_ALLOW_OPEN_STORE=1." >&2
+  exit 2
+fi
 
 scratch=${TMPDIR:-/tmp}/nightjar-$SLURM_JOB_ID # On each node's own disk.
 export NIGHTJAR_SECRET_FILE=$SLURM_SUBMIT_DIR/nightjar-$SLURM_JOB_ID.secret
@@ -25,7 +31,8 @@ finish() {
 }
 trap finish EXIT
 
-# This etcd has one member and no authentication. Set NIGHTJAR_STORE to use one that your site runs.
+# This etcd has one member and no authentication. Set NIGHTJAR_STORE to use one that your site runs,
+# or NIGHTJAR_ALLOW_OPEN_STORE=1 if you trust all who can reach these nodes.
 store=${NIGHTJAR_STORE:-}
 if [[ -z $store ]]; then
   port=$((20000 + SLURM_JOB_ID % 5000 * 2))

@@ -45,6 +45,7 @@ def environment(folder):
         "AWS_EC2_METADATA_DISABLED": "true",
         "AWS_ENDPOINT_URL": "http://127.0.0.1:1",
         "HOME": str(folder),
+        "NIGHTJAR_ALLOW_OPEN_STORE": "1",
         "NIGHTJAR_BUILD": str(build),
         "NIGHTJAR_SECRET_FILE": str(folder / "secret"),
         "OPENBLAS_NUM_THREADS": "1",

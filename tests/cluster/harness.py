@@ -94,6 +94,7 @@ class Lab:
             "AWS_EC2_METADATA_DISABLED": "true",
             "AWS_CONFIG_FILE": str(folder / "aws-config"),
             "AWS_SHARED_CREDENTIALS_FILE": str(folder / "aws-credentials"),
+            "NIGHTJAR_ALLOW_OPEN_STORE": "1",  # A lab's machines are on a network of their own.
             "NIGHTJAR_TEST_TAG": self._tag,
             "NIGHTJAR_SECRET_FILE": str(folder / "shared-secret"),
         }

@@ -40,7 +40,7 @@ def test_the_charts_pods_train_a_night_through_an_eviction(lab, etcd, counted):
         "image": "nightjar",
         "serviceAccountName": "trainer",
         "store": {"url": store.options["store"]} | secrets,
-        "agents": {"count": 4, "cores": 2, "drainSeconds": 1000},
+        "agents": {"count": 4, "cores": 2, "drainSeconds": 1000, "allowCode": True},
         "nightly": {"job": job_file, "data": f"{lab.folder}/logs %F"},
         "metrics": {"models": [options["out"]]},
     }
@@ -82,6 +82,18 @@ def test_the_charts_pods_train_a_night_through_an_eviction(lab, etcd, counted):
     assert {entry["cause"] for entry in status["timeline"]} == {"moved"}
     assert agents[0].evict() and not agents[1].evict()
     counted.check(job)
+
+
+@pytest.mark.skipif(not shutil.which("helm"), reason="needs Helm")
+def test_the_chart_allows_code_and_an_open_store_only_if_asked():
+    def allowed(*more):
+        values = ",".join(["image=i", "existingSecret=s", "store.url=etcd://e:2379", *more])
+        text = subprocess.check_output(["helm", "template", CHART, "--set", values], text=True)
+        return [word for word in text.split() if word.startswith("--allow-")]
+
+    assert allowed() == []
+    assert allowed("agents.allowCode=true") == ["--allow-code"]
+    assert allowed("store.allowOpen=true") == ["--allow-open-store"]
 
 
 def test_the_unit_is_valid_and_its_command_starts_an_agent(lab, etcd):

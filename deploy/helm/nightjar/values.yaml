@@ -9,6 +9,8 @@ store:
   caSecret: ""     # With the key ca.crt.
   certSecret: ""   # With tls.crt and tls.key.
   loginSecret: ""  # With login, which holds USER:PASSWORD.
+  # Agents refuse an etcd with neither of the last two, unless you trust all who can reach it.
+  allowOpen: false
 
 # A Secret whose key `secret` is the cluster's secret. Without it, the chart makes one and keeps it
 # through upgrades. Name one if you apply the output of `helm template`, which would change it.
@@ -32,6 +34,8 @@ agents:
   storage: 50Gi
   # How long an evicted agent has to move its copies elsewhere.
   drainSeconds: 120
+  # Run the programs that `nightjar run --code` sends, for whoever holds the cluster's secret.
+  allowCode: false
   # More options of `nightjar agent`, such as ["--", "python3", "worker.py"].
   args: []
   nodeSelector: {}

@@ -7,6 +7,7 @@
 #include "cluster/store/signed_store.h"
 #include "io/os/files.h"
 #include "io/os/process.h"
+#include "io/os/secret.h"
 
 namespace nightjar {
 namespace {
@@ -148,7 +149,7 @@ TEST_F(JobStoreTest, RefusesAJobIdThatIsAPathEvenIfItIsSigned) {
   }
 }
 
-TEST_F(JobStoreTest, AnAgentAdoptsAnUnsignedJobOnlyOnceAndOnlyIfItHoldsAServerOfIt) {
+TEST_F(JobStoreTest, AnAgentAdoptsAnUnsignedJobOnlyIfItHoldsAServerOfItAndItBringsNoCode) {
   Put("current", Current(1).SerializeAsString());
   const StateFolder unrelated(folder_.root() / "unrelated");
   ASSERT_TRUE(unrelated.PrepareServer(NewJobId(job_), 0).ok());
@@ -159,9 +160,34 @@ TEST_F(JobStoreTest, AnAgentAdoptsAnUnsignedJobOnlyOnceAndOnlyIfItHoldsAServerOf
   ASSERT_TRUE(AdoptUnsignedJob(store_, folder_).ok());
   EXPECT_EQ(store_.ReadCurrent().value().record.job(), job_);
 
-  Put("current", Current(1).SerializeAsString());
+  pb::CurrentJob with_code = Current(1);
+  with_code.set_code_sha256("00");
+  Put("current", with_code.SerializeAsString());
   ASSERT_TRUE(AdoptUnsignedJob(store_, folder_).ok());
   EXPECT_FALSE(store_.ReadCurrent().ok());
+}
+
+TEST_F(JobStoreTest, CodeOpensOnlyWithItsHashAndTheSecret) {
+  pb::CodeArchive archive;
+  archive.add_command("worker");
+  const std::string hash = Sha256Hex(archive.SerializeAsString());
+  ASSERT_TRUE(store_.WriteCode(job_, archive.SerializeAsString()).ok());
+  const std::string chunk = store_.ReadCodeChunk(job_, 0).value().data();
+  EXPECT_EQ(store_.OpenCode(chunk, hash).value().command(0), "worker");
+  EXPECT_FALSE(store_.OpenCode(chunk, Sha256Hex("another program")).ok());
+  EXPECT_FALSE(With("theirs").OpenCode(chunk, hash).ok());
+  EXPECT_FALSE(With("theirs").ReadCodeChunk(job_, 0).ok());
+}
+
+TEST(OpenEtcd, IsBeyondLoopbackWithNeitherLoginNorCertificate) {
+  EXPECT_FALSE(IsOpenEtcd("etcd://127.0.0.1:1,localhost:2,[::1]:3/a,b", {}));
+  EXPECT_FALSE(IsOpenEtcd("etcd://user:word@e1:1", {}));
+  EXPECT_TRUE(IsOpenEtcd("etcd://127.0.0.1:1,e2:1", {}));
+  pb::StoreAccess access;
+  access.set_ca("ca.crt");
+  EXPECT_TRUE(IsOpenEtcd("etcds://e1:1", access));
+  access.set_cert("client.crt");
+  EXPECT_FALSE(IsOpenEtcd("etcds://e1:1", access));
 }
 
 TEST_F(JobStoreTest, EachSecretHasDelegatesOfItsOwn) {

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """One batch takes a custom worker 9 s. As the manual suggests, a task that lags commits empty steps up to
 pace.mean_steps, and here three at the least. Every step pushes the gradient of a dense layer, which is zero in an empty one. The long
-batch must get through after a few restarts. --control ticks in empty steps instead."""
+batch must get through. --control ticks in empty steps instead."""
 
 import os
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A custom worker honestly needs 17 s to score the one held-out file. It is cut off once for every worker of the job, and twice more.
+"""A custom worker honestly needs 17 s to score the one held-out file. That is within the step timeout, so it must not be cut off.
 
-liveness.md allows three cuts. --control: the job has one worker instead of six. Needs root, for private namespaces.
+--control: the job has one worker instead of six. Needs root, for private namespaces.
 """
 
 import subprocess
@@ -63,6 +63,6 @@ if not (folder / "tries").exists():
     rig.give_up("nothing was scored")
 tries = (folder / "tries").read_text().split()
 rig.conclude(
-    len(tries) > 4,
+    len(tries) > 1,
     f"{workers} workers: scoring was begun {len(tries)} times, by (task.attempt) {' '.join(tries)}; exit code {job.poll()} after {rig.clock() - began:.0f} s",
 )

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A job's web server goes down as it publishes, and the command is killed. `--fresh` with a local --out needs
-nothing from that server, and must start at once. --control: the server comes back first."""
+"""A job's web server goes down as it publishes, and the command is killed. `--fresh` with a local --out waits for
+that server, so that the old job cannot publish later, and must say so. --control: the server comes back first."""
 
 import signal
 import threading
@@ -31,9 +31,11 @@ def case():
         proxy.hook = lambda request, serve: serve()
     job = rig.start(*rig.counted(0, "local", "--state", "state", "--fresh"))
     began = time.time()
-    while job.poll() is None and time.time() < began + 35:
-        time.sleep(0.1)
-    return job.poll() != 0, (
+    if CONTROL:
+        holds = job.wait() == 0
+    else:
+        holds = rig.wait_for(lambda: f"was publishing. Waiting for {out}" in job.text, 35)
+    return not holds, (
         f"after {time.time() - began:.0f} s, the exit code is {job.poll()}: {job.text[-200:]!r}"
     )
 

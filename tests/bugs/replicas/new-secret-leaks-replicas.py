@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A job is cancelled, and the secret is replaced between jobs. Another job for the same --out then
-succeeds, which should free the first one's replicas."""
+succeeds. The first one's replicas could be another cluster's, so each agent must keep and name them.
+--control keeps the secret, and they must be freed."""
 
 import glob
 import os
@@ -12,7 +13,6 @@ from rig import (
     days,
     end,
     must,
-    run,
     start,
     status,
     stop,
@@ -36,9 +36,11 @@ for agent in agents:
 old = glob.glob("a?/servers/*") or end(2, "could not judge: no replicas")
 if not CONTROL:
     os.remove("secret")
-etcd.agents(3)
+agents = etcd.agents(3)
 must(*train)
-freed = wait_for(lambda: not any(map(os.path.exists, old)), 30)
-discard = run("cancel", os.path.basename(old[0]), "--discard", *where)
-freed = freed or wait_for(lambda: not any(map(os.path.exists, old)), 10)
-end(int(not freed), f"freed: {bool(freed)}; cancel --discard said: {discard.last}")
+if CONTROL:
+    freed = wait_for(lambda: not any(map(os.path.exists, old)), 30)
+    end(int(not freed), f"freed: {bool(freed)}")
+named = wait_for(lambda: all(any(f"{f} takes" in a.err for a in agents) for f in old), 30)
+kept = all(map(os.path.exists, old))
+end(int(not (named and kept)), f"named: {bool(named)}; kept: {kept}")

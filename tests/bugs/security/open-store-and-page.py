@@ -1,24 +1,25 @@
 #!/usr/bin/python3
-"""A client of etcd that lacks the cluster's secret deletes a running job's keys. The job should still
-publish. --control deletes nothing. Needs etcdctl."""
+"""Whoever reaches an etcd without a login or certificate can delete a job's records. So an agent
+must refuse one beyond loopback until its operator allows it. --control allows it at once."""
+
+import os
 
 import rig
-from rig import CONTROL, CannotJudge, main
+from rig import CONTROL, main
 
 
 def case():
-    rig.days(1, 50000)
-    etcd = rig.Etcd().addresses[0]
-    store = f"etcd://{etcd}"
-    rig.agents(store, 3)
-    job = ["--data", "days/1/train", "--format", "criteo", "--workers", 2, "--step-rows", 20]
-    train = rig.start("train", *job, "--out", "model", "--store", store, "--deadline", "60s")
-    rig.await_rows(store)
+    os.environ.pop("NIGHTJAR_ALLOW_OPEN_STORE", None)
+    rig.call("ip", "address", "add", "10.7.0.1/32", "dev", "lo")
+    etcd = rig.Etcd()
+    rig.spawn(["socat", "TCP-LISTEN:2379,bind=10.7.0.1,fork", f"TCP:{etcd.addresses[0]}"])
+    store = "etcd://10.7.0.1:2379"
     if not CONTROL:
-        deletion = rig.spawn(["etcdctl", "--endpoints", etcd, "del", "", "--from-key"])
-        if deletion.wait() != 0:
-            raise CannotJudge(deletion.last)
-    return train.wait() != 0, f"train exited {train.code}: {train.last}"
+        agent = rig.attempt("agent", "--store", store, "--state", "refused", seconds=30)
+        if agent.code != 2 or "--allow-open-store" not in agent.err:
+            return True, f"the agent's exit code is {agent.code}: {agent.last}"
+    rig.agents(store, 1, "--allow-open-store")
+    return False, "the agent joined once that was allowed"
 
 
 main(case)

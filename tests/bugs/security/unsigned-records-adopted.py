@@ -1,11 +1,10 @@
 #!/usr/bin/python3
-"""An agent's first start after an upgrade from 0.1.0 signs whatever unsigned records name a job in its
-folder, whoever wrote them. Here a client of etcd without the secret has rewritten them.
---control keeps the mark by which the agents know that they have signed before. Needs etcdctl."""
+"""Anyone who reaches etcd could have written the unsigned records of a job, which release 0.1.0
+left. Agents must sign them only with --adopt-unsigned, and the job must then go on.
+--control gives that option at once. Needs etcdctl."""
 
 import base64
 import json
-import os
 import subprocess
 import time
 
@@ -40,12 +39,22 @@ def case():
     current = [key for key in records() if key.endswith(b"/current")]
     if not current:
         raise CannotJudge(f"no current job among {list(records())}")
-    for n in range(0 if CONTROL else 3):
-        os.remove(rig.path(f"agent{n}", "signs-records"))
-    rig.agents(store, 3)
-    time.sleep(3)
-    signed = MARK in records().get(current[0], b"")
-    return signed, f"the stranger's record of the job was {'' if signed else 'not '}signed"
+    if not CONTROL:
+        agents = [rig.agent(store, f"agent{n}") for n in range(3)]
+        rig.until(lambda: all("in the cluster" in a.err for a in agents), 60, "the agents")
+        if MARK in records()[current[0]]:
+            return True, "the record of the job was signed without the operator's word"
+        for agent in agents:
+            rig.stop(agent)
+    for n in range(3):
+        rig.agent(store, f"agent{n}", "--adopt-unsigned")
+
+    def rows():
+        return (rig.ask("status", store) or {}).get("rows_trained", 0)
+
+    before = rig.until(rows, 60, "the adopted job's master", every=0.2)
+    went_on = rig.wait_for(lambda: rows() > before, 60)
+    return not went_on, f"the adopted job went from {before} rows to {rows()}"
 
 
 main(case)

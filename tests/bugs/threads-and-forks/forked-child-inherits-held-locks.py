@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Threads of a Python scorer score files on a web server while another forks children that do the same. Each
-child must finish. --control has the threads score dicts."""
+child must finish, or raise and name `spawn`. --control has the threads score dicts."""
 
 import os
 
@@ -22,7 +22,11 @@ began, forks = time.time(), 0
 while time.time() < began + 60:
     forks += 1
     if not (child := os.fork()):
-        model.predict(url)
+        model.predict({"site": ["s1"]})
+        try:
+            model.predict(url)
+        except nightjar.Error as error:
+            os._exit(int(request != url or "spawn" not in str(error)))
         os._exit(0)
     ended = os.pidfd_open(child)
     if not select.select([ended], [], [], 30)[0]:
@@ -31,7 +35,7 @@ while time.time() < began + 60:
         os._exit(7)
     os.close(ended)
     assert os.waitpid(child, 0)[1] == 0
-print(f"all {forks} children scored", flush=True)
+print(f"all {forks} children ended", flush=True)
 os._exit(0)
 """
 

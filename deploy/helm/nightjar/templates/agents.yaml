@@ -39,6 +39,12 @@ spec:
             - --ports=7000-7019
             - --cores={{ .Values.agents.cores }}
             - --drain-seconds={{ .Values.agents.drainSeconds }}
+            {{- if .Values.agents.allowCode }}
+            - --allow-code
+            {{- end }}
+            {{- if .Values.store.allowOpen }}
+            - --allow-open-store
+            {{- end }}
             {{- range .Values.agents.args }}
             - {{ quote . }}
             {{- end }}

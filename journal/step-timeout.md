@@ -1,0 +1,32 @@
+# Timeouts for custom workers
+
+## The problem
+
+The master learnt how long a custom worker's steps take, and gave each hung attempt's successor longer: 5, 7.5 and 15 s, then two minutes. A worker in `torch.compile` was killed three times before it got through. In the other direction, a spin after one step of 18 s cost 36 s, and a fourth hang two minutes, also after a resume. A hang looks like a long step until that ends, so no rule can be right about both.
+
+## The rule
+
+The user names the limits. `--step-timeout` is 20 s, which leaves 10 s of the promise for the successor. `--start-timeout` is 10 minutes, until an attempt has committed three steps with work. The worker counts those, so a new master knows at once. Both are in the run's record and not in the job's, so that a job that failed by them can be resumed with larger ones.
+
+The learnt step lengths, the recurring step and the count of cuts at one cursor are gone.
+
+## Whose start is long
+
+These were weighed against the scripts in `tests/bugs/hangs`. Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Every attempt's | A worker that hangs on one batch does so in its successor's first step. Each repeat would cost 10 minutes. |
+| Only a task's first attempt's | A preempted worker compiles again, on a machine with a cold cache. |
+| That of any attempt that computes | A compiling worker may wait for a child process, or for a lock that its neighbour holds. |
+| Every attempt's, unless it follows a timeout | Such a successor gets twice the longest start that the job has seen, and at least the step timeout. |
+
+So one measurement remains. Scoring gets the same limit, since a model may be compiled again for it.
+
+The fifth timeout without progress fails the job. Counting timeouts as crashes would fail it at the fourth, which jobs survived before.
+
+## What it costs
+
+A hang in a short step costs 20 s, where it cost 5. A first hang during a start costs 10 minutes, where it cost 15 s at most. Steps of over 20 s need the option.
+
+Built-in workers keep the ladder, and with it the session's measure of idle time. The plan was to delete that, but it is what keeps their fourth hang within the promise while a long Parquet page still gets through.
