@@ -58,7 +58,8 @@ def run_night(lab: Lab, args: argparse.Namespace, store: str, url: str, night: i
     lab.run("train", *where, *args.options)
     seconds = time.time() - launched
     report = json.loads((lab.folder / "web/model/report.json").read_text())
-    phases = report["phases"] | {"exit": seconds - report["wall_seconds"]}
+    # The report is written before the swaps that publish it.
+    phases = report["phases"] | {"swapping": seconds - report["wall_seconds"]}
     ends = list(itertools.accumulate(phases.values()))[:-1]
     requests, sizes = [0] * len(phases), [0] * len(phases)
     for entry in (lab.folder / "traffic").read_text().splitlines():

@@ -62,7 +62,7 @@ def test_many_remote_files_are_all_looked_up_after_the_export(lab, changes):
 
     with Proxy(start_nginx(lab, lab.folder / "www"), watch) as proxy:
         where = {"data": proxy.url + "/logs/", "out": proxy.url + "/model"}
-        job = lab.train(model="count", format="csv", label="click", workers=2, **where)
+        job = lab.train(model="count", format="csv", label="click", workers=6, **where)
         assert (job.process.wait() == 0) != changes, job.process.output
     assert (lab.folder / "www/model/report.json").exists() != changes
     if changes:

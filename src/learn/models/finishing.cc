@@ -46,7 +46,7 @@ WorkPlan PlanWork(const pb::JobSpec& job, pb::InputPlan plan) {
   const std::vector<pb::Split> checks =
       HasCustomWorker(job.model())
           ? std::vector<pb::Split>()
-          : PlanInputChecks(FilesToCheck(plan).value_or(std::vector<BlobInfo>()));
+          : PlanInputChecks(FilesToCheck(plan).value_or(std::vector<BlobInfo>()), job.workers());
   plan = WithLevelOrders(job, std::move(plan));
   WorkPlan work{.estimated_rows = plan.estimated_rows()};
   for (const pb::Split& split : plan.train()) work.splits.push_back(split.SerializeAsString());

@@ -4,11 +4,14 @@
 
 #include "base/storage_progress.h"
 #include "data/input/read/packing.h"
+#include "io/blob/parallel.h"
 
 namespace nightjar {
 namespace {
 
 constexpr size_t kFilesInACheck = 256;
+// All workers may ask one web server, which takes only so many connections.
+constexpr size_t kThreadsOfACheck = 8;
 constexpr Duration kCheckPatience = 3s;  // Too short for the worker to be taken for hung.
 
 bool IsRemoteFile(const BlobInfo& file) { return IsRemoteUrl(file.url); }
@@ -24,10 +27,11 @@ absl::StatusOr<std::vector<BlobInfo>> FilesToCheck(const pb::InputPlan& plan) {
   return all;
 }
 
-std::vector<pb::Split> PlanInputChecks(std::vector<BlobInfo> files) {
+std::vector<pb::Split> PlanInputChecks(std::vector<BlobInfo> files, uint32_t workers) {
   std::erase_if(files, std::not_fn(IsRemoteFile));
   std::vector<pb::Split> checks;
-  if (files.size() <= kFilesInACheck) return checks;
+  if (files.size() <= kFilesInACheck || workers * kThreadsOfACheck < kThreadsForRequests)
+    return checks;
   std::ranges::sort(files, {}, &BlobInfo::url);  // Each check then meets few hosts.
   for (std::span<const BlobInfo> rest = files; !rest.empty();) {
     const size_t count = std::min(rest.size(), kFilesInACheck);
@@ -44,7 +48,8 @@ uint64_t CountUnchangedFiles(const pb::Split& split) {
   const std::stop_source stop;
   auto unchanged = std::async(std::launch::async, [&] {
     const StoppableStorage stoppable(stop.get_token());
-    return CheckUnchanged(*files).ok();
+    const auto check = [&](size_t i) { return CheckUnchanged({&(*files)[i], 1}); };
+    return ForEachInParallel(files->size(), check, kThreadsOfACheck).ok();
   });
   if (unchanged.wait_for(kCheckPatience) == std::future_status::timeout) stop.request_stop();
   return unchanged.get() ? files->size() : 0;

@@ -11,8 +11,9 @@ namespace nightjar {
 // The training files, the held-out ones and the empty ones.
 absl::StatusOr<std::vector<BlobInfo>> FilesToCheck(const pb::InputPlan& plan);
 
-// Splits of purpose INPUT_CHECK that hold all of the remote ones. None if one would be enough.
-std::vector<pb::Split> PlanInputChecks(std::vector<BlobInfo> files);
+// Splits of purpose INPUT_CHECK that hold all of the remote ones. None if the master alone would be
+// as quick.
+std::vector<pb::Split> PlanInputChecks(std::vector<BlobInfo> files, uint32_t workers);
 
 // The number of the split's files, if all are soon found unchanged. Otherwise 0.
 uint64_t CountUnchangedFiles(const pb::Split& split);

@@ -14,11 +14,12 @@ std::vector<BlobInfo> UnservedFiles(int count) {
 }
 
 TEST(InputCheck, TheChecksHoldEachRemoteFileOnce) {
-  EXPECT_TRUE(PlanInputChecks(UnservedFiles(256)).empty());
+  EXPECT_TRUE(PlanInputChecks(UnservedFiles(256), 100).empty());
+  EXPECT_TRUE(PlanInputChecks(UnservedFiles(1000), 1).empty());
   std::vector<BlobInfo> files = UnservedFiles(1000);
   files.push_back({"/a/path", 9, "v"});
   std::set<std::string> urls;
-  for (const pb::Split& check : PlanInputChecks(files)) {
+  for (const pb::Split& check : PlanInputChecks(files, 6)) {
     EXPECT_EQ(check.purpose(), pb::Split::INPUT_CHECK);
     const std::vector<BlobInfo> held = FilesOf({&check, &check + 1}).value();
     for (const BlobInfo& file : held) {
