@@ -1,8 +1,9 @@
 function(check_model name expected)
-  add_test(NAME spec_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${expected} ${ARGN})
+  add_test(NAME spec_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${model} ${expected} ${ARGN})
   set_tests_properties(spec_${name} PROPERTIES LABELS spec)
 endfunction()
 
+set(model shard)
 # One search with every bound raised would take too long, so each gets its own.
 check_model(failover holds)
 check_model(more_epochs holds -DEPOCHS=4 -DATTEMPTS=1)
@@ -27,4 +28,10 @@ endforeach()
 foreach(flaw ANNOUNCE_BEFORE_SAVE FOLLOW_OLD_TERM COMMIT_ALONE IGNORE_JOINERS JOIN_IN_ANY_EPOCH
         SERVE_INHERITED_TAIL)
   check_model(${flaw} fails -D${flaw} -DEPOCHS=4 -DATTEMPTS=1)
+endforeach()
+
+set(model lanes)
+check_model(two_lanes holds)
+foreach(flaw FORGET_SPAN_END FORGET_SPAN_ROWS ROWS_OF_LONGEST END_OF_SHORTEST CUT_ANEW)
+  check_model(${flaw} fails -D${flaw})
 endforeach()

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Checks the model exhaustively.   check.sh holds|fails [-DNAME[=VALUE]...]
+# Checks a model exhaustively.   check.sh MODEL holds|fails [-DNAME[=VALUE]...]
 set -euo pipefail
-expected=$1
-shift
-model=$(realpath "$(dirname "$0")/shard.pml")
+model=$(realpath "$(dirname "$0")/$1.pml")
+expected=$2
+shift 2
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cd "$scratch"

@@ -199,6 +199,11 @@ class Task {
   void CountLabels(const LabelSums& sums);
   // For the built-in trainers. Gives the open step one of the rows that will set the level.
   void KeepSample(uint64_t id, std::string_view row);
+  // For the built-in trainers, in a job with two lanes. The first makes the open step a fast one,
+  // of the span that ends at `end`. The second says how many rows of its first span a new attempt
+  // finds covered by fast steps.
+  void MarkFastStep(Position end);
+  uint64_t resumed_span_rows() const;
   // Sends the open step, to be applied exactly once, and returns its number. Blocks only while too
   // many steps are unsaved. Throws Error unless the cursor begins at position().
   StepNumber Commit(const StepSummary& summary);

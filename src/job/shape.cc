@@ -37,6 +37,7 @@ pb::JobShape ShapeOf(const pb::JobSpec& job) {
   shape.set_custom_worker(RunsProgram(job));
   shape.set_reads_files(job.inputs().files() > 0);
   shape.set_max_damaged_share(job.input().max_damaged_share());
+  shape.set_has_spans(job.span_steps() > 1);
   shape.set_threads(job.threads());
   shape.set_worker_bytes(WorkerBytes(job));
   return shape;

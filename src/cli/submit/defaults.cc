@@ -196,6 +196,25 @@ void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capa
   job.set_window_rows(std::clamp<uint64_t>(window - overshoot, 1, job.window_rows()));
 }
 
+// Gives a deep model two lanes, if the slow one would still make many round trips. The figures are
+// from journal/two-lanes.md.
+void ChooseSpans(const JobOptions& options, const InputSurvey& input, pb::JobSpec& job) {
+  constexpr uint64_t kSlowRoundTrips = 24;
+  constexpr uint64_t kUsualSpanRows = 1 << 18;
+  constexpr uint32_t kUsualSpanSteps = 32;
+  constexpr uint32_t kStalenessWithSpans = 16;
+  if (job.model() != pb::JobSpec::DEEP) return;
+  const uint64_t task_rows = input.estimated_rows * job.epochs() / job.workers();
+  const uint32_t usual = std::min(task_rows / kSlowRoundTrips, kUsualSpanRows) / job.step_rows();
+  job.set_span_steps(std::min(options.span_steps.value_or(std::min(usual, kUsualSpanSteps)),
+                              kMaxStepRows / job.step_rows()));
+  // A task's clock stands still while it pulls and pushes the slow lane. Turns keep the usual delay
+  // short.
+  if (job.span_steps() > 1 && job.rows_in_flight() > 0) {
+    job.set_staleness(options.staleness.value_or(std::max(job.staleness(), kStalenessWithSpans)));
+  }
+}
+
 }  // namespace
 
 absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
@@ -216,6 +235,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   if (job.epochs() == 0 || job.step_rows() == 0) {
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");
   }
+  ChooseSpans(options, input, job);
   job.clear_matrices();
   const ModelRequest request{options, input, capacity.memory_bytes, previous};
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));

@@ -231,6 +231,8 @@ std::vector<OptionInfo> MakeTable() {
       {"Learning", "l2", "X", "L2 penalty", kValue, Real(&O::l2, 0)},
       {"Learning", "step-rows", "N", "The most rows in one worker's step", kValue,
        Whole(&O::step_rows, 1, 1 << 20)},
+      {"Learning", "span-steps", "N", "deep: rare ids are pulled and pushed once in up to N steps",
+       kValue, Whole(&O::span_steps, 1, 64)},
       {"Learning", "seed", "N", "For initial values", kValue,
        Whole(&O::seed, 0, std::numeric_limits<uint64_t>::max())},
 

@@ -33,6 +33,7 @@ struct JobOptions : ModelChoices {
 
   std::optional<uint32_t> epochs;
   std::optional<uint32_t> step_rows;
+  std::optional<uint32_t> span_steps;
   std::optional<uint32_t> threads;
   std::optional<uint64_t> seed;
   std::map<std::string, std::string> params;  // For a custom worker.

@@ -9,7 +9,8 @@ namespace nightjar {
 namespace {
 
 // Logs hold these numbers, in SectionHeader::matrix.
-constexpr uint16_t kKeptSection = kFirstTrailerSection;
+constexpr uint16_t kSpanSection = kFirstTrailerSection;
+constexpr uint16_t kKeptSection = 0xfffd;
 constexpr uint16_t kKeyedSection = 0xfffe;
 constexpr uint16_t kCountersSection = 0xffff;
 
@@ -85,7 +86,11 @@ std::string KeyedCounters::Serialize() const {
 }
 
 void AppendTrailer(const StepTrailer& trailer, Bytes& step) {
-  const auto& [counters, keyed, kept] = trailer;
+  const auto& [counters, keyed, kept, span_end] = trailer;
+  if (span_end) {
+    step.Put(SectionHeader{.matrix = kSpanSection});
+    step.Put(*span_end);
+  }
   if (const auto count = static_cast<uint32_t>(keyed.size() / sizeof(KeyedCounter)); count > 0) {
     step.Put(SectionHeader{.count = count, .matrix = kKeyedSection});
     step.Append(keyed);
@@ -114,6 +119,10 @@ absl::Status TakeTrailerSection(const SectionHeader& header, ByteReader& reader,
     if (trailer != nullptr) trailer->kept = kept;
   } else if (trailer == nullptr) {
     return absl::InvalidArgumentError("a section names no matrix of this job");
+  } else if (header.matrix == kSpanSection) {
+    trailer->span_end = reader.Take<Position>();
+    if (!trailer->span_end)
+      return absl::InvalidArgumentError("the end of a step's span is cut short");
   } else if (header.matrix == kKeyedSection) {
     const auto keyed = reader.TakePadded(header.count * sizeof(KeyedCounter));
     if (!keyed) return absl::InvalidArgumentError("a step's keyed counters are cut short");

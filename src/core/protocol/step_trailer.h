@@ -1,7 +1,8 @@
 // What a step carries beside its pushes. A ledger takes it in exactly once, with the step, by the
 // rules that are given here. Only the worker, and whoever finishes the job, know what it means.
 //
-//   trailer  = [keyed] [kept] [counters]
+//   trailer  = [span] [keyed] [kept] [counters]
+//   span     = SectionHeader Position
 //   keyed    = SectionHeader KeyedCounter*
 //   kept     = SectionHeader u64*
 //   counters = SectionHeader u32 u32 f64 f64+ [f32 f32]     StepCounters, field by field
@@ -18,6 +19,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "core/protocol/shape.pb.h"
+#include "nightjar/types.h"
 
 namespace nightjar {
 
@@ -86,6 +88,7 @@ struct StepTrailer {
   // Whole 64-bit words, which the shard appends to those that it has. In a read, empty ones ask for
   // all of those.
   std::optional<ByteView> kept;
+  std::optional<Position> span_end;  // Makes it a fast step: see span.h.
 };
 
 // Ends a step. An empty trailer takes no bytes.
@@ -93,7 +96,7 @@ void AppendTrailer(const StepTrailer& trailer, Bytes& step);
 
 struct SectionHeader;
 // A section belongs to the trailer if its header names no matrix, but this number or a higher one.
-constexpr uint16_t kFirstTrailerSection = 0xfffd;
+constexpr uint16_t kFirstTrailerSection = 0xfffc;
 // Reads what follows such a header. Without a `trailer`, only kept bytes are allowed.
 absl::Status TakeTrailerSection(const SectionHeader& header, ByteReader& reader,
                                 StepTrailer* trailer);

@@ -51,6 +51,7 @@ absl::StatusOr<Ledger> Ledger::Load(const pb::JobShape& job, const pb::SnapshotH
       if (!summary) return misfit;
       line.recent.push_back({*summary, {step.ticked().begin(), step.ticked().end()}});
     }
+    line.span = ByteReader(progress.open_span()).Take<OpenSpan>().value_or(OpenSpan());
     if (line.recent.size() > line.steps) return misfit;
     ledger.retired_tasks_ += line.retired ? 1 : 0;
     ledger.active_steps_ += line.retired ? 0 : line.steps;
@@ -92,6 +93,10 @@ std::optional<Ledger::Objection> Ledger::Judge(const StepHeader& header,
   if (auto objection = JudgeLogged(header, sections)) return objection;
   const Cursor& cursor = header.summary.cursor;
   const Position last = lines_[header.task].position();
+  const OpenSpan& span = lines_[header.task].span;
+  if (!Holds(header) && span.rows > 0 && MovesCursor(header.summary) && cursor.end != span.end) {
+    return Objection{pb::Refusal::INVALID, "its cursor does not end with its span"};
+  }
   const bool goes_on = cursor.begin == last || BeginsNextSplit(last, cursor.begin);
   if (Holds(header) || (goes_on && cursor.begin <= cursor.end)) return std::nullopt;
   return Objection{pb::Refusal::INVALID, "its cursor does not go on from where the last one ended"};
@@ -133,6 +138,8 @@ void Ledger::Record(const Step& step) {
   Line& line = lines_[step.header.task];
   const StepSummary& summary = step.header.summary;
   line.recent.push_back({summary, Ticked(step.sections)});
+  if (step.trailer.span_end) line.span = {*step.trailer.span_end, line.span.rows + summary.rows};
+  if (MovesCursor(summary)) line.span = {};
   ++line.steps;
   ++active_steps_;
   for (const MatrixId matrix : line.recent.back().ticked) LeaveClock(matrix, line.clocks[matrix]++);
@@ -187,6 +194,7 @@ pb::Welcome Ledger::Describe(TaskIndex task) const {
   welcome.set_steps(line.steps);
   welcome.mutable_clocks()->Add(line.clocks.begin(), line.clocks.end());
   welcome.set_retired(line.retired);
+  if (line.span.rows > 0) welcome.set_open_span(&line.span, sizeof line.span);
   StepNumber number = line.first_recent();
   for (const RecentStep& recent : line.recent) {
     pb::SavedStep& step = *welcome.add_recent();

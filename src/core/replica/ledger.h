@@ -7,6 +7,7 @@
 
 #include "core/protocol/data_frames.h"
 #include "core/protocol/replication.pb.h"
+#include "core/protocol/span.h"
 
 namespace nightjar {
 
@@ -96,6 +97,7 @@ class Ledger {
     StepNumber steps = 0;
     std::vector<TaskClock> clocks;
     std::deque<RecentStep> recent;  // The last of them is step `steps - 1`.
+    OpenSpan span;
     StepNumber first_recent() const { return steps - recent.size(); }
     Position position() const {
       return recent.empty() ? Position() : recent.back().summary.cursor.end;

@@ -3,7 +3,7 @@
 namespace nightjar {
 
 bool FeedState::NeedsSplit(const Session& session) const {
-  return !split_is_open_ && session.Redo(step_) == nullptr;
+  return !split_is_open_ && !session.InputToRedo(step_, position_);
 }
 
 bool FeedState::HasEnded(const Session& session) const {
@@ -17,7 +17,7 @@ bool FeedState::MustSeek(const Session& session) const {
 void FeedState::BeginStep(Session& session, uint64_t max_records) {
   MustSeek(session) ? session.NoteSeekingStep(step_) : session.NoteSeekEnded();
   max_records_ = NeedsSplit(session) && position_.record > 0 ? 0 : max_records;
-  if (const RedoStep* redo = session.Redo(step_)) redo_ = redo->summary;
+  redo_ = session.InputToRedo(step_, position_);
   summary_ = StepSummary{.cursor = {position_, position_}};
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/protocol/span.h"
+
 namespace nightjar {
 namespace {
 
@@ -39,7 +41,14 @@ absl::StatusOr<ResumePoint> FindResumePoint(const pb::JobShape& job,
     // A ledger forgets a step, and a task retires, only once every shard has acknowledged it.
     auto step = FindStep(most, number);
     if (!step || point.retired) return lost;
+    if (MovesCursor(step->summary)) point.spans.push_back(step->summary.cursor);
     point.redo.push_back(*std::move(step));
+  }
+  if (const auto span = ByteReader(least.open_span()).Take<OpenSpan>())
+    point.span_rows = span->rows;
+  if (const auto span = ByteReader(most.open_span()).Take<OpenSpan>()) {
+    point.spans.push_back(
+        {point.spans.empty() ? point.position : point.spans.back().end, span->end});
   }
   return point;
 }

@@ -13,6 +13,10 @@ struct ResumePoint {
   std::vector<TaskClock> clocks;
   Position position;
   std::vector<RedoStep> redo;  // From `step` on.
+  // For a job with spans: those that any shard knows of, from `position` on, and how many rows of
+  // the first the steps before `step` cover.
+  std::vector<Cursor> spans;
+  uint64_t span_rows = 0;
   bool retired = false;
 };
 

@@ -87,6 +87,16 @@ class SessionImpl final : public Session {
     return within ? &resume_.redo[step - resume_.step] : nullptr;
   }
 
+  std::optional<StepSummary> InputToRedo(StepNumber step, Position position) const override {
+    if (!setup_.job.has_spans()) {
+      const RedoStep* redo = Redo(step);
+      return redo != nullptr ? std::optional(redo->summary) : std::nullopt;
+    }
+    const auto span = std::ranges::find(resume_.spans, position, &Cursor::begin);
+    return span != resume_.spans.end() ? std::optional(StepSummary{*span}) : std::nullopt;
+  }
+  uint64_t resumed_span_rows() const override { return resume_.span_rows; }
+
   bool CanCommit() const override {
     return joined_ && outbox_.steps.size() < kMaxUnsavedSteps && unsaved_bytes_ < kMaxUnsavedBytes;
   }
@@ -105,8 +115,8 @@ class SessionImpl final : public Session {
     if (redo != nullptr) NJ_RETURN_IF_ERROR(CheckSameRows(redo->summary, summary));
     const StepHeader header{setup_.task, setup_.attempt, next_step(), outbox_.saved_steps,
                             redo != nullptr ? redo->summary : summary};
-    // A user's program may take many steps on one batch.
-    const bool works = setup_.job.custom_worker() && step.pushed();
+    // A user's program may take many steps on one batch, and a span's fast steps move no cursor.
+    const bool works = setup_.job.custom_worker() ? step.pushed() : summary.rows > 0;
     for (Bytes& frame : step.Build(header, clocks_)) {
       const auto bytes = static_cast<uint32_t>(frame.size());
       unsaved.bytes += bytes;

@@ -61,6 +61,11 @@ class Session : public Node {
   virtual Position position() const = 0;
   // The cursor and ticks that `step` must have because some shard has saved it, or else null.
   virtual const RedoStep* Redo(StepNumber step) const = 0;
+  // The input that a feed must read again at `position`, if any: that of `step`, or in a job with
+  // spans, a span that an earlier attempt began.
+  virtual std::optional<StepSummary> InputToRedo(StepNumber step, Position position) const = 0;
+  // How many rows of this attempt's first span the fast lane has before its first step.
+  virtual uint64_t resumed_span_rows() const = 0;
   // False while too much is unsaved.
   virtual bool CanCommit() const = 0;
   // Lets a step begin at the next split: see BeginsNextSplit.

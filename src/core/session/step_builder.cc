@@ -161,8 +161,8 @@ absl::Status StepBuilder::AddEmbeddings(const RoutedKeys& keys, std::span<const 
 
 // Leaves room for a section's header and padding, for a tick of every matrix, and for counters.
 absl::Status StepBuilder::CheckRoom(ShardId shard, size_t bytes) const {
-  const size_t room =
-      kMaxStepBytes - (ticked_.size() + 3) * sizeof(SectionHeader) - kMaxCountersBytes;
+  const size_t room = kMaxStepBytes - (ticked_.size() + 4) * sizeof(SectionHeader) -
+                      sizeof(Position) - kMaxCountersBytes;
   if (frames_[shard].size() + bytes <= room) return absl::OkStatus();
   return absl::InvalidArgumentError(
       absl::StrCat("a step may hold ", kMaxStepBytes >> 20, " MiB for each server"));
@@ -207,11 +207,11 @@ std::vector<Bytes> StepBuilder::Build(const StepHeader& header, std::span<const 
       std::memcpy(frame + StartOf(section, shard), &clocks[sections_[section]], sizeof(TaskClock));
     }
     if (!ascending) frames_[shard] = InMatrixOrder(shard);
-    // A step that has no room for its whole trailer carries only its counters.
-    const size_t trailer_bytes = 3 * sizeof(SectionHeader) + keyed_counters_.size() +
-                                 kept_[shard].size() + kMaxCountersBytes;
+    // A step that has no room for its whole trailer carries only its counters and its span.
+    const size_t trailer_bytes = 4 * sizeof(SectionHeader) + sizeof(Position) +
+                                 keyed_counters_.size() + kept_[shard].size() + kMaxCountersBytes;
     const bool fits = frames_[shard].size() + trailer_bytes <= kMaxStepBytes;
-    StepTrailer trailer{counters_};
+    StepTrailer trailer{.counters = counters_, .span_end = span_end_};
     if (fits && shard == kKeyedCounterKeeper) trailer.keyed_counters = keyed_counters_;
     if (fits && !kept_[shard].empty()) trailer.kept = kept_[shard];
     AppendTrailer(trailer, frames_[shard]);
@@ -243,6 +243,7 @@ Bytes StepBuilder::InMatrixOrder(ShardId shard) const {
 }
 
 void StepBuilder::Restart() {
+  span_end_.reset();
   pushed_ = false;
   frames_.resize(ShardMap(job_).shards());
   for (Bytes& frame : frames_) {

@@ -15,7 +15,8 @@ class StepBuilder {
                     Encoding encoding = Encoding::kFloat32);
   absl::Status Push(const RoutedKeys& keys, std::span<const int64_t> values);
   absl::Status Tick(MatrixId matrix);
-  // These three fill the step's trailer: see core/protocol/step_trailer.h.
+  // These four fill the step's trailer: see core/protocol/step_trailer.h.
+  void SetSpanEnd(Position end) { span_end_ = end; }
   void SetCounters(const StepCounters& counters) { counters_ = counters; }
   void AddKeyedCounters(ByteView serialized) { keyed_counters_ += serialized; }
   // `id` picks the shard, so that a record goes to the same one in every epoch and every attempt.
@@ -45,6 +46,7 @@ class StepBuilder {
   std::vector<size_t> section_starts_;  // [section][shard]
   std::vector<bool> ticked_;
   bool pushed_ = false;
+  std::optional<Position> span_end_;
   StepCounters counters_;
   std::string keyed_counters_;
   std::vector<std::string> kept_;  // By shard.

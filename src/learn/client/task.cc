@@ -266,6 +266,11 @@ void Task::CountLabels(const LabelSums& sums) {
   state_->labels = sums;
 }
 
+void Task::MarkFastStep(Position end) { state_->step.SetSpanEnd(end); }
+uint64_t Task::resumed_span_rows() const {
+  return state_->worker->Use(std::mem_fn(&Session::resumed_span_rows));
+}
+
 void Task::KeepSample(uint64_t id, std::string_view row) { state_->step.Keep(id, row); }
 float Task::bias_shift() const { return state_->bias_shift; }
 const std::string& Task::column_averages() const { return state_->column_averages; }

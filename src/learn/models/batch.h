@@ -1,6 +1,7 @@
 // One step's rows, in the form in which a model works on them. It knows nothing of the cluster.
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -27,6 +28,7 @@ struct KeyedValues {
   std::variant<std::span<float>, std::span<int64_t>> values;
   std::span<const uint32_t> counts = {};         // Of each key's occurrences: see Task::Route.
   std::optional<Precision> push_precision = {};  // If it is not `precision`.
+  bool slow = false;                             // In a job with two lanes, it travels once a span.
 };
 
 // Gets a column's number in Rows::columns, and the weight of its feature in each row.
@@ -56,6 +58,10 @@ class Batch {
   virtual std::optional<size_t> TokenPull() const { return std::nullopt; }
   // Replaces the parts' values with what to push, and returns the rows' summed loss.
   virtual double Learn(const StepContext& step) = 0;
+  // In place of Learn, for a span. The first does the same for some of the rows, and for the parts
+  // that are not slow. Once every row has had its turn, the second does it for the slow parts.
+  virtual double LearnRows(size_t /*first*/, size_t /*count*/) { std::terminate(); }
+  virtual void EndSpan() {}
   // After Learn: what to push in place of this matrix's only part, if it has fewer keys.
   virtual std::optional<KeyedValues> NarrowedPush(MatrixId /*matrix*/) { return std::nullopt; }
   // One for each row, of the model's ScoreType. Leaves the parts as they are.

@@ -60,4 +60,12 @@ uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {
   return static_cast<uint32_t>(std::min<StepNumber>(behind, staleness));
 }
 
+uint32_t StepsOfSpan(const pb::JobSpec& job, uint64_t job_rows) {
+  constexpr uint64_t kSpansToEitherEnd = 3;
+  const uint64_t all_rows = job.matrices().rbegin()->schedule().job_rows();  // An estimate.
+  const uint64_t left = std::max(all_rows, job_rows) - std::min(all_rows, job_rows);
+  const uint64_t steps = std::min(job_rows, left) / job.workers() / job.step_rows();
+  return std::clamp<uint64_t>(steps / kSpansToEitherEnd, 1, job.span_steps());
+}
+
 }  // namespace nightjar

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/time.h"
+#include "job/job.pb.h"
 #include "nightjar/client.h"
 
 namespace nightjar {
@@ -60,5 +61,9 @@ class Pacer {
 // How many empty steps would bring a task at `step` level with the mean, up to `staleness`. Steps
 // with rows cannot close such a gap, since they queue at the servers like everyone's.
 uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness);
+
+// How many fast steps a span should have once the job has trained `job_rows`. Spans are short at
+// the start, while every weight changes quickly, and at the end, so that the tasks finish together.
+uint32_t StepsOfSpan(const pb::JobSpec& job, uint64_t job_rows);
 
 }  // namespace nightjar

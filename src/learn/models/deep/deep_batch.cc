@@ -8,6 +8,20 @@
 
 namespace nightjar {
 
+namespace {
+
+// How often an id must occur in a span of these rows to take the fast lane: see
+// journal/two-lanes.md. Each fast step counts the id anew, so it must be one that the span admits
+// anyway.
+uint32_t FastLaneCount(const pb::JobSpec& job, size_t rows) {
+  constexpr uint32_t kRowsPerOccurrence = 1024;
+  if (job.span_steps() < 2) return UINT32_MAX;
+  return std::max({static_cast<uint32_t>(rows) / kRowsPerOccurrence,
+                   job.matrices(kEmbeddingMatrix).min_count(), 2U});
+}
+
+}  // namespace
+
 DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
     : job_(job),
       row_width_(job.matrices(kEmbeddingMatrix).width()),
@@ -37,13 +51,22 @@ void DeepBatch::Add(const Rows& rows) {
 }
 
 std::vector<KeyedValues> DeepBatch::Seal() {
-  features_.Seal();
+  features_.Seal(FastLaneCount(job_, targets_.size()));
+  FindConstantFeatures();
+  for (Learner& learner : learners_) learner.sums.clear();
   margins_.resize(targets_.size());
   residuals_.resize(targets_.size());
   PlainVector<float>& embeddings = values_[kEmbeddingMatrix];
   embeddings.resize(features_.keys().size() * row_width_);
-  std::vector<KeyedValues> parts{{kEmbeddingMatrix, Precision::kBfloat16, features_.keys(),
-                                  std::span(embeddings), features_.counts(), Precision::kInt8}};
+  std::vector<KeyedValues> parts;
+  const auto add_ids = [&](size_t first, size_t count, bool slow) {
+    parts.push_back({kEmbeddingMatrix, Precision::kBfloat16, features_.keys().subspan(first, count),
+                     std::span(embeddings).subspan(first * row_width_, count * row_width_),
+                     features_.counts().subspan(first, count), Precision::kInt8, slow});
+  };
+  const size_t frequent = features_.frequent();
+  add_ids(frequent, features_.keys().size() - frequent, /*slow=*/true);
+  if (job_.span_steps() > 1) add_ids(0, frequent, /*slow=*/false);
   for (int matrix = kFirstLayerMatrix; matrix < job_.matrices_size(); ++matrix) {
     // A step without rows pushes nothing, or the optimizer would take its zeros for a gradient.
     const size_t rows = targets_.size() > 0 ? job_.matrices(matrix).rows() : 0;
@@ -60,36 +83,39 @@ void DeepBatch::Load(DeepNetwork& network) {
   }
 }
 
-size_t DeepBatch::groups() const {
-  return PadTo(NetworkPass::kMostRows, targets_.size()) / NetworkPass::kMostRows;
+void DeepBatch::ShareRows(size_t first, size_t count,
+                          absl::FunctionRef<void(size_t, const EmbeddedRows&)> work) {
+  constexpr size_t kRows = NetworkPass::kMostRows;
+  crew_->Share(PadTo(kRows, count) / kRows, [&](size_t member, size_t part) {
+    EmbeddedRows group =
+        features_.OfRows(first + part * kRows, std::min(kRows, count - part * kRows));
+    group.width = row_width_ - 1;
+    group.values = values_[kEmbeddingMatrix].data();
+    work(member, group);
+  });
 }
 
-EmbeddedRows DeepBatch::Forward(NetworkPass& pass, size_t group) {
-  const size_t first = group * NetworkPass::kMostRows;
-  const std::span margins(&margins_[first],
-                          std::min(NetworkPass::kMostRows, targets_.size() - first));
-  EmbeddedRows embedded = features_.OfRows(first, margins.size());
-  embedded.width = row_width_ - 1;
-  embedded.values = values_[kEmbeddingMatrix].data();
-  GatherEmbeddings(embedded, pass.inputs(), margins.data());
+std::span<float> DeepBatch::Forward(NetworkPass& pass, const EmbeddedRows& group) {
+  const std::span margins(&margins_[group.first_row], group.rows);
+  GatherEmbeddings(group, pass.inputs(), margins.data());
   pass.Forward(margins);
-  return embedded;
+  return margins;
 }
 
 std::span<const float> DeepBatch::Score() {
   if (targets_.size() == 0) return {};
   Load(scoring_);
   while (scorers_.size() < crew_->size()) scorers_.emplace_back(scoring_);
-  crew_->Share(groups(), [this](size_t member, size_t group) { Forward(scorers_[member], group); });
+  ShareRows(0, targets_.size(),
+            [this](size_t member, const EmbeddedRows& group) { Forward(scorers_[member], group); });
   return margins_;
 }
 
-void DeepBatch::LearnGroup(Learner& learner, size_t group) {
-  if (!learner.pass.has_gradients()) learner.sums.assign(features_.repeated() * row_width_, 0.0F);
-  const EmbeddedRows embedded = Forward(learner.pass, group);
-  const size_t first = embedded.first_row;
-  const size_t rows = embedded.rows;
-  const std::span margins(&margins_[first], rows);
+void DeepBatch::LearnGroup(Learner& learner, const EmbeddedRows& group) {
+  learner.sums.resize(features_.repeated() * row_width_, 0.0F);
+  const size_t first = group.first_row;
+  const size_t rows = group.rows;
+  const std::span margins = Forward(learner.pass, group);
   const std::span residuals(&residuals_[first], rows);
   AddFloats({&day_levels_[first], rows}, margins.data());
   learner.targets.labels.assign(&targets_.labels[first], &targets_.labels[first] + rows);
@@ -101,35 +127,48 @@ void DeepBatch::LearnGroup(Learner& learner, size_t group) {
   const float unit = job_.series().weight_unit() > 0 ? job_.series().weight_unit() : 1;
   std::array<float, NetworkPass::kMostRows> slopes{};
   std::ranges::transform(residuals, slopes.begin(), [unit](float x) { return x / unit; });
-  ScatterSlopes(embedded, learner.pass.Backward({slopes.data(), rows}), slopes.data(),
+  ScatterSlopes(group, learner.pass.Backward({slopes.data(), rows}), slopes.data(),
                 features_.repeated(), learner.sums.data());
 }
 
-void DeepBatch::AddUp(size_t slice, size_t slices) {
-  for (int matrix = 0; matrix < job_.matrices_size(); ++matrix) {
-    const bool embeds = matrix == kEmbeddingMatrix;
-    const size_t rows = embeds ? features_.repeated() : job_.matrices(matrix).rows();
+void DeepBatch::AddUpLayers(size_t slice) {
+  for (int matrix = kFirstLayerMatrix; matrix < job_.matrices_size(); ++matrix) {
+    const size_t rows = job_.matrices(matrix).rows();
     const size_t width = job_.matrices(matrix).width();
-    const size_t begin = rows * slice / slices;
-    const size_t end = rows * (slice + 1) / slices;
-    const auto sums = std::span(values_[matrix]).subspan(begin * width, (end - begin) * width);
-    std::ranges::fill(sums, 0);
-    for (const Learner& learner : learners_) {
-      if (!learner.pass.has_gradients()) continue;
-      if (embeds)
-        AddFloats(std::span(learner.sums).subspan(begin * width, sums.size()), sums.data());
-      for (size_t row = begin; !embeds && row < end; ++row) {
-        AddFloats({learner.pass.gradients(matrix).row(row), width}, &values_[matrix][row * width]);
+    for (size_t row = rows * slice / slices(); row < rows * (slice + 1) / slices(); ++row) {
+      float* const sums = &values_[matrix][row * width];
+      std::fill_n(sums, width, 0.0F);
+      for (const Learner& learner : learners_) {
+        if (learner.pass.has_gradients())
+          AddFloats({learner.pass.gradients(matrix).row(row), width}, sums);
       }
     }
   }
 }
 
+void DeepBatch::AddUpIds(size_t slice, uint32_t first_id, uint32_t end_id) {
+  const auto start = [&](size_t i) {
+    return (first_id + (end_id - first_id) * i / slices()) * row_width_;
+  };
+  const auto of_slice = [&](PlainVector<float>& all) {
+    return std::span(all.data() + start(slice), all.data() + start(slice + 1));
+  };
+  const std::span sums = of_slice(values_[kEmbeddingMatrix]);
+  std::ranges::fill(sums, 0);
+  for (Learner& learner : learners_) {
+    if (learner.sums.empty()) continue;
+    AddFloats(of_slice(learner.sums), sums.data());
+    if (end_id <= features_.frequent()) std::ranges::fill(of_slice(learner.sums), 0);
+  }
+}
+
 // A value that all of tonight's rows have, such as the date, would take a share of the level, which
 // tomorrow's rows would then lack. So would the two weekdays of a night that spans midnight.
-void DeepBatch::HoldConstantFeatures() {
-  const auto hold = [&](uint32_t id) {
-    std::fill_n(&values_[kEmbeddingMatrix][id * row_width_], row_width_, 0.0F);
+void DeepBatch::FindConstantFeatures() {
+  held_ids_.clear();
+  if (targets_.size() == 0) return;
+  const auto hold = [this](uint32_t id) {
+    if (std::ranges::count(held_ids_, id) == 0) held_ids_.push_back(id);
   };
   for (int column = 0; column < job_.input().columns_size(); ++column) {
     const std::span<const uint32_t> ids = features_.ColumnIds(column);
@@ -145,21 +184,43 @@ void DeepBatch::HoldConstantFeatures() {
   }
 }
 
-double DeepBatch::Learn(const StepContext& /*step*/) {
-  double loss = 0;
-  if (targets_.size() > 0) {
-    Load(learning_);
-    while (learners_.size() < crew_->size()) learners_.push_back({NetworkPass(learning_)});
-    crew_->Share(groups(),
-                 [&](size_t member, size_t group) { LearnGroup(learners_[member], group); });
-    const size_t slices = 4 * crew_->size();
-    crew_->Share(slices, [&](size_t /*member*/, size_t slice) { AddUp(slice, slices); });
-    HoldConstantFeatures();
+void DeepBatch::HoldConstantFeatures(uint32_t first_id, uint32_t end_id) {
+  for (const uint32_t id : held_ids_) {
+    if (id < first_id || id >= end_id) continue;
+    std::fill_n(&values_[kEmbeddingMatrix][id * row_width_], row_width_, 0.0F);
   }
+}
+
+double DeepBatch::LearnRows(size_t first, size_t count) {
+  Load(learning_);
+  while (learners_.size() < crew_->size()) learners_.push_back({NetworkPass(learning_)});
+  ShareRows(first, count, [this](size_t member, const EmbeddedRows& group) {
+    LearnGroup(learners_[member], group);
+  });
+  crew_->Share(slices(), [this](size_t /*member*/, size_t slice) {
+    AddUpLayers(slice);
+    AddUpIds(slice, 0, features_.frequent());
+  });
+  HoldConstantFeatures(0, features_.frequent());
+  double loss = 0;
   for (Learner& learner : learners_) {
     loss += std::exchange(learner.loss, 0);
     learner.pass.ClearGradients();
   }
+  return loss;
+}
+
+void DeepBatch::EndSpan() {
+  crew_->Share(slices(), [this](size_t /*member*/, size_t slice) {
+    AddUpIds(slice, features_.frequent(), features_.repeated());
+  });
+  HoldConstantFeatures(features_.frequent(), UINT32_MAX);
+}
+
+double DeepBatch::Learn(const StepContext& /*step*/) {
+  if (targets_.size() == 0) return 0;
+  const double loss = LearnRows(0, targets_.size());
+  EndSpan();
   return loss;
 }
 

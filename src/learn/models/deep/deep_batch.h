@@ -18,6 +18,8 @@ class DeepBatch : public Batch {
   void Add(const Rows& rows) override;
   std::vector<KeyedValues> Seal() override;
   double Learn(const StepContext& step) override;
+  double LearnRows(size_t first, size_t count) override;
+  void EndSpan() override;
   std::span<const float> Score() override;
   std::span<const float> residuals() const override { return residuals_; }
 
@@ -25,20 +27,23 @@ class DeepBatch : public Batch {
   // What one member of the crew learns from the rows that it takes.
   struct Learner {
     NetworkPass pass;
-    PlainVector<float> sums;  // The gradients of the ids that repeat.
+    PlainVector<float> sums;  // The gradients of the ids that repeat. Empty until it takes rows.
     Targets targets;          // Of the rows at hand.
     double loss = 0;
   };
 
   void Load(DeepNetwork& network);
-  // The step's rows pass through the network in this many groups.
-  size_t groups() const;
-  // Sets the group's margins.
-  EmbeddedRows Forward(NetworkPass& pass, size_t group);
-  void LearnGroup(Learner& learner, size_t group);
-  // Writes the sum of the learners' gradients for one of `slices` equal parts of each matrix.
-  void AddUp(size_t slice, size_t slices);
-  void HoldConstantFeatures();
+  // Shares some rows out among the crew, in groups that suit a NetworkPass.
+  void ShareRows(size_t first, size_t count,
+                 absl::FunctionRef<void(size_t member, const EmbeddedRows&)> work);
+  std::span<float> Forward(NetworkPass& pass, const EmbeddedRows& group);
+  void LearnGroup(Learner& learner, const EmbeddedRows& group);
+  // These write the sums of the learners' gradients, for one of slices() equal parts.
+  void AddUpLayers(size_t slice);
+  void AddUpIds(size_t slice, uint32_t first_id, uint32_t end_id);
+  size_t slices() const { return 4 * crew_->size(); }
+  void FindConstantFeatures();
+  void HoldConstantFeatures(uint32_t first_id, uint32_t end_id);
 
   const pb::JobSpec& job_;
   size_t row_width_;  // In the embedding matrix.
@@ -58,6 +63,7 @@ class DeepBatch : public Batch {
   std::vector<float> residuals_;
   // By column: the key that every row has had, in all steps so far. Empty before the first.
   std::vector<std::optional<Key>> constants_;
+  std::vector<uint32_t> held_ids_;
 };
 
 }  // namespace nightjar

@@ -190,6 +190,44 @@ TEST_P(DeepBatchTest, GradientsHardlyDependOnTheThreadsOrTheMultiplier) {
   }
 }
 
+TEST_P(DeepBatchTest, TwoLanesTogetherPushWhatOneWould) {
+  std::map<std::pair<const void*, size_t>, double> missing;  // By row of the model, and place.
+  Pull();
+  const double loss = batch_.Learn({});
+  ForEachValue([&](std::vector<double>& row, size_t i, float value) {
+    missing[{&row, i}] += value;
+  });
+
+  job_.set_span_steps(3);
+  job_.mutable_matrices(kEmbeddingMatrix)
+      ->set_min_count(rows_.size() / 4);  // About half are frequent.
+  Crew crew(2);
+  batch_.UseCrew(crew);
+  std::vector<KeyedValues> slow, fast;
+  for (const KeyedValues& part : batch_.Hold(rows_)) (part.slow ? slow : fast).push_back(part);
+  ASSERT_FALSE(fast[0].keys.empty());
+  const auto push = [&] {
+    ForEachValue([&](std::vector<double>& row, size_t i, float value) {
+      missing[{&row, i}] -= value;
+    });
+  };
+  parts_ = slow;
+  Pull();
+  parts_ = fast;
+  double losses = 0;
+  for (const size_t third : {1, 2, 0}) {
+    Pull();
+    const size_t first = rows_.size() * third / 3;
+    losses += batch_.LearnRows(first, rows_.size() * (third + 1) / 3 - first);
+    push();
+  }
+  batch_.EndSpan();
+  parts_ = slow;
+  push();
+  EXPECT_NEAR(losses, loss, 1e-4 * loss);
+  for (const auto& [place, value] : missing) ASSERT_NEAR(value, 0, 1e-3);
+}
+
 TEST_P(DeepBatchTest, AStepWithoutRowsPushesNoGradient) {
   const std::vector<KeyedValues> parts = batch_.Hold({});
   EXPECT_EQ(batch_.Learn({}), 0);

@@ -24,7 +24,7 @@ void StepFeatures::Add(const Rows& rows) {
   rows_ += rows.size();
 }
 
-void StepFeatures::Seal() {
+void StepFeatures::Seal(uint32_t often) {
   ids_.resize((groups_.size() - 1) * column_step() + items_.size());
   found_.clear();
   found_marks_.clear();
@@ -42,11 +42,18 @@ void StepFeatures::Seal() {
   repeated_ = static_cast<uint32_t>(found_.size() - std::ranges::count(found_marks_, 1U));
   keys_.resize(found_.size());
   counts_.resize(found_.size());
-  for (uint32_t i = 0, next_repeated = 0; i < found_.size(); ++i) {
+  frequent_ =
+      std::ranges::count_if(found_marks_, [often](uint32_t count) { return count >= often; });
+  for (uint32_t i = 0, next_frequent = 0, next_repeated = frequent_, next_single = repeated_;
+       i < found_.size(); ++i) {
     const uint32_t repeats = found_marks_[i] > 1;
-    const uint32_t next_single = repeated_ + i - next_repeated;
-    const uint32_t id = next_single + repeats * (next_repeated - next_single);
-    next_repeated += repeats;
+    uint32_t id = next_single + repeats * (next_repeated - next_single);  // Without a branch.
+    if (found_marks_[i] >= often) {
+      id = next_frequent++;
+    } else {
+      next_repeated += repeats;
+      next_single += 1 - repeats;
+    }
     keys_[id] = KeyOfFeature(found_[i], 0);
     counts_[id] = std::exchange(found_marks_[i], id);
   }

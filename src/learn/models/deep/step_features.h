@@ -14,12 +14,14 @@ class StepFeatures {
 
   void Clear();
   void Add(const Rows& rows);
-  void Seal();
+  // An id is frequent if it occurs `often` times, which is at least twice.
+  void Seal(uint32_t often);
 
   // These two are by id. Columns that share a table each have an id of their own for a key.
   std::span<const Key> keys() const { return keys_; }
   std::span<const uint32_t> counts() const { return counts_; }
-  // The ids below this occur more than once.
+  // The ids below these are frequent, and occur more than once.
+  uint32_t frequent() const { return frequent_; }
   uint32_t repeated() const { return repeated_; }
   std::span<const uint32_t> ColumnIds(size_t column) const {
     return std::span(ids_).subspan(column * column_step(), rows_);
@@ -50,6 +52,7 @@ class StepFeatures {
   PlainVector<uint32_t> ids_;  // Of each group's features, a column_step() apart.
   PlainVector<Key> keys_;
   PlainVector<uint32_t> counts_;
+  uint32_t frequent_ = 0;
   uint32_t repeated_ = 0;
 };
 

@@ -1,0 +1,207 @@
+#include "learn/train/trader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/time_spent.h"
+#include "core/protocol/span.h"
+#include "core/table/row_block.h"
+#include "data/input/read/level_sample.h"
+#include "learn/client/label_sums.h"
+#include "learn/models/model_kind.h"
+
+namespace nightjar {
+namespace {
+
+Time AwaitReply(Pulled& pulled) {
+  const Spending waiting(Activity::kAwaitingRead);
+  pulled.Wait();
+  return Time::clock::now();
+}
+
+}  // namespace
+
+Time Exchange::Receive(Pulled pulled) const {
+  const Time received = AwaitReply(pulled);
+  for (size_t i = 0; i < parts.size(); ++i) {
+    std::visit([&](auto values) { pulled.Get(i, values); }, parts[i].values);
+  }
+  return received;
+}
+
+void Trader::Rejoin(Lot& empty) {
+  Pull(*empty.batch, empty.fast);
+  const uint32_t behind = Behind();
+  if (behind > 0) spdlog::info("this attempt starts behind the others, and skips {} steps", behind);
+  Skip(behind);
+}
+
+void Trader::TradeStep(Lot& lot) {
+  const Spending computing(Activity::kComputing);
+  AwaitTurn();
+  lot.received = Pull(*lot.batch, lot.fast);
+  lot.summary.loss = lot.batch->Learn({task_.id(), task_.step(), task_.pace().job_rows});
+  Push(*lot.batch, lot.fast, lot.summary.loss);
+  lot.pushed = Time::clock::now();
+  task_.CountLabels(lot.labels);
+  KeepSample(lot);
+  Commit(lot.summary);
+}
+
+// The slow lane's pull and push take long, so no turn is held during them.
+void Trader::TradeSpan(Lot& lot) {
+  const Spending computing(Activity::kComputing);
+  const uint32_t rows = lot.summary.rows;
+  const auto resumed = static_cast<uint32_t>(std::exchange(resumed_rows_, 0));
+  Pull(*lot.batch, lot.slow);
+  for (uint32_t done = resumed, count = 0;; done += count) {
+    RedoEmptySteps();
+    const std::optional<Redo> redo = task_.redo(task_.step());
+    const uint32_t left = rows - std::min(rows, done);
+    const size_t steps_left = std::max<size_t>((left + pacer_.quota() - 1) / pacer_.quota(), 1);
+    count = redo ? redo->summary.rows : left / steps_left;
+    if (done + count > rows || (count == 0 && left > 0)) {
+      task_.Fail("a span has other rows than when it was first read: the input has changed");
+    }
+    if (count == 0) break;
+    TradeFastStep(lot, done, count);
+  }
+  RelearnForSlowLane(lot, resumed);
+  lot.batch->EndSpan();
+  Push(*lot.batch, lot.slow, 0);
+  TickAll();
+  task_.CountLabels({.skipped_clicks = lot.labels.skipped_clicks});
+  KeepSample(lot);
+  Commit({.cursor = lot.summary.cursor, .skipped = lot.summary.skipped});
+}
+
+void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows) {
+  const Time began = Time::clock::now();
+  AwaitTurn();
+  const Time received = Pull(*lot.batch, lot.fast);
+  const double loss = lot.batch->LearnRows(first_row, rows);
+  Push(*lot.batch, lot.fast, loss);
+  const Time pushed = Time::clock::now();
+
+  const auto labels = lot.targets.labels.begin() + first_row;
+  const auto weights = lot.targets.weights.begin() + first_row;
+  step_targets_.labels.assign(labels, labels + rows);
+  step_targets_.weights.assign(weights, weights + rows);
+  LabelSums sums;
+  AddLabels(step_targets_, sums);
+  task_.CountLabels(sums);
+  const Cursor span = lot.summary.cursor;
+  task_.MarkFastStep(span.end);
+  Commit({.cursor = {span.begin, span.begin}, .rows = rows, .loss = loss});
+
+  const Time done = Time::clock::now();
+  pacer_.Observe({rows, done - std::exchange(last_fast_step_, done),
+                  (received - began) + (done - pushed), done - received},
+                 task_.pace());
+}
+
+// An earlier attempt gave the fast lane the span's first rows, and their slow gradients died with
+// it.
+void Trader::RelearnForSlowLane(Lot& lot, uint32_t rows) {
+  if (rows > 0) spdlog::info("this attempt relearns {} rows for the slow lane", rows);
+  for (uint32_t first = 0; first < rows; first += job_.step_rows()) {
+    Pull(*lot.batch, lot.fast);
+    lot.batch->LearnRows(first, std::min(job_.step_rows(), rows - first));
+    if (!task_.redo(task_.step())) Skip(Behind());
+  }
+}
+
+void Trader::RedoEmptySteps() {
+  for (;; Skip(1)) {
+    const std::optional<Redo> redo = task_.redo(task_.step());
+    if (!redo || redo->summary.rows > 0 || MovesCursor(redo->summary)) return;
+  }
+}
+
+void Trader::AwaitTurn() {
+  if (job_.rows_in_flight() == 0 || task_.redo(task_.step())) return;
+  const Spending waiting(Activity::kAwaitingTurn);
+  task_.AwaitTurn();
+}
+
+// Returns when the reply came.
+Time Trader::Pull(const Batch& batch, const Exchange& exchange) {
+  PullOptions options;
+  std::vector<KeySet> keys = exchange.keys;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const KeyedValues& part = exchange.parts[i];
+    options.precisions.push_back(part.precision);
+    const size_t count = batch.TokenPull().value_or(part.keys.size());
+    if (count < part.keys.size()) keys[i] = task_.Route(part.matrix, part.keys.first(count));
+  }
+  Pulled pulled = task_.Pull(keys, options);
+  return batch.TokenPull() ? AwaitReply(pulled) : exchange.Receive(std::move(pulled));
+}
+
+void Trader::Push(Batch& batch, const Exchange& exchange, double loss) {
+  FailIfOverflowed(exchange, loss);
+  for (size_t i = 0; i < exchange.parts.size(); ++i) {
+    const KeyedValues& part = exchange.parts[i];
+    if (const std::optional<KeyedValues> fewer = batch.NarrowedPush(part.matrix)) {
+      task_.Push(task_.Route(part.matrix, fewer->keys), std::get<std::span<float>>(fewer->values),
+                 part.precision);
+    } else if (const auto* gradients = std::get_if<std::span<float>>(&part.values)) {
+      task_.Push(exchange.keys[i], *gradients, part.push_precision.value_or(part.precision));
+    } else {
+      task_.Push(exchange.keys[i], std::get<std::span<int64_t>>(part.values));
+    }
+  }
+}
+
+// Only a network's layers can multiply finite weights up to infinity. A new attempt would read the
+// same weights, so the job must fail.
+void Trader::FailIfOverflowed(const Exchange& exchange, double loss) const {
+  if (!KindOf(job_.model()).traits().has_network) return;
+  std::string names;
+  for (const KeyedValues& part : exchange.parts) {
+    if (AllValues(std::get<std::span<float>>(part.values))) continue;
+    names += names.empty() ? ". The gradient is not finite in '" : ", '";
+    names += task_.job().matrices[part.matrix].name + "'";
+  }
+  if (names.empty() && std::isfinite(loss)) return;
+  task_.Fail("training diverged: give a lower --learning-rate" + names);
+}
+
+void Trader::KeepSample(const Lot& lot) {
+  KeepDrawn(job_.input(), lot.batch->residuals(), lot.sample.view(),
+            std::bind_front(&Batch::AddOwnGradients, lot.batch.get()),
+            [this](uint64_t id, ByteView row) { task_.KeepSample(id, row); });
+}
+
+void Trader::Commit(const StepSummary& summary) {
+  const uint32_t skipped = MustSkip() ? Behind() : 0;
+  const Spending saving(Activity::kAwaitingSave);
+  task_.Commit(summary);
+  if (skipped > 0 && !std::exchange(has_lagged_, true)) {
+    spdlog::info("this task lags the others, and skips {} steps", skipped);
+  }
+  Skip(skipped);
+}
+
+uint32_t Trader::Behind() const {
+  return StepsBehind(task_.step(), task_.pace(), task_.job().staleness);
+}
+
+// If every task skipped sooner, all clocks would speed up, and the bound would cover less time. A
+// slow one must, or the others would reach the bound during its next step.
+bool Trader::MustSkip() const {
+  return (pacer_.slow() || Behind() == task_.job().staleness) && !task_.redo(task_.step() + 1);
+}
+
+void Trader::TickAll() {
+  for (MatrixId matrix = 0; matrix < task_.job().matrices.size(); ++matrix) task_.Tick(matrix);
+}
+
+// Skipped steps tick what an empty batch does, which is how a later attempt would redo them.
+void Trader::Skip(uint32_t steps) {
+  for (; steps > 0; --steps) {
+    TickAll();
+    task_.Commit({.cursor = {task_.position(), task_.position()}});
+  }
+}
+
+}  // namespace nightjar

@@ -1,0 +1,70 @@
+// Trades a task's batches with the servers: pulls their weights, and pushes what they learn.
+#pragma once
+
+#include "base/bytes.h"
+#include "learn/models/batch.h"
+#include "learn/models/targets.h"
+#include "learn/train/pacer.h"
+
+namespace nightjar {
+
+// Parts of a batch that are pulled together, and pushed together.
+struct Exchange {
+  std::vector<KeyedValues> parts;
+  std::vector<KeySet> keys;  // One for each part.
+
+  // Waits for the values, and returns when they came.
+  Time Receive(Pulled pulled) const;
+};
+
+// A batch on its way from the input to its push. It is one step, or with two lanes a span of them.
+struct Lot {
+  std::unique_ptr<Batch> batch;
+  StepSummary summary;
+  LabelSums labels;
+  Targets targets;  // Only of a span.
+  Bytes sample;
+  Exchange fast;  // Everything, unless the lot is a span.
+  Exchange slow;
+  Time received;
+  Time pushed;
+};
+
+class Trader {
+ public:
+  Trader(Task& task, const pb::JobSpec& job, Pacer& pacer)
+      : task_(task), job_(job), pacer_(pacer) {}
+
+  // Brings a new attempt level with the other tasks. `empty` has no rows.
+  void Rejoin(Lot& empty);
+  void TradeStep(Lot& lot);
+  // See core/protocol/span.h. It also shows each fast step to the pacer.
+  void TradeSpan(Lot& lot);
+  // In a job with spans, the feed leaves these to the trader.
+  void RedoEmptySteps();
+
+ private:
+  void AwaitTurn();
+  Time Pull(const Batch& batch, const Exchange& exchange);
+  void Push(Batch& batch, const Exchange& exchange, double loss);
+  void FailIfOverflowed(const Exchange& exchange, double loss) const;
+  void KeepSample(const Lot& lot);
+  void Commit(const StepSummary& summary);
+  void TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows);
+  void RelearnForSlowLane(Lot& lot, uint32_t rows);
+
+  uint32_t Behind() const;
+  bool MustSkip() const;
+  void TickAll();
+  void Skip(uint32_t steps);
+
+  Task& task_;
+  const pb::JobSpec& job_;
+  Pacer& pacer_;
+  uint64_t resumed_rows_ = task_.resumed_span_rows();  // Until the first span takes them.
+  Time last_fast_step_ = Time::clock::now();
+  Rows step_targets_;
+  bool has_lagged_ = false;  // Only the first time is logged.
+};
+
+}  // namespace nightjar
