@@ -53,7 +53,6 @@ void DeepBatch::Add(const Rows& rows) {
 std::vector<KeyedValues> DeepBatch::Seal() {
   features_.Seal(FastLaneCount(job_, targets_.size()));
   FindConstantFeatures();
-  for (Learner& learner : learners_) learner.sums.clear();
   margins_.resize(targets_.size());
   residuals_.resize(targets_.size());
   PlainVector<float>& embeddings = values_[kEmbeddingMatrix];
@@ -215,6 +214,7 @@ void DeepBatch::EndSpan() {
     AddUpIds(slice, features_.frequent(), features_.repeated());
   });
   HoldConstantFeatures(features_.frequent(), UINT32_MAX);
+  for (Learner& learner : learners_) learner.sums.clear();
 }
 
 double DeepBatch::Learn(const StepContext& /*step*/) {
