@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cli/submit/network_steps.h"
 #include "core/protocol/data_frames.h"
 #include "core/table/matrix_spec.h"
 #include "job/shape.h"
+#include "learn/models/deep/kind.h"
 #include "learn/models/inherited_matrices.h"
 #include "learn/models/model_kind.h"
 #include "learn/models/table_sizing.h"
@@ -64,29 +66,10 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   return absl::OkStatus();
 }
 
-// A step carries the whole network both ways, so a small one is mostly overhead. Few large steps
-// are in flight therefore, and more only once each has `kEfficientRows`.
-uint32_t NetworkStepRows(uint64_t rows_in_flight, uint64_t workers) {
-  constexpr uint64_t kLeastRows = 256;
-  constexpr uint64_t kRowsWorthATurn = 1024;
-  constexpr uint64_t kUsualTurns = 4;
-  constexpr uint64_t kEfficientRows = 4096;
-  constexpr uint64_t kMostRows = 32768;
-  const uint64_t turns = std::max(std::min(rows_in_flight / kRowsWorthATurn, kUsualTurns),
-                                  rows_in_flight / kEfficientRows);
-  const uint64_t rows =
-      rows_in_flight / std::clamp<uint64_t>(turns, 1, std::max(workers, kUsualTurns));
-  return static_cast<uint32_t>(std::clamp(rows, kLeastRows, kMostRows));
-}
-
-uint64_t UsefulWorkers(const InputSurvey& input, const ModelTraits& traits, uint32_t epochs) {
+uint64_t UsefulWorkers(const InputSurvey& input, uint32_t epochs) {
   const bool ratings = input.spec.format() == pb::InputSpec::RATINGS;
   const uint64_t rows = input.estimated_rows * epochs;
-  uint64_t workers = rows / (ratings ? kRatingsWorthAWorker : kRowsWorthAWorker);
-  if (traits.has_network) {  // Others would only wait for a turn.
-    const uint64_t trip_rows = rows / traits.round_trips;
-    workers = std::min(workers, 2 + trip_rows / NetworkStepRows(trip_rows, workers));
-  }
+  const uint64_t workers = rows / (ratings ? kRatingsWorthAWorker : kRowsWorthAWorker);
   const bool archives = std::ranges::all_of(
       input.texts, [](const FileText& text) { return text.storage == FileText::kCompressed; });
   return archives ? std::min<uint64_t>(workers, input.files.size()) : workers;
@@ -99,16 +82,6 @@ uint32_t WorkerCores(const Capacity& capacity) {
   return std::max(1U, cores - cores / (local ? 4 : 12));
 }
 
-// Each thread sums a gradient of its own for the whole network, which few rows do not pay for.
-uint32_t ChooseThreads(const JobOptions& options, const Capacity& capacity,
-                       const pb::JobSpec& job) {
-  constexpr uint32_t kRowsWorthAThread = 768;
-  if (job.model() != pb::JobSpec::DEEP) return 1;
-  const uint32_t useful =
-      std::min(WorkerCores(capacity) / job.workers(), job.step_rows() / kRowsWorthAThread);
-  return options.threads.value_or(std::max(useful, 1U));
-}
-
 absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
                          const Capacity& capacity, pb::JobSpec& job) {
   const bool local = capacity.server_machines == 0;
@@ -117,7 +90,8 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
 
   // Servers beyond a few only add frames, unless they bring cores of their own.
   const uint32_t room = local ? capacity.cores / 4 : capacity.server_machines;
-  uint32_t servers = std::max(std::min(job.workers() / 3, room), kDefaultReplicas);
+  const uint32_t workers_of_server = NetworkSteps::HasThreads(job) ? 1 : 3;
+  uint32_t servers = std::max(std::min(job.workers() / workers_of_server, room), kDefaultReplicas);
   if (!local) servers = std::min(servers, std::max(room, 2U));
   job.set_servers(options.servers.value_or(std::max(servers, options.replicas.value_or(0))));
   job.set_replicas(options.replicas.value_or(std::min(kDefaultReplicas, job.servers())));
@@ -139,8 +113,6 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
 uint32_t DefaultStepRows(const pb::JobSpec& job, const InputSurvey& input, const Capacity& capacity,
                          uint64_t rows_in_flight) {
   if (HasOwnLoop(job.model())) return kCustomStepRows;
-  if (KindOf(job.model()).traits().has_network)
-    return NetworkStepRows(rows_in_flight, job.workers());
   constexpr uint64_t kFewestTurns = 10;
   constexpr uint64_t kFewestSteps = 12;
   // A worker holds a turn for about two fifths of its time on a core.
@@ -215,6 +187,26 @@ void ChooseSpans(const JobOptions& options, const InputSurvey& input, pb::JobSpe
   }
 }
 
+absl::Status ChooseShapeAndSteps(const JobOptions& options, const ModelRequest& request,
+                                 const Capacity& capacity, pb::JobSpec& job) {
+  const uint64_t useful = UsefulWorkers(request.input, job.epochs());
+  job.set_threads(1);
+  if (!KindOf(job.model()).traits().has_network) {
+    NJ_RETURN_IF_ERROR(ChooseShape(options, useful, capacity, job));
+    ChooseSteps(options, request.input, capacity, job);
+    return absl::OkStatus();
+  }
+  const NetworkSteps steps(NetworkRowsInFlight(request, job), WorkerCores(capacity));
+  NJ_RETURN_IF_ERROR(
+      ChooseShape(options, std::min(useful, steps.UsefulWorkers(job)), capacity, job));
+  job.set_staleness(options.staleness.value_or(kDefaultStaleness));
+  job.set_step_rows(options.step_rows.value_or(steps.StepRows(job)));
+  steps.SetWindowAndTurns(job);
+  if (NetworkSteps::HasThreads(job)) job.set_threads(options.threads.value_or(steps.Threads(job)));
+  ChooseSpans(options, request.input, job);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
@@ -228,16 +220,12 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   const ModelKind& kind = KindOf(options.model);
   job.set_epochs(
       options.epochs.value_or(kind.DefaultEpochs(input.estimated_rows, job.series().rows())));
-  NJ_RETURN_IF_ERROR(
-      ChooseShape(options, UsefulWorkers(input, kind.traits(), job.epochs()), capacity, job));
-  ChooseSteps(options, input, capacity, job);
-  job.set_threads(ChooseThreads(options, capacity, job));
-  if (job.epochs() == 0 || job.step_rows() == 0) {
+  const ModelRequest request{options, input, capacity.memory_bytes, previous};
+  if (job.epochs() == 0 || options.step_rows == 0) {
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");
   }
-  ChooseSpans(options, input, job);
+  NJ_RETURN_IF_ERROR(ChooseShapeAndSteps(options, request, capacity, job));
   job.clear_matrices();
-  const ModelRequest request{options, input, capacity.memory_bytes, previous};
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));
   if (kind.traits().hashes_features) RenewTable(request, job);
   SettleAges(request, job);

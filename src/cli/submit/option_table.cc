@@ -223,8 +223,8 @@ std::vector<OptionInfo> MakeTable() {
        "Calibrate to the whole night, or to its latest rows: night or latest (night; for deep, "
        "only if the rows have a time of day)",
        kValue, SetLevel},
-      {"Learning", "optimizer", "NAME", "deep: the network's rule, shampoo or adam", kValue,
-       SetOptimizer},
+      {"Learning", "optimizer", "NAME", "deep: the network's rule, shampoo (the default) or adam",
+       kValue, SetOptimizer},
       {"Learning", "learning-rate", "X", "AdaGrad's rate; deep: the network's", kValue,
        Real(&O::learning_rate, kLeastLearningRate)},
       {"Learning", "l1", "X", "L1 penalty; makes the model smaller", kValue, Real(&O::l1, 0)},

@@ -8,8 +8,10 @@ namespace {
 // Measured in journal/dense-tables.md.
 constexpr float kRidge = 1e-2F;
 constexpr uint64_t kMostWindowsBetweenRoots = 64;
-constexpr double kStatisticsKept = 0.5;  // Each time that their roots are taken.
-constexpr double kSizeKept = 0.9;        // With each window.
+constexpr double kStatisticsKept = 0.5;     // Each time that their roots are taken.
+constexpr double kSizeKept = 0.9;           // With each window.
+constexpr uint64_t kEarlyWindows = 32;      // Each of these adds to the statistics,
+constexpr uint64_t kWindowsForASample = 3;  // and then one in so many.
 
 }  // namespace
 
@@ -62,9 +64,11 @@ void Shampoo::Whiten(Block& block, double steps, float* sums) {
   block.steps = kSizeKept * block.steps + steps;
   const double usual_norm = std::sqrt(block.squares / block.steps * steps);
   gradient_.Scale(1 / usual_norm);  // So that no product overflows.
-  Transpose(gradient_, other_);
-  AddProduct(gradient_, other_, block.statistics.left);
-  AddProduct(other_, gradient_, block.statistics.right);
+  if (windows_ < kEarlyWindows || windows_ % kWindowsForASample == 0) {
+    Transpose(gradient_, other_);
+    AddProduct(gradient_, other_, block.statistics.left);
+    AddProduct(other_, gradient_, block.statistics.right);
+  }
   if (block.roots.left.rows() == 0) return;
 
   SetToProduct(block.roots.left, gradient_, other_);

@@ -146,10 +146,10 @@ pb::RateSchedule LinearSchedule(const ModelRequest& request, const pb::JobSpec& 
   const uint64_t rows = request.input.estimated_rows * job.epochs();
   pb::RateSchedule schedule;
   schedule.set_job_rows(rows);
-  // A fresh Adam moves every weight by the whole rate, which a small night would not make up for.
+  // A fresh Adam moves every weight by the whole rate, whatever its gradient.
   constexpr uint64_t kWindowsOfWarmUp = 30;
   const uint64_t window = std::max<uint64_t>(job.window_rows(), job.step_rows());
-  schedule.set_rising_rows(std::max(rows / 100, request.previous ? kWindowsOfWarmUp * window : 0));
+  schedule.set_rising_rows(std::max(rows / 100, kWindowsOfWarmUp * window));
   schedule.set_falling_rows(rows);
   return schedule;
 }

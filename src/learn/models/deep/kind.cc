@@ -164,7 +164,7 @@ class Deep : public ModelKind {
     return {.score = ScoreType::kLogOdds,
             .has_day_levels = true,
             .has_network = true,
-            .round_trips = 1000};
+            .round_trips = 300};
   }
 
   absl::Status CheckFormat(pb::InputSpec::Format format) const override {
@@ -217,14 +217,44 @@ class Deep : public ModelKind {
   }
 };
 
+// The constants from here on are measured in journal/dense-tables.md.
+bool UsesShampoo(const ModelRequest& request) {
+  if (request.options.optimizer) return *request.options.optimizer == pb::MatrixSpec::SHAMPOO;
+  return request.previous == nullptr ||
+         std::ranges::count(request.previous->matrices(), pb::MatrixSpec::WINDOW_ADAM,
+                            &pb::MatrixSpec::rule) == 0;
+}
+
+// A network that has learnt many rows needs only this share of the rate and of the round trips.
+double LeftToLearn(const ModelRequest& request, const pb::JobSpec& job) {
+  const auto rows = static_cast<double>(request.input.estimated_rows + 1);
+  return std::max(rows / (rows + static_cast<double>(job.series().rows())), 1.0 / 3);
+}
+
 }  // namespace
 
 void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job,
                        pb::MatrixSpec& matrix) {
-  matrix.set_rule(request.options.optimizer.value_or(pb::MatrixSpec::WINDOW_ADAM));
-  matrix.set_learning_rate(request.options.learning_rate.value_or(0.0015F));
+  const bool shampoo = UsesShampoo(request);
+  matrix.set_rule(shampoo ? pb::MatrixSpec::SHAMPOO : pb::MatrixSpec::WINDOW_ADAM);
+  matrix.set_learning_rate(request.options.learning_rate.value_or(shampoo ? 0.0035F : 0.002F));
   matrix.set_beta(1e-6F);
-  *matrix.mutable_schedule() = LinearSchedule(request, job);
+  // Longer slopes lower tonight's rate, and leave the setting that the next night inherits.
+  pb::RateSchedule& schedule = *matrix.mutable_schedule() = LinearSchedule(request, job);
+  const auto stretched = [&](uint64_t rows) {
+    return static_cast<uint64_t>(static_cast<double>(rows) / LeftToLearn(request, job));
+  };
+  schedule.set_rising_rows(stretched(schedule.rising_rows()));
+  schedule.set_falling_rows(stretched(schedule.falling_rows()));
+}
+
+// The more rows, the finer the effects that there are to learn, and the more updates those take.
+uint64_t NetworkRowsInFlight(const ModelRequest& request, const pb::JobSpec& job) {
+  constexpr double kRowsOfFewestTrips = 4e6;
+  const auto rows = static_cast<double>(request.input.estimated_rows * job.epochs());
+  const double growth = std::cbrt(rows / kRowsOfFewestTrips) * LeftToLearn(request, job);
+  const double fewest = DeepKind().traits().round_trips * (UsesShampoo(request) ? 1 : 2);
+  return static_cast<uint64_t>(rows / fewest / std::max(growth, 1.0));
 }
 
 const ModelKind& DeepKind() {

@@ -10,4 +10,7 @@ const ModelKind& DeepKind();
 // The rule, the rate and its schedule, for a layer or a PyTorch module's parameter.
 void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job, pb::MatrixSpec& matrix);
 
+// How many rows may be between a read of the network and the update that they make.
+uint64_t NetworkRowsInFlight(const ModelRequest& request, const pb::JobSpec& job);
+
 }  // namespace nightjar
