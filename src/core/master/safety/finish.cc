@@ -207,6 +207,7 @@ void Finish::Publish() {
   results.set_eval(saved.eval());
   results.set_settlement(saved.settlement());
   *results.mutable_status() = DescribeJob(saved);
+  *results.mutable_status()->mutable_stage_times() = cluster_.observed.stage_times;
   host_.Publish(results, [this](const absl::Status& status) { state_.FinishPublishing(status); });
 }
 
