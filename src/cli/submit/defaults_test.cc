@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "core/table/matrix_spec.h"
+#include "job/shape.h"
+
 namespace nightjar {
 namespace {
 
@@ -52,6 +55,22 @@ TEST(CompleteJob, TasksTakeNoTurnsWhereTheBoundIsTighter) {
   const pb::JobSpec job = *Complete({.workers = 8}, 12'000'000'000);
   EXPECT_EQ(job.rows_in_flight(), 0);
   EXPECT_EQ(job.window_rows(), 8 * job.step_rows());
+}
+
+TEST(CompleteJob, ANetworkHasTwoWindowsInFlightAndMoreRoundTripsAsItsJobGrows) {
+  const JobOptions deep{.model = pb::JobSpec::DEEP};
+  EXPECT_EQ(Complete(deep, 8000)->step_rows(), 256);
+  const pb::JobSpec small = *Complete(deep, 3'000'000);
+  EXPECT_EQ(small.step_rows(), 5000);
+  EXPECT_EQ(small.rows_in_flight(), 10'000);
+  EXPECT_EQ(StepsInDenseWindow(ShapeOf(small)), 1);
+
+  const Capacity cluster{800, uint64_t{3} << 40, /*server_machines=*/100, /*worker_cores=*/800};
+  const pb::JobSpec night = *Complete(deep, 12'000'000'000, cluster);
+  EXPECT_EQ(night.workers(), 92);
+  EXPECT_EQ(night.threads(), 8);
+  EXPECT_EQ(12'000'000'000 / night.rows_in_flight(), 4326);
+  EXPECT_EQ(2 * StepsInDenseWindow(ShapeOf(night)) * night.step_rows(), night.rows_in_flight());
 }
 
 pb::JobSpec Factorize(JobOptions options, uint64_t ratings) {

@@ -43,8 +43,9 @@ void NetworkSteps::SetWindowAndTurns(pb::JobSpec& job) const {
 // Each thread sums a gradient of its own for the whole network, which few rows do not pay for.
 uint32_t NetworkSteps::Threads(const pb::JobSpec& job) const {
   constexpr uint32_t kRowsWorthAThread = 768;
-  return std::clamp(std::min(cores_ / job.workers(), job.step_rows() / kRowsWorthAThread), 1U,
-                    kMostThreadsInStep);
+  return std::clamp(
+      std::min((cores_ + job.workers() / 2) / job.workers(), job.step_rows() / kRowsWorthAThread),
+      1U, kMostThreadsInStep);
 }
 
 }  // namespace nightjar

@@ -225,7 +225,8 @@ bool UsesShampoo(const ModelRequest& request) {
                             &pb::MatrixSpec::rule) == 0;
 }
 
-// A network that has learnt many rows needs only this share of the rate and of the round trips.
+// A network that has learnt many rows needs only this share of the round trips, and its root of the
+// rate.
 double LeftToLearn(const ModelRequest& request, const pb::JobSpec& job) {
   const auto rows = static_cast<double>(request.input.estimated_rows + 1);
   return std::max(rows / (rows + static_cast<double>(job.series().rows())), 1.0 / 3);
@@ -242,7 +243,7 @@ void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job,
   // Longer slopes lower tonight's rate, and leave the setting that the next night inherits.
   pb::RateSchedule& schedule = *matrix.mutable_schedule() = LinearSchedule(request, job);
   const auto stretched = [&](uint64_t rows) {
-    return static_cast<uint64_t>(static_cast<double>(rows) / LeftToLearn(request, job));
+    return static_cast<uint64_t>(static_cast<double>(rows) / std::sqrt(LeftToLearn(request, job)));
   };
   schedule.set_rising_rows(stretched(schedule.rising_rows()));
   schedule.set_falling_rows(stretched(schedule.falling_rows()));
