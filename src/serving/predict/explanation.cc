@@ -10,14 +10,6 @@
 namespace nightjar {
 namespace {
 
-// The inverse of Mix64.
-constexpr uint64_t Unmix64(uint64_t x) {
-  x = (x ^ x >> 31 ^ x >> 62) * 0x319642b2d24d8ec3;
-  x = (x ^ x >> 27 ^ x >> 54) * 0x96de1b173f119089;
-  return x ^ x >> 30 ^ x >> 60;
-}
-static_assert(Unmix64(Mix64(UINT64_MAX - 7)) == UINT64_MAX - 7);
-
 // Each item of a list has a line, and so has their number. A cross of lists has one for all items.
 void AddColumns(const pb::InputSpec& spec, std::span<const ColumnEncoder> encoders,
                 absl::FunctionRef<std::string_view(size_t)> text_of, const Effects& effects,

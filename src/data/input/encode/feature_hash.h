@@ -16,6 +16,14 @@ namespace nightjar {
 // A bijection of `word`, so two values of one column that fit in 8 bytes never collide.
 constexpr Feature HashWord(uint64_t seed, uint64_t word) { return Mix64(seed ^ word); }
 
+// The inverse of Mix64.
+constexpr uint64_t Unmix64(uint64_t x) {
+  x = (x ^ x >> 31 ^ x >> 62) * 0x319642b2d24d8ec3;
+  x = (x ^ x >> 27 ^ x >> 54) * 0x96de1b173f119089;
+  return x ^ x >> 30 ^ x >> 60;
+}
+static_assert(Unmix64(Mix64(UINT64_MAX - 7)) == UINT64_MAX - 7);
+
 // Folds in the text 8 bytes at a time, padded with zeros. Empty text is one word of zeros.
 inline Feature HashText(uint64_t seed, std::string_view text) {
   uint64_t word = 0;

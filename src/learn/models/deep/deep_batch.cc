@@ -28,6 +28,7 @@ DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
       learning_(job, DeepNetwork::Use::kLearning, multiplier),
       scoring_(job, DeepNetwork::Use::kScoring),
       features_(job.input()),
+      smoother_(job.input(), row_width_),
       values_(job.matrices_size()) {
   for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
     const pb::MatrixSpec& layer = job.matrices(matrix);
@@ -51,7 +52,8 @@ void DeepBatch::Add(const Rows& rows) {
 }
 
 std::vector<KeyedValues> DeepBatch::Seal() {
-  features_.Seal(FastLaneCount(job_, targets_.size()));
+  features_.Seal(FastLaneCount(job_, targets_.size()), FastLaneCount(job_, 0));
+  smoother_.Find(features_);
   FindConstantFeatures();
   margins_.resize(targets_.size());
   residuals_.resize(targets_.size());
@@ -200,6 +202,7 @@ double DeepBatch::LearnRows(size_t first, size_t count) {
     AddUpLayers(slice);
     AddUpIds(slice, 0, features_.frequent());
   });
+  smoother_.Smooth(0, features_.frequent(), values_[kEmbeddingMatrix]);
   HoldConstantFeatures(0, features_.frequent());
   double loss = 0;
   for (Learner& learner : learners_) {
@@ -213,6 +216,7 @@ void DeepBatch::EndSpan() {
   crew_->Share(slices(), [this](size_t /*member*/, size_t slice) {
     AddUpIds(slice, features_.frequent(), features_.repeated());
   });
+  smoother_.Smooth(features_.frequent(), UINT32_MAX, values_[kEmbeddingMatrix]);
   HoldConstantFeatures(features_.frequent(), UINT32_MAX);
   for (Learner& learner : learners_) learner.sums.clear();
 }

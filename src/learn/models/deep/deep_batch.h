@@ -3,6 +3,7 @@
 
 #include "learn/models/batch.h"
 #include "learn/models/deep/network.h"
+#include "learn/models/deep/number_smoother.h"
 #include "learn/models/deep/step_features.h"
 #include "learn/models/targets.h"
 
@@ -56,6 +57,7 @@ class DeepBatch : public Batch {
 
   Targets targets_;
   StepFeatures features_;
+  NumberSmoother smoother_;
   std::vector<Key> layer_keys_;             // Enough for the largest layer.
   std::vector<PlainVector<float>> values_;  // By matrix.
   std::vector<float> margins_;              // These three are by row.

@@ -65,7 +65,7 @@ float EmbeddingsInRow(const InputSurvey& input) {
 // Admission loses an id's first occurrences, which only a small job misses. So the default rises
 // with the series' rows, and a count that the user has named is kept.
 void PlanAdmission(const ModelRequest& request, const pb::JobSpec& job, pb::MatrixSpec& matrix) {
-  constexpr uint64_t kRowsForEachCount = 25'000'000;
+  constexpr uint64_t kRowsForEachCount = 2'000'000;
   constexpr uint64_t kLargestDefault = 5;
   const pb::MatrixSpec& old = request.previous ? request.previous->matrices(kEmbeddingMatrix)
                                                : pb::MatrixSpec::default_instance();

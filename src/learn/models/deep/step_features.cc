@@ -5,7 +5,11 @@
 namespace nightjar {
 
 StepFeatures::StepFeatures(const pb::InputSpec& input)
-    : lister_(input), groups_(lister_.columns() + 1) {}
+    : lister_(input), groups_(lister_.columns() + 1) {
+  for (int column = 0; column < input.encodings_size(); ++column) {
+    groups_[column].of_numbers = input.encodings(column).octave_bits() > 0;
+  }
+}
 
 void StepFeatures::Clear() {
   rows_ = 0;
@@ -24,7 +28,7 @@ void StepFeatures::Add(const Rows& rows) {
   rows_ += rows.size();
 }
 
-void StepFeatures::Seal(uint32_t often) {
+void StepFeatures::Seal(uint32_t often, uint32_t often_for_numbers) {
   ids_.resize((groups_.size() - 1) * column_step() + items_.size());
   found_.clear();
   found_marks_.clear();
@@ -36,6 +40,10 @@ void StepFeatures::Seal(uint32_t often) {
     found_marks_.resize(found_.size() + group.distinct);
     uint32_t* const counts = found_marks_.data() + found_.size();
     for (size_t i = 0; i < group.features.size(); ++i) ++counts[ids[i]];
+    for (size_t i = 0; group.of_numbers && i < group.distinct; ++i) {
+      if (counts[i] >= often_for_numbers) counts[i] = std::max(counts[i], often);
+    }
+    group.first_found = found_.size();
     found_.insert(found_.end(), distinct_.hashes().begin(), distinct_.hashes().end());
   }
 

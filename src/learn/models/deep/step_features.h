@@ -14,8 +14,10 @@ class StepFeatures {
 
   void Clear();
   void Add(const Rows& rows);
-  // An id is frequent if it occurs `often` times, which is at least twice.
-  void Seal(uint32_t often);
+  // An id is frequent if it occurs `often` times, which is at least twice. A number's bucket needs
+  // only `often_for_numbers`, since it learns together with its neighbours, and its count is then
+  // raised.
+  void Seal(uint32_t often, uint32_t often_for_numbers);
 
   // These two are by id. Columns that share a table each have an id of their own for a key.
   std::span<const Key> keys() const { return keys_; }
@@ -26,6 +28,9 @@ class StepFeatures {
   std::span<const uint32_t> ColumnIds(size_t column) const {
     return std::span(ids_).subspan(column * column_step(), rows_);
   }
+  std::span<const uint32_t> DistinctIds(size_t column) const {
+    return std::span(found_marks_).subspan(groups_[column].first_found, groups_[column].distinct);
+  }
   // Leaves the width and the values to the caller.
   EmbeddedRows OfRows(size_t first_row, size_t count) const;
 
@@ -34,7 +39,9 @@ class StepFeatures {
   // distinct ones in cache.
   struct Group {
     std::vector<Feature> features;
-    size_t distinct = 0;  // In the last step that was sealed.
+    bool of_numbers = false;
+    size_t distinct = 0;  // These two are of the last step that was sealed.
+    size_t first_found = 0;
   };
 
   // An odd number of cache lines, or a row's ids would all compete for one set of the cache.
