@@ -155,7 +155,17 @@ class EmbeddingTable final : public Table {
 
   void Import(Plane plane, const RowBatch& rows) override {
     if (plane == Plane::kCounts) return counts_.Import(rows);
-    Overwrite(rows, OffsetOf(plane), RowBytes(spec_, plane));
+    if (rows.keys.empty()) return;
+    const size_t bytes = RowBytes(spec_, plane);
+    // A model's states come in the order of its values, so they need no search.
+    const size_t first = FindOrAdd(rows.keys[0]);
+    if (first + rows.keys.size() > index_.size() ||
+        !std::ranges::equal(rows.keys, index_.keys().subspan(first, rows.keys.size()))) {
+      return Overwrite(rows, OffsetOf(plane), bytes);
+    }
+    for (size_t i = 0, offset = OffsetOf(plane); i < rows.keys.size(); ++i) {
+      std::memcpy(index_.RowAt(first + i) + offset, rows.values.data() + i * bytes, bytes);
+    }
   }
 
   void EndImport() override {

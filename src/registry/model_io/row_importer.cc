@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/vectorize.h"
+#include "core/table/arithmetic.h"
 #include "core/table/idleness.h"
 #include "core/table/row_block.h"
 #include "registry/model_io/heirs.h"
@@ -121,9 +122,9 @@ RowBatch RowImporter::Pick(ShardId old_shard, Plane plane, const RowBatch& rows)
   const pb::MatrixSpec& matrix = HeirOf(rows);
   const uint32_t shards = map_.shards();
   const std::vector<Key>& moved = moved_[rows.matrix];
-  const bool is_within = IsDealtInTurn(OldOf(rows)) && IsDealtInTurn(matrix)
-                             ? old_map_.shards() % shards == 0
-                             : IsEmbedding(matrix) && old_map_.shards() == shards;
+  if (IsEmbedding(matrix) && AllSlotsIn(shard_, shards, rows.keys)) return rows;
+  const bool is_within =
+      IsDealtInTurn(OldOf(rows)) && IsDealtInTurn(matrix) && old_map_.shards() % shards == 0;
   // Another matrix's growth may be what brings in another shard's part.
   if (doublings == 0 && moved.empty() && is_within && old_shard % shards == shard_) {
     const Key parts = old_map_.shards() / shards;  // All of their rows are this shard's.
