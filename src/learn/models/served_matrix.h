@@ -33,7 +33,7 @@ class ServedMatrix {
                std::optional<Noise> noise = {});
 
   uint64_t rows() const { return rows_; }  // As in MatrixSpec.
-  size_t width() const { return width_; }
+  size_t width() const { return width_; }  // In floats, of which an integer takes two.
   bool has_memory() const { return array_.data() != nullptr && (!thin_ || thin_->has_memory()); }
 
   // Several threads may add rows at once, if they add different shards.
@@ -108,7 +108,7 @@ class ServedMatrix {
   pb::MatrixSpec spec_;
   ShardMap map_;
   Layout layout_;
-  size_t width_ = spec_.width();
+  size_t width_ = spec_.bfloat16() ? spec_.width() : RowBytes(spec_) / sizeof(float);
   uint64_t rows_;
   size_t row_bytes_;
   std::optional<Noise> noise_;
