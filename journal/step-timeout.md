@@ -25,6 +25,10 @@ So one measurement remains. Scoring gets the same limit, since a model may be co
 
 The fifth timeout without progress fails the job. Counting timeouts as crashes would fail it at the fourth, which jobs survived before.
 
+## Measured
+
+One run each, with default settings, on a shared machine under load. A small network under `torch.compile` took 25.0 s for its first step and 2.8 s for its second. Killed, and with an empty cache, it took 18.8 and 3.1 s. Neither attempt was cut off. In `long-step-then-spin`, `recovery-grows-with-size` and `stalls-survive-resume`, the tasks went on 21 to 22 s after the hang.
+
 ## What it costs
 
 A hang in a short step costs 20 s, where it cost 5. A first hang during a start costs 10 minutes, where it cost 15 s at most. Steps of over 20 s need the option.
