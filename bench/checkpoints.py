@@ -60,11 +60,15 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=3)
     parser.add_argument("--calm", type=float, default=60, help="seconds before the first fault")
     parser.add_argument("--away", type=float, default=10, help="seconds")
+    parser.add_argument("--faults", nargs="*", default=["pause", "reboot", "empty"])
+    parser.add_argument("--snapshot-bytes", type=float)
     parser.add_argument("--scratch", type=Path)
     args = parser.parse_args()
     size = args.gigabytes * 1e9
     with temporary_lab(args.scratch) as lab:
-        shard = LargeShard(lab, size, 16, args.skew, args.keys_a_second, args.workers)
+        shard = LargeShard(
+            lab, size, 16, args.skew, args.keys_a_second, args.workers, args.snapshot_bytes
+        )
 
         def print_peaks() -> None:
             memory, disk = shard.peak_memory() / size, shard.peak_disk / size
@@ -73,8 +77,12 @@ def main() -> None:
         wait_until(shard.step_times, "the shard to fill")
         watch_checkpoints(shard, args.calm)
         print_peaks()
-        for name, away, keeps_disk in ("back with its disk", args.away, True), ("empty", 0, False):
-            lost = shard.reboot_backup(away, keeps_disk)
+        for name in args.faults:
+            if name == "pause":
+                lost = shard.pause_backup(args.away)
+            else:
+                keeps_disk = {"reboot": True, "empty": False}[name]
+                lost = shard.reboot_backup(args.away * keeps_disk, keeps_disk)
             back = time.monotonic()
             successor = shard.await_whole(lost)["servers"][lost["id"]]
             moved = bytes_received(successor["pid"]) / size

@@ -22,6 +22,7 @@ class LargeShard:
         skew: float = 1,
         keys_a_second: float = 1e12,
         workers: int = 2,
+        snapshot_bytes: float | None = None,
     ) -> None:
         """`shard_bytes` is what the manual allows for the rows. The log is scaled from 4 GB."""
         self.lab = lab
@@ -41,7 +42,7 @@ class LargeShard:
             agents=SERVERS + 1,
             servers=SERVERS,
             workers=workers,
-            snapshot_bytes=int(shard_bytes / 4e9 * (256 << 20)),
+            snapshot_bytes=int(snapshot_bytes or shard_bytes / 4e9 * (256 << 20)),
         )
         self._watching = True
         threading.Thread(target=self._watch_disks, daemon=True).start()
@@ -69,11 +70,18 @@ class LargeShard:
         texts = [Path(f"/proc/{pid}/status").read_text() for pid in pids]
         return max(1024 * int(text.split("VmHWM:")[1].split()[0]) for text in texts)
 
+    def pause_backup(self, away: float) -> Status:
+        """Returns the server that was paused, once its machine runs again."""
+        server, machine = self._find_backup()
+        for number, seconds in (signal.SIGSTOP, away), (signal.SIGCONT, 0):
+            for pid in server["pid"], self._agents[machine].pid:
+                os.kill(pid, number)
+            time.sleep(seconds)
+        return server
+
     def reboot_backup(self, away: float, keeps_disk: bool) -> Status:
         """Returns the server that was lost, once its machine is back."""
-        now = self.await_whole()
-        server: Status = now["servers"][(now["shards"][0]["primary"] + 1) % SERVERS]
-        machine = int(server["host"].rpartition(".")[2]) - 2
+        server, machine = self._find_backup()
         self._agents[machine].kill()
         with contextlib.suppress(ProcessLookupError):
             os.kill(server["pid"], signal.SIGKILL)
@@ -83,6 +91,11 @@ class LargeShard:
         time.sleep(away)
         self._agents[machine] = self._start_agent(machine)
         return server
+
+    def _find_backup(self) -> tuple[Status, int]:
+        now = self.await_whole()
+        server = now["servers"][(now["shards"][0]["primary"] + 1) % SERVERS]
+        return server, int(server["host"].rpartition(".")[2]) - 2
 
     def _start_agent(self, machine: int) -> Process:
         host = f"127.0.0.{machine + 2}"

@@ -149,7 +149,9 @@ void Run(const std::vector<Edit>& edits) {
   if (!digest.ok()) return;
   RecoveredState second = files.Recover().value();
   NJ_CHECK(second.damage.empty() && Digest(second.state) == digest);
-  NJ_CHECK(!absl::IsDataLoss(files.log.Read(second.state.checkpoint_index + 1, SIZE_MAX).status()));
+  for (LogIndex next = second.state.checkpoint_index + 1; next <= second.state.last();) {
+    next += files.log.Open(next, SIZE_MAX).value().Read(SIZE_MAX).value().size();
+  }
 }
 
 }  // namespace

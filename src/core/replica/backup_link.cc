@@ -257,7 +257,7 @@ void BackupLink::SendCheckpoints() {
     if (!storage_.checkpoints_settled()) return;
     if (names.empty()) return Disconnect();
     sent_ = storage_.state().checkpoint_index;
-    source_ = std::make_shared<ReplicaStorage::CheckpointSource>();
+    source_ = std::make_shared<ReplicaStorage::OpenFiles>();
     source_->names = std::move(names);
   }
   storage_.ReadCheckpoints(source_, context_.setup.limits.disk_read_bytes,
@@ -300,7 +300,8 @@ void BackupLink::SendEntries() {
       continue;
     }
     if (sent_ < storage_.dropped_through()) return Disconnect();
-    storage_.ReadLog(sent_ + 1, context_.setup.limits.disk_read_bytes,
+    if (!source_) source_ = std::make_shared<ReplicaStorage::OpenFiles>();
+    storage_.ReadLog(source_, sent_ + 1, context_.setup.limits.disk_read_bytes,
                      WhileOpen([this, wanted = state.applied()](std::vector<SharedBytes> entries) {
                        if (entries.empty()) return Disconnect();
                        for (const SharedBytes& entry : entries) SendEntry(entry);
@@ -310,6 +311,7 @@ void BackupLink::SendEntries() {
   }
   if (sent_ >= state.applied()) {
     reached_commit_index_ = true;
+    if (!reading_) storage_.Close(std::exchange(source_, nullptr));
   } else if (unsynced_bytes_ >= context_.setup.limits.unacknowledged_bytes) {
     reached_commit_index_ = false;
   }

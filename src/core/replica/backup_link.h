@@ -98,7 +98,7 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   // If only deltas are sent: the entry through which the backup has checkpoints of its own.
   std::optional<LogIndex> deltas_after_;
   bool follows_checkpoints_ = false;  // The next history is that of the checkpoints just sent.
-  std::shared_ptr<ReplicaStorage::CheckpointSource> source_;
+  std::shared_ptr<ReplicaStorage::OpenFiles> source_;
   uint64_t snapshot_expected_ = 0;  // These three count the bytes of all those checkpoints.
   uint64_t snapshot_sent_ = 0;
   uint64_t snapshot_written_ = 0;

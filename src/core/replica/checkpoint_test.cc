@@ -211,11 +211,16 @@ TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhateverChanges) {
   EXPECT_LT(peak_disk_, 3 * kShardBytes);
 }
 
-TEST_F(FullShardTest, WhileFewRowsChangeNoSnapshotIsWritten) {
-  Train(2 * kStepsInShard, kFewRows);
-  const std::string snapshot = disks_[1].Image().at("shard-0.snapshot");
-  Train(3 * kStepsInShard, kFewRows);
-  EXPECT_TRUE(disks_[1].Image().at("shard-0.snapshot") == snapshot);
+TEST_F(FullShardTest, WhileFewRowsChangeSnapshotsAreRare) {
+  world_.RunFor(5s);  // Any snapshot that has begun ends.
+  std::string snapshot = disks_[1].Image()["shard-0.snapshot"];
+  int snapshots = 0;
+  for (int checkpoint = 0; checkpoint < 8; ++checkpoint) {
+    Train(kStepsInShard / 2, kFewRows);
+    const std::string before = std::exchange(snapshot, disks_[1].Image()["shard-0.snapshot"]);
+    snapshots += before != snapshot ? 1 : 0;
+  }
+  EXPECT_LE(snapshots, 1);  // It takes 16 of these deltas to fill their room.
   EXPECT_LT(disks_[1].UsedBytes(), 7 * kShardBytes / 4);
 }
 

@@ -6,6 +6,14 @@ namespace {
 constexpr Duration kLongestCheckpointPause = 100ms;
 // More than one, or the checkpoint would get only a piece for each turn of a busy event loop.
 constexpr uint64_t kMostUnwrittenPieces = 4;
+// A backup's delta also holds what changed between its generation's start and the backup's loss.
+constexpr uint64_t kGenerationsInBacklog = 32;
+
+uint64_t MemoryBytesOf(const Weights& weights) {
+  uint64_t bytes = 0;
+  for (const TableUsage& table : weights.Usage()) bytes += table.bytes;
+  return bytes;
+}
 
 }  // namespace
 
@@ -16,9 +24,15 @@ Checkpointer::Checkpointer(ServerContext& context, DiskLanes& lanes, CheckpointF
       files_(files),
       state_(state),
       on_snapshot_(std::move(on_snapshot)),
-      stagger_(1 - static_cast<double>(context.jitter.Next() % 128) / 1024) {}
+      stagger_(1 - static_cast<double>(context.jitter.Next() % 128) / 1024),
+      memory_bytes_(MemoryBytesOf(*state.weights)) {}
 
 void Checkpointer::Poll() {
+  if (state_.applied_bytes - state_.generations.newest().applied_bytes >
+      budget().Backlog() / kGenerationsInBacklog) {
+    state_.StartGeneration();
+    memory_bytes_ = MemoryBytesOf(*state_.weights);
+  }
   if (!underway_ && (demanded_ || IsDue())) Begin();
   while (PieceIsDue()) WritePiece();
 }
@@ -74,7 +88,7 @@ bool Checkpointer::PieceIsDue() const {
   }
   return hurried_ || context_.now >= underway_->next_piece_at ||
          underway_->pieces * kPieceBytes / StorageBudget::kPace < NewLogBytes() ||
-         state_.weights->UndoBytes() > budget().OldRows() / 2;
+         state_.weights->UndoBytes() > budget().OldRows() * 3 / 4;
 }
 
 // A step that changes a row before the checkpoint has reached it leaves the old row in memory.
@@ -82,6 +96,12 @@ bool Checkpointer::IsBehind() const {
   return underway_ && (state_.weights->UndoBytes() > budget().OldRows() ||
                        NewLogBytes() > underway_->pieces * kPieceBytes / StorageBudget::kPace +
                                            budget().LogLead());
+}
+
+// A gradient may be an eighth of its row, and all that one write holds is applied together.
+uint64_t Checkpointer::LargestLogWrite() const {
+  const bool near_limit = underway_ && state_.weights->UndoBytes() > budget().OldRows() / 2;
+  return near_limit ? std::max<uint64_t>(budget().OldRows() / 32, kPieceBytes) : UINT64_MAX;
 }
 
 void Checkpointer::Begin() {
@@ -123,12 +143,14 @@ void Checkpointer::WritePiece(Bytes head) {
       DiskLanes::kCheckpoints,
       [&files = files_, name = underway_->name, head = Share(std::move(head)), chunks, last] {
         if (!head->empty()) NJ_RETURN_IF_ERROR(files.Begin());
-        Bytes records;
-        records.Reserve(2 * kPieceBytes);
-        records.Append(head->view());
-        for (const Bytes& chunk : *chunks) AppendRecord(chunk.view(), records);
-        if (last) AppendRecord({}, records);
-        NJ_RETURN_IF_ERROR(files.Write(records.view()));
+        if (last) chunks->emplace_back();
+        std::vector<Bytes> headers;
+        std::vector<ByteView> pieces{head->view()};
+        for (const Bytes& chunk : *chunks) {
+          pieces.push_back(headers.emplace_back(RecordHeaderFor(chunk.view())).view());
+          pieces.push_back(chunk.view());
+        }
+        NJ_RETURN_IF_ERROR(files.Write(pieces));
         return last ? files.Finish(name) : absl::OkStatus();
       },
       [this, last] {

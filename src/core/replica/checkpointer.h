@@ -35,13 +35,17 @@ class Checkpointer {
   // The log should wait, which stops steps from being applied and leaves the disk to the
   // checkpoint.
   bool IsBehind() const;
+  // A write to the log should take no more entries once it has this many bytes.
+  uint64_t LargestLogWrite() const;
 
   // About how much Demand would write.
   uint64_t NextBytes() const;
   // The same for DemandDelta. Nothing if the changes are not known, or the disk has no room for
   // them.
   std::optional<uint64_t> DeltaBytes(LogIndex from) const;
-  StorageBudget budget() const { return {context_.job(), state_.weights->SnapshotBytes()}; }
+  StorageBudget budget() const {
+    return {context_.job(), state_.weights->SnapshotBytes(), memory_bytes_};
+  }
 
  private:
   struct Underway {
@@ -67,7 +71,8 @@ class Checkpointer {
   CheckpointFiles& files_;
   ReplicaState& state_;
   const std::function<void(LogIndex)> on_snapshot_;
-  const double stagger_;  // Keeps the servers from all taking checkpoints at once.
+  const double stagger_;   // Keeps the servers from all taking checkpoints at once.
+  uint64_t memory_bytes_;  // Of the weights, as of a recent generation.
 
   std::optional<Underway> underway_;
   uint64_t applied_bytes_at_start_ = 0;  // Of the latest checkpoint.

@@ -16,7 +16,8 @@ void DiskLanes::Run(Files files, Work work, std::function<void()> done) {
 void DiskLanes::StartWaitingJobs() {
   for (; !waiting_.empty() && !failed_; waiting_.pop_front()) {
     const Files files = waiting_.front()->files;
-    if (files != kLog && started_[files == kAll ? kCheckpoints : kAll] > 0) return;
+    if (files == kAll && started_[kCheckpoints] > 0) return;
+    if (files == kCheckpoints && started_[kAll] > 0) return;
     Start(waiting_.front());
   }
 }
@@ -25,7 +26,7 @@ void DiskLanes::Start(const std::shared_ptr<DiskJob>& job) {
   const size_t lane = LaneOf(job->files);
   ++started_[job->files];
   context_.background.Run(
-      static_cast<uint32_t>(1 + 2 * shard_ + lane),  // Lane 0 exports.
+      static_cast<uint32_t>(1 + kLanes * shard_ + lane),  // Lane 0 exports.
       [job, &status = lane_status_[lane]] {
         const Spending spending(Activity::kDisk);
         const Work work = std::exchange(job->work, nullptr);
@@ -52,8 +53,10 @@ void DiskLanes::Watch(bool advanced) {
 }
 
 Duration DiskLanes::Wait() const {
-  const Time now = context_.now;
-  return now - std::min(waiting_since_[0].value_or(now), waiting_since_[1].value_or(now));
+  Time first = context_.now;
+  for (const std::optional<Time>& since : waiting_since_)
+    first = std::min(first, since.value_or(first));
+  return context_.now - first;
 }
 
 }  // namespace nightjar

@@ -1,5 +1,5 @@
 // Runs a replica's disk work in the background. The log has a lane of its own, so that its syncs
-// never queue behind a checkpoint.
+// never queue behind a checkpoint, or behind reading for a joiner.
 #pragma once
 
 #include <array>
@@ -14,7 +14,8 @@ class DiskLanes {
   enum Files {
     kLog,
     kCheckpoints,
-    kAll,  // Such work starts once all earlier work has ended, and ends before any later starts.
+    kOpened,  // Only reads or closes files that are open.
+    kAll,     // Such work overlaps no work on the log or the checkpoints.
   };
   using Work = std::function<absl::Status()>;
 
@@ -30,7 +31,7 @@ class DiskLanes {
 
   // Call in each poll. `advanced` says that the work under way has shown some progress.
   void Watch(bool advanced);
-  // How long either lane has had work to do, and has finished none of it.
+  // How long any lane has had work to do, and has finished none of it.
   Duration Wait() const;
 
  private:
@@ -42,7 +43,8 @@ class DiskLanes {
     absl::Status status;
   };
 
-  static size_t LaneOf(Files files) { return files == kCheckpoints ? 1 : 0; }
+  static constexpr size_t kLanes = 3;
+  static size_t LaneOf(Files files) { return files == kAll ? kLog : files; }
   void StartWaitingJobs();
   void Start(const std::shared_ptr<DiskJob>& job);
 
@@ -52,9 +54,9 @@ class DiskLanes {
   uint64_t era_ = 0;
   bool failed_ = false;
   std::deque<std::shared_ptr<DiskJob>> waiting_;
-  std::array<size_t, 3> started_{};  // Unfinished jobs, by their Files.
-  std::array<std::optional<Time>, 2> waiting_since_;
-  std::array<absl::Status, 2> lane_status_;  // Each is touched only by its lane.
+  std::array<size_t, kAll + 1> started_{};  // Unfinished jobs, by their Files.
+  std::array<std::optional<Time>, kLanes> waiting_since_;
+  std::array<absl::Status, kLanes> lane_status_;  // Each is touched only by its lane.
 };
 
 }  // namespace nightjar

@@ -8,9 +8,6 @@ namespace {
 // A checkpoint that is behind slows training down, but never stops it.
 constexpr Duration kLongestLogPause = 2s;
 constexpr Duration kLoadRetryDelay = 1s;
-// A delta for a backup also holds what changed between its generation's start and the backup's
-// loss.
-constexpr uint64_t kGenerationsInBacklog = 32;
 
 }  // namespace
 
@@ -40,6 +37,10 @@ void ReplicaStorage::RunToRead(DiskLanes::Files files, DiskLanes::Work work,
           spdlog::warn("shard {}: reading back: {}", shard_, std::string(status->message()));
           files_damaged_ = true;
           damaged_through_ = state_->last();
+          lanes_.Run(DiskLanes::kLog, [this] {
+            log_files_.NoteDamage();
+            return absl::OkStatus();
+          });
         }
         done(status->ok());
       });
@@ -169,10 +170,12 @@ void ReplicaStorage::WriteLog() {
     return;
   }
   std::vector<SharedBytes> entries;
-  for (LogIndex index = synced_ + 1; index <= state_->last(); ++index) {
-    entries.push_back(state_->TailEntry(index));
+  const uint64_t most_bytes = checkpointer_->LargestLogWrite();
+  LogIndex index = synced_;
+  for (uint64_t bytes = 0; index < state_->last() && bytes < most_bytes;) {
+    bytes += entries.emplace_back(state_->TailEntry(++index))->size();
   }
-  writing_through_ = state_->last();
+  writing_through_ = index;
   lanes_.Run(
       DiskLanes::kLog, [this, entries = std::move(entries)] { return log_files_.Append(entries); },
       [this] {
@@ -182,11 +185,6 @@ void ReplicaStorage::WriteLog() {
 }
 
 void ReplicaStorage::TendCheckpoints() {
-  const StorageBudget budget = checkpointer_->budget();
-  if (state_->applied_bytes - state_->generations.newest().applied_bytes >
-      budget.Backlog() / kGenerationsInBacklog) {
-    state_->StartGeneration();
-  }
   if (damaged_through_) {
     const bool mends = files_damaged_ || state_->applied() >= *damaged_through_;
     mends && !checkpointer_->underway() ? checkpointer_->DemandSnapshot() : checkpointer_->Hurry();
@@ -198,7 +196,7 @@ void ReplicaStorage::TendCheckpoints() {
   LogIndex needless = std::min(state_->checkpoint_index, pin_.value_or(UINT64_MAX));
   if (replicas_in_sync_ < context_.job().replicas() && !damaged_through_) {
     const uint64_t held = state_->applied_bytes + state_->StoredDeltaBytes();
-    const uint64_t excess = held - std::min(held, budget.History());
+    const uint64_t excess = held - std::min(held, checkpointer_->budget().History());
     needless = std::min(needless, state_->generations.FirstFrom(excess).index);
   }
   DropLog(needless);
@@ -219,31 +217,37 @@ void ReplicaStorage::DropLog(LogIndex through) {
   lanes_.Run(DiskLanes::kLog, [this, through] { return log_files_.DropThrough(through); });
 }
 
-void ReplicaStorage::ReadLog(LogIndex from, size_t max_bytes,
+void ReplicaStorage::ReadLog(std::shared_ptr<OpenFiles> source, LogIndex from, size_t max_bytes,
                              std::function<void(std::vector<SharedBytes>)> done) {
   auto entries = std::make_shared<std::vector<SharedBytes>>();
+  const bool is_open = source->log && source->log->IsAt(from);
   RunToRead(
-      DiskLanes::kLog,
-      [this, from, max_bytes, entries]() -> absl::Status {
-        NJ_ASSIGN_OR_RETURN(*entries, log_files_.Read(from, max_bytes));
+      is_open ? DiskLanes::kOpened : DiskLanes::kLog,
+      [this, source = std::move(source), is_open, from, max_bytes, entries]() -> absl::Status {
+        if (!is_open) {
+          NJ_ASSIGN_OR_RETURN(source->log, log_files_.Open(from, max_bytes));
+        }
+        NJ_ASSIGN_OR_RETURN(*entries, source->log->Read(max_bytes));
         return absl::OkStatus();
       },
       [entries, done = std::move(done)](bool) { done(std::move(*entries)); });
 }
 
-void ReplicaStorage::ReadCheckpoints(std::shared_ptr<CheckpointSource> source, size_t max_bytes,
+void ReplicaStorage::ReadCheckpoints(std::shared_ptr<OpenFiles> source, size_t max_bytes,
                                      std::function<void(std::optional<CheckpointRun>)> done) {
   auto run = std::make_shared<CheckpointRun>();
+  const bool is_open = source->checkpoints != nullptr;
   RunToRead(
-      DiskLanes::kCheckpoints,
+      is_open ? DiskLanes::kOpened : DiskLanes::kCheckpoints,
       [this, source = std::move(source), max_bytes, run]() -> absl::Status {
-        if (!source->reader) {
-          NJ_ASSIGN_OR_RETURN(source->reader, checkpoint_files_.Open(source->names));
+        if (!source->checkpoints) {
+          NJ_ASSIGN_OR_RETURN(source->checkpoints, checkpoint_files_.Open(source->names));
         }
+        run->records.Reserve(max_bytes + max_bytes / 2);
         while (run->records.size() < max_bytes && !run->last) {
-          NJ_ASSIGN_OR_RETURN(const Bytes record, source->reader->Next());
+          NJ_ASSIGN_OR_RETURN(const Bytes record, source->checkpoints->Next());
           run->records.Append(record.view());
-          run->last = source->reader->done();
+          run->last = source->checkpoints->done();
         }
         return absl::OkStatus();
       },
@@ -252,9 +256,9 @@ void ReplicaStorage::ReadCheckpoints(std::shared_ptr<CheckpointSource> source, s
       });
 }
 
-void ReplicaStorage::Close(std::shared_ptr<CheckpointSource> source) {
+void ReplicaStorage::Close(std::shared_ptr<OpenFiles> source) {
   if (!source) return;
-  lanes_.Run(DiskLanes::kCheckpoints, [source = std::move(source)] { return absl::OkStatus(); });
+  lanes_.Run(DiskLanes::kOpened, [source = std::move(source)] { return absl::OkStatus(); });
 }
 
 // The old weights are freed on the lane, just before the new ones are made. A virtual machine gives

@@ -9,10 +9,11 @@ namespace nightjar {
 
 class ReplicaStorage {
  public:
-  // Checkpoints that are being read for a backup.
-  struct CheckpointSource {
+  // The files that are being read for one backup. While a read is under way, they are its lane's.
+  struct OpenFiles {
     std::vector<CheckpointName> names;
-    std::unique_ptr<CheckpointReader> reader;  // Only the lane touches it.
+    std::unique_ptr<CheckpointReader> checkpoints;
+    std::optional<LogReader> log;
   };
   struct CheckpointRun {
     Bytes records;
@@ -47,12 +48,13 @@ class ReplicaStorage {
 
   // These two read the files back for a backup that is catching up. The result is empty if the
   // data is gone or damaged, and the caller must then start over.
-  void ReadLog(LogIndex from, size_t max_bytes, std::function<void(std::vector<SharedBytes>)> done);
+  void ReadLog(std::shared_ptr<OpenFiles> source, LogIndex from, size_t max_bytes,
+               std::function<void(std::vector<SharedBytes>)> done);
   // The first call for a `source` must be while checkpoints_settled(), with names from the state.
-  void ReadCheckpoints(std::shared_ptr<CheckpointSource> source, size_t max_bytes,
+  void ReadCheckpoints(std::shared_ptr<OpenFiles> source, size_t max_bytes,
                        std::function<void(std::optional<CheckpointRun>)> done);
   // Closing a file that has been replaced frees its blocks, which is no work for the event loop.
-  void Close(std::shared_ptr<CheckpointSource> source);
+  void Close(std::shared_ptr<OpenFiles> source);
 
   // These two need ready(). While the weights are lent, no checkpoint advances.
   Checkpointer& checkpointer() { return *checkpointer_; }

@@ -1,8 +1,8 @@
 // How a replica shares out its disk and its spare memory. All amounts are bytes.
 //
-// A large shard's disk is fullest just as a new snapshot is finished. In snapshots, it then holds:
-//
-//   2 (old and new) + 1/2 (Backlog) + 1/3 (log written meanwhile) + 1/16 (LogLead) < 3
+// A large shard's disk is fullest just as a new snapshot is finished. It then holds the Backlog,
+// and 2.5 snapshots: the old, the new, 1/3 for the log written meanwhile, 1/16 for LogLead, and a
+// little to spare. Together that is at most three times the shard's memory.
 #pragma once
 
 #include <algorithm>
@@ -17,8 +17,10 @@ class StorageBudget {
   // of it for each byte of new log.
   static constexpr uint64_t kPace = 3;
 
-  StorageBudget(const pb::JobShape& job, uint64_t snapshot_bytes)
-      : least_(LeastBacklog(job)), snapshot_(snapshot_bytes) {}
+  StorageBudget(const pb::JobShape& job, uint64_t snapshot_bytes, uint64_t memory_bytes)
+      : least_(LeastBacklog(job)),
+        snapshot_(snapshot_bytes),
+        memory_(std::max(memory_bytes, snapshot_bytes)) {}
 
   static uint64_t LeastBacklog(const pb::JobShape& job) {
     return job.snapshot_log_bytes() > 0 ? job.snapshot_log_bytes() : uint64_t{256} << 20;
@@ -27,7 +29,9 @@ class StorageBudget {
   // The deltas and log that may follow a snapshot before the next checkpoint is due. It may
   // come up to an eighth sooner. A small shard's disk matters less than the work of writing it
   // often.
-  uint64_t Backlog() const { return std::max(SmallBacklog(), snapshot_ / 2); }
+  uint64_t Backlog() const {
+    return std::max(SmallBacklog(), std::min(3 * memory_ - snapshot_ * 5 / 2, snapshot_ * 7 / 4));
+  }
   // The same, while another of the server's replicas is taking a checkpoint.
   uint64_t OverdueBacklog() const { return std::max(SmallBacklog() * 3 / 2, Backlog()); }
   // The deltas and log that the disk has room for in any case.
@@ -37,7 +41,7 @@ class StorageBudget {
   // How far the log may outrun the checkpoint under way.
   uint64_t LogLead() const { return std::max(snapshot_ / 16, least_ / 4); }
   // The old rows that memory may hold for that checkpoint.
-  uint64_t OldRows() const { return std::max(snapshot_ / 6, least_ / 4); }
+  uint64_t OldRows() const { return std::max(memory_ / 6, least_ / 4); }
   // Log that any replica replays quickly. What is short for a disk takes a slow link many seconds.
   uint64_t ShortLog() const { return least_ / 128; }
   // How much the log may grow before training yields to a joiner.
@@ -50,6 +54,7 @@ class StorageBudget {
 
   uint64_t least_;
   uint64_t snapshot_;
+  uint64_t memory_;  // A snapshot has no index, so this may be larger.
 };
 
 }  // namespace nightjar

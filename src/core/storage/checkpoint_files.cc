@@ -66,8 +66,8 @@ absl::Status CheckpointFiles::Begin() {
 }
 
 // Syncing as it goes keeps one huge flush from holding up the log.
-absl::Status CheckpointFiles::Write(ByteView records) {
-  NJ_RETURN_IF_ERROR(draft_->Append(std::array{records}));
+absl::Status CheckpointFiles::Write(std::span<const ByteView> pieces) {
+  NJ_RETURN_IF_ERROR(draft_->Append(pieces));
   return draft_->Sync();
 }
 

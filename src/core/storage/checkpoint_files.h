@@ -50,7 +50,8 @@ class CheckpointFiles {
   // Begin discards an unfinished checkpoint. Finish needs all its records to be written, the empty
   // one too. It gives the checkpoint its name, and removes those that it makes needless.
   absl::Status Begin();
-  absl::Status Write(ByteView records);
+  absl::Status Write(ByteView records) { return Write(std::span(&records, 1)); }
+  absl::Status Write(std::span<const ByteView> pieces);
   absl::Status Finish(const CheckpointName& name);
 
  private:

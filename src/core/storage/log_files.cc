@@ -223,29 +223,32 @@ absl::Status LogFiles::DropThrough(LogIndex index) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<SharedBytes>> LogFiles::Read(LogIndex from, size_t max_bytes) {
-  auto entries = ReadEntries(from, max_bytes);
-  newest_is_suspect_ |= !entries.ok();
-  return entries;
-}
-
-absl::StatusOr<std::vector<SharedBytes>> LogFiles::ReadEntries(LogIndex from, size_t max_bytes) {
+absl::StatusOr<LogReader> LogFiles::Open(LogIndex from, size_t least_bytes) {
   if (segments_.empty() || from < segments_.front().first) {
     return absl::NotFoundError("that part of the log was dropped");
   }
-  std::vector<SharedBytes> entries;
-  size_t bytes = 0;
+  std::list<LogReader::Part> parts;
+  uint64_t bytes = 0;
   for (const Segment& segment : segments_) {
-    if (from >= segment.next() || bytes >= max_bytes) continue;
+    const LogIndex first = std::max(from, segment.first);
+    if (first >= segment.next() || bytes >= least_bytes) continue;
     NJ_ASSIGN_OR_RETURN(auto file, disk_.OpenToRead(Name(segment.first)));
-    RecordReader reader(std::move(file), BadBlocks::kFail, segment.offsets[from - segment.first]);
-    while (from < segment.next() && bytes < max_bytes) {
-      NJ_ASSIGN_OR_RETURN(auto record, reader.Next());
-      if (IsFiller(record)) continue;
-      NJ_RETURN_IF_ERROR(CheckEntry(record, from++));
-      bytes += record->size();
-      entries.push_back(Share(*std::move(record)));
-    }
+    const uint64_t offset = segment.offsets[first - segment.first];
+    parts.push_back({{std::move(file), BadBlocks::kFail, offset}, segment.next()});
+    bytes += segment.offsets.back() - offset;
+  }
+  return LogReader(from, std::move(parts));
+}
+
+absl::StatusOr<std::vector<SharedBytes>> LogReader::Read(size_t max_bytes) {
+  std::vector<SharedBytes> entries;
+  for (size_t bytes = 0; !parts_.empty() && bytes < max_bytes;) {
+    NJ_ASSIGN_OR_RETURN(auto record, parts_.front().records.Next());
+    if (IsFiller(record)) continue;
+    NJ_RETURN_IF_ERROR(CheckEntry(record, next_++));
+    if (next_ == parts_.front().end) parts_.pop_front();
+    bytes += record->size();
+    entries.push_back(Share(*std::move(record)));
   }
   return entries;
 }

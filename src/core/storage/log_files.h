@@ -3,10 +3,29 @@
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "core/storage/log_entry.h"
 
 namespace nightjar {
+
+// Reads a stretch of the log, on any thread. Appending and dropping do not disturb it.
+class LogReader {
+ public:
+  struct Part {
+    RecordReader records;
+    LogIndex end;
+  };
+
+  LogReader(LogIndex from, std::list<Part> parts) : next_(from), parts_(std::move(parts)) {}
+  bool IsAt(LogIndex index) const { return next_ == index && !parts_.empty(); }
+  // Reads entries until they exceed `max_bytes`, or the stretch ends.
+  absl::StatusOr<std::vector<SharedBytes>> Read(size_t max_bytes);
+
+ private:
+  LogIndex next_;
+  std::list<Part> parts_;
+};
 
 class LogFiles {
  public:
@@ -29,10 +48,12 @@ class LogFiles {
   absl::Status KeepThrough(LogIndex index);
   // Removes the segments that hold nothing later than `index`, except the newest.
   absl::Status DropThrough(LogIndex index);
-  // Reads entries, starting at index `from`, until they exceed `max_bytes` or the log ends.
-  // Returns NotFound if that part of the log has been dropped. After any failure, later entries go
-  // to a new segment, so that a snapshot can leave the damaged ones behind.
-  absl::StatusOr<std::vector<SharedBytes>> Read(LogIndex from, size_t max_bytes);
+  // The entries from `from` on, in as many segments as hold `least_bytes` of them, or to the log's
+  // present end. NotFound if that part of the log has been dropped.
+  absl::StatusOr<LogReader> Open(LogIndex from, size_t least_bytes);
+  // Call if reading has failed. Later entries go to a new segment, so that a snapshot can leave the
+  // damaged ones behind.
+  void NoteDamage() { newest_is_suspect_ = true; }
 
  private:
   struct Segment {
@@ -49,7 +70,6 @@ class LogFiles {
   absl::Status NoteLoss(LogIndex after, const std::vector<LogIndex>& firsts);
   absl::Status Scan(LogIndex first, LogIndex limit, LogIndex after, BadBlocks bad_blocks,
                     const std::function<absl::Status(SharedBytes)>& visit);
-  absl::StatusOr<std::vector<SharedBytes>> ReadEntries(LogIndex from, size_t max_bytes);
   absl::Status StartSegment(LogIndex first);
   absl::Status ReopenNewest();
   // `pieces` are already counted in the newest segment's offsets.

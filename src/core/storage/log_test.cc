@@ -83,7 +83,7 @@ TEST_F(StorageTest, TornAppendSparesTheEntriesBeforeIt) {
   EXPECT_THAT(Recover(), ElementsAre(101, 102));
   Edit(name, tear);
   EXPECT_THAT(Recover(), ElementsAre(101, 102));
-  EXPECT_EQ(log_.Read(1, 1000)->size(), 2);
+  EXPECT_EQ(log_.Open(1, 1000)->Read(1000)->size(), 2);
 }
 
 TEST_F(StorageTest, CutInsideABlockLeavesThatBlockAlone) {
@@ -100,7 +100,7 @@ TEST_F(StorageTest, CutInsideABlockLeavesThatBlockAlone) {
   EXPECT_EQ(media_.Image().at(name), block);
   EXPECT_THAT(Recover(), ElementsAre(101, 202));
   EXPECT_THAT(damage_, IsEmpty());
-  EXPECT_EQ(HeaderOf(log_.Read(1, 1000)->back()->view()).term, 2);
+  EXPECT_EQ(HeaderOf(log_.Open(1, 1000)->Read(1000)->back()->view()).term, 2);
 }
 
 TEST_F(StorageTest, UnreadableBlockIsCutOnlyWhenThatIsAsked) {
@@ -109,7 +109,7 @@ TEST_F(StorageTest, UnreadableBlockIsCutOnlyWhenThatIsAsked) {
   for (LogIndex i = 1; i <= 5; ++i) ASSERT_TRUE(log.Append(std::array{Entry(i, 1, i - 1)}).ok());
   media_.MakeUnreadable("shard-7.log-000000000001", 2 * 4096);
   const sim::DiskImage before = media_.Image();
-  EXPECT_EQ(log.Read(1, 200)->size(), 2);
+  EXPECT_EQ(log.Open(1, 200)->Read(200)->size(), 2);
   const auto ignore = [](const auto&) { return absl::OkStatus(); };
   EXPECT_TRUE(IsUnreadable(log.Recover(0, ignore).status()));
   EXPECT_EQ(media_.Image(), before);
@@ -178,10 +178,36 @@ TEST_F(StorageTest, DroppedTailStaysDroppedAfterPowerLoss) {
 TEST_F(StorageTest, TrimmedLogServesOnlyWhatItKept) {
   Fill(1, 8);
   ASSERT_TRUE(log_.DropThrough(5).ok());
-  EXPECT_TRUE(absl::IsNotFound(log_.Read(3, 1000).status()));
-  EXPECT_EQ(log_.Read(5, 1000)->size(), 4);
+  EXPECT_TRUE(absl::IsNotFound(log_.Open(3, 1000).status()));
+  EXPECT_EQ(log_.Open(5, 1000)->Read(1000)->size(), 4);
   EXPECT_THAT(Recover(5), ElementsAre(106, 107, 108));
   EXPECT_THAT(Recover(0), IsEmpty());  // Its snapshot is gone, so the rest is of no use.
+}
+
+TEST_F(StorageTest, AnOpenStretchOutlastsItsSegmentsAndEndsWhereTheLogDid) {
+  Fill(1, 7);
+  LogReader reader = log_.Open(2, 10'000).value();
+  EXPECT_EQ(reader.Read(1)->size(), 1);
+  Fill(8, 12);
+  ASSERT_TRUE(log_.DropThrough(12).ok());
+  EXPECT_TRUE(reader.IsAt(3));
+  EXPECT_EQ(reader.Read(10'000)->size(), 5);
+  EXPECT_FALSE(reader.IsAt(8));
+}
+
+TEST_F(StorageTest, RecordsOfAnySizeAreReadBackWhole) {
+  std::vector<std::string> payloads;
+  const auto file = disk_->OpenToAppend("records", 0).value();
+  for (const size_t size : {8, 700'000, 3'000'000, 0, 1 << 20, 700'000, 248}) {
+    const std::string& payload =
+        payloads.emplace_back(size, static_cast<char>('a' + payloads.size()));
+    ASSERT_TRUE(file->Append(std::array{RecordHeaderFor(payload).view(), ByteView(payload)}).ok());
+  }
+  RecordReader reader(disk_->OpenToRead("records").value(), BadBlocks::kFail);
+  for (const std::string& payload : payloads) {
+    EXPECT_TRUE(reader.Next().value()->view() == MakeRecord(payload).view());
+  }
+  EXPECT_FALSE(reader.Next().value());
 }
 
 TEST_F(StorageTest, RecoveryDropsNoSegmentForASnapshotThatMayYetVanish) {

@@ -59,6 +59,19 @@ void AppendRecord(ByteView payload, Bytes& records) {
   std::memcpy(records.data() + start, &checksum, sizeof checksum);
 }
 
+Bytes RecordHeaderFor(ByteView payload) {
+  NJ_CHECK(payload.size() % 8 == 0);
+  const uint64_t size = payload.size();
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash(XXH3_createState(),
+                                                                      XXH3_freeState);
+  XXH3_64bits_reset(hash.get());
+  XXH3_64bits_update(hash.get(), &size, sizeof size);
+  XXH3_64bits_update(hash.get(), payload.data(), payload.size());
+  Bytes header;
+  header.Put(RecordHeader{XXH3_64bits_digest(hash.get()), size});
+  return header;
+}
+
 std::optional<ByteView> FirstRecord(ByteView bytes) {
   ByteReader reader(bytes);
   const auto header = reader.Take<RecordHeader>();
@@ -131,7 +144,7 @@ absl::StatusOr<Bytes> RecordReader::ReadBlockByBlock(size_t size) {
 }
 
 absl::StatusOr<ByteView> RecordReader::Peek(size_t size) {
-  if (offset_ + size > buffer_offset_ + buffer_.size()) {
+  if (offset_ < buffer_offset_ || offset_ + size > buffer_offset_ + buffer_.size()) {
     absl::StatusOr<Bytes> read = file_->Read(offset_, size + kReadAheadBytes);
     if (absl::IsDataLoss(read.status())) read = ReadBlockByBlock(size);
     NJ_ASSIGN_OR_RETURN(buffer_, std::move(read));
@@ -140,15 +153,27 @@ absl::StatusOr<ByteView> RecordReader::Peek(size_t size) {
   return buffer_.view().substr(offset_ - buffer_offset_, size);
 }
 
+absl::StatusOr<Bytes> RecordReader::Copy(size_t size) {
+  Bytes bytes;
+  bytes.Reserve(std::min(size, 4 * kReadAheadBytes));  // A damaged header may claim any size.
+  bytes.Append(buffer_.view().substr(offset_ - buffer_offset_, size));
+  offset_ += bytes.size();
+  const absl::StatusOr<ByteView> rest = Peek(size - bytes.size());
+  offset_ -= bytes.size();
+  NJ_RETURN_IF_ERROR(rest.status());
+  bytes.Append(*rest);
+  return bytes;
+}
+
 absl::StatusOr<std::optional<Bytes>> RecordReader::Next() {
   NJ_ASSIGN_OR_RETURN(const ByteView start, Peek(kRecordHeaderBytes));
   if (start.find_first_not_of('\0') == ByteView::npos) return std::nullopt;
   const auto header = ByteReader(start).Take<RecordHeader>();
   if (header && header->size <= kMaxFrameBytes) {
-    NJ_ASSIGN_OR_RETURN(const ByteView record, Peek(kRecordHeaderBytes + PadTo8(header->size)));
-    if (IsIntactRecord(record)) {
+    NJ_ASSIGN_OR_RETURN(Bytes record, Copy(kRecordHeaderBytes + PadTo8(header->size)));
+    if (IsIntactRecord(record.view())) {
       offset_ += record.size();
-      return Bytes(record);
+      return record;
     }
   }
   return absl::DataLossError(absl::StrCat("damaged record at byte ", offset_));

@@ -21,6 +21,8 @@ Bytes MakeRecord(ByteView payload);
 void AppendRecord(ByteView payload, Bytes& records);
 // The record that `bytes` start with, unchecked. Nothing if they end before it does.
 std::optional<ByteView> FirstRecord(ByteView bytes);
+// The bytes that precede `payload` in its record. Its size must be a multiple of 8.
+Bytes RecordHeaderFor(ByteView payload);
 bool IsIntactRecord(ByteView record);
 // `record` must be intact.
 ByteView RecordPayload(ByteView record);
@@ -63,6 +65,8 @@ class RecordReader {
 
  private:
   absl::StatusOr<Bytes> ReadBlockByBlock(size_t size);
+  // Like Peek, but reads nothing from the file that the buffer holds.
+  absl::StatusOr<Bytes> Copy(size_t size);
 
   std::unique_ptr<ReadFile> file_;
   BadBlocks bad_blocks_;

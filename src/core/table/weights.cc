@@ -213,6 +213,8 @@ class ShardWeights final : public Weights {
     for (int blocks = 0; blocks < kBlocksPerChunk && chunk.size() < kChunkBytes;) {
       if (tables_[snapshot_table_]->ContinueSnapshot(collector, chunk)) {
         ++blocks;
+        // Or the chunk would be copied each time that it doubles.
+        if (chunk.size() > kBlockBytes / 4) chunk.Reserve(kChunkBytes + 2 * kBlockBytes);
       } else if (++snapshot_table_ == tables_.size()) {
         break;
       }
