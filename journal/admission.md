@@ -53,7 +53,7 @@ When two ids share an entry, one is admitted early, and the other starts again f
 ## What went wrong
 
 - A checkpoint holds the pages' lines under their numbers, and the check that stored keys belong to the shard refused them. The unit test had one shard, and passed. The simulator found it.
-- Imported counts come in the order of their hashes. A page would fill with near neighbours and then split many times, costing its entries as many bits. So an import splits first.
+- Imported counts come in the order of their hashes. A page would fill with near neighbours and then split many times, costing its entries as many bits. So an import splits first. At first it did so only for pages narrower than a slot. With 2 to 7 million counts in a shard, entries then ran out of bits and doubled without end, and the sixth of a week of warm nights ran out of memory.
 
 ## Left undone
 

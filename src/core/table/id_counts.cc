@@ -72,11 +72,14 @@ struct CountsLabel {
     return {bits & ~(UINT64_MAX >> kPrefixBits), static_cast<uint8_t>(bits >> 16),
             static_cast<uint16_t>(bits)};
   }
-  Key key() const { return Unmix64(std::rotl(prefix | uint64_t{known} << 16 | age, kSlotBits)); }
+  Key key() const {
+    return Unmix64(std::rotl(prefix | uint64_t{page_bits} << 16 | age, kSlotBits));
+  }
+  int known() const { return std::max<int>(page_bits, kSlotBits); }
 
-  uint64_t prefix;  // The first `known` bits of its ids' hashes, slot first. The entries go on.
-  uint8_t known;
-  uint16_t age;  // The matrix's, at the export.
+  uint64_t prefix;    // The first known() bits of its ids' hashes, slot first. The entries go on.
+  uint8_t page_bits;  // How many of them all ids of their page shared.
+  uint16_t age;       // The matrix's, at the export.
 };
 
 }  // namespace
@@ -306,8 +309,8 @@ absl::Status IdCounts::Export(const RowVisitor& visit) const {
     page.ForEachCounted([&](Entry entry) { entries.push_back(entry); });
     // A row's ids must share their slot.
     if (depth + spared_bits_ < kSlotBits) std::ranges::sort(entries);
-    const int known = std::max(depth + spared_bits_, kSlotBits);
-    CountsLabel label{0, static_cast<uint8_t>(known), age_};
+    CountsLabel label{0, static_cast<uint8_t>(depth + spared_bits_), age_};
+    const int known = label.known();
     size_t room = 0;
     for (const Entry entry : entries) {
       const uint64_t order = OrderOfCode(page.header.first | CodeOfEntry(entry) >> depth);
@@ -337,8 +340,7 @@ bool IdCounts::IsPossible(const RowBatch& rows) {
   const auto entries = AsSpan<Entry>(rows.values);
   for (size_t row = 0; row < rows.keys.size(); ++row) {
     const CountsLabel label = CountsLabel::Of(rows.keys[row]);
-    if (label.known < kSlotBits || label.known > CountsLabel::kPrefixBits ||
-        label.prefix << label.known != 0) {
+    if (label.page_bits > CountsLabel::kPrefixBits || label.prefix << label.known() != 0) {
       return false;
     }
     for (const Entry entry : entries.subspan(row * kCountsInRow, kCountsInRow)) {
@@ -361,14 +363,13 @@ void IdCounts::Import(const RowBatch& rows) {
     // Rows come in order, so a page would otherwise be split many times just after it was filled,
     // and its entries would lose as many bits. Two splits are left undone, to let the table shrink.
     const Code first = CodeOfOrder(label.prefix);
-    while (static_cast<int>(LinkOf(first).depth) + 2 < label.known - spared_bits_ &&
-           label.known > kSlotBits) {
+    while (static_cast<int>(LinkOf(first).depth) + 2 < label.page_bits - spared_bits_) {
       Split(LinkOf(first).page);
     }
     for (const Entry entry : entries.subspan(row * kCountsInRow, kCountsInRow)) {
       if ((entry & kCountMask) <= faded) continue;
-      ImportOne(CodeOfOrder(label.prefix | CodeOfEntry(entry) >> label.known),
-                label.known + BitsOfEntry(entry) - spared_bits_, (entry & kCountMask) - faded);
+      ImportOne(CodeOfOrder(label.prefix | CodeOfEntry(entry) >> label.known()),
+                label.known() + BitsOfEntry(entry) - spared_bits_, (entry & kCountMask) - faded);
     }
   }
 }
