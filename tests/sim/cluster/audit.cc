@@ -253,7 +253,9 @@ std::string Audit::Export(ShardId shard, const Weights& weights) {
   Part& part = parts_[name];
   const auto keep = [&](const RowBatch& rows) {
     for (size_t i = 0; i < rows.keys.size(); ++i) {
-      if (rows.matrix == kRecordMatrix) {
+      if (rows.matrix == kRecordMatrix && scenario_.job.has_spans()) {
+        part.lanes[rows.keys[i]] = AsSpan<LaneCounts>(rows.values)[i];
+      } else if (rows.matrix == kRecordMatrix) {
         part.records[rows.keys[i]] = AsSpan<int64_t>(rows.values)[i];
       } else if (rows.matrix == scenario_.embeddings()) {
         part.admitted.insert(rows.keys[i]);
@@ -304,17 +306,33 @@ void Audit::CheckRecords(const std::vector<const Part*>& parts, const pb::JobSta
   const pb::JobShape& job = scenario_.job;
   uint64_t rows = 0;
   for (Key record = 0; record < scenario_.records; ++record) {
+    const int64_t expected = IsDamaged(record) ? 0 : job.epochs();
+    rows += expected;
+    if (job.has_spans()) {
+      CheckLanes(parts, record, expected);
+      continue;
+    }
     const auto& held = parts[ShardMap(job).ShardOf(job.matrices(kRecordMatrix), record)]->records;
     const int64_t count = held.contains(record) ? held.at(record) : 0;
-    const int64_t expected = IsDamaged(record) ? 0 : job.epochs();
     Require(count == expected, "model is exact", "record ", record, " was trained ", count,
             " times, not ", expected);
-    rows += expected;
   }
   const uint64_t skipped = scenario_.records * job.epochs() - rows;
   Require(status.rows_trained() == rows && status.rows_skipped() == skipped, "model is exact",
           "the report counts ", status.rows_trained(), "+", status.rows_skipped(), " rows, not ",
           rows, "+", skipped);
+}
+
+void Audit::CheckLanes(const std::vector<const Part*>& parts, Key record, int64_t expected) {
+  for (ShardId shard = 0; shard < parts.size(); ++shard) {
+    const auto& held = parts[shard]->lanes;
+    const LaneCounts counts = held.contains(record) ? held.at(record) : LaneCounts();
+    Require(counts.fast == expected && counts.slow == expected, "model is exact", "at shard ",
+            shard, ", record ", record, " reached the fast lane ", counts.fast,
+            " times and the slow one ", counts.slow, " times, not ", expected);
+    Require(counts.spans == 0, "model is exact", "at shard ", shard, ", record ", record,
+            " reached the two lanes in different spans");
+  }
 }
 
 void Audit::CheckAdmitted(const std::vector<const Part*>& parts) {

@@ -101,6 +101,7 @@ class Audit {
   };
   struct Part {
     std::map<Key, int64_t> records;
+    std::map<Key, LaneCounts> lanes;  // In place of `records`, in a job with spans.
     std::set<Key> admitted;
     std::map<std::pair<MatrixId, TaskIndex>, Tally> tallies;
   };
@@ -111,6 +112,7 @@ class Audit {
   void CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tally& tally);
   void CheckRise(const char* role, const pb::ProcessStatus& now, const pb::ProcessStatus& before);
   void CheckRecords(const std::vector<const Part*>& parts, const pb::JobStatus& status);
+  void CheckLanes(const std::vector<const Part*>& parts, Key record, int64_t expected);
   void CheckAdmitted(const std::vector<const Part*>& parts);
   void CheckTallies(TaskIndex task, const std::vector<const Part*>& parts);
 

@@ -78,6 +78,13 @@ void AddEmbeddingTable(pb::JobShape& job) {
   matrix.mutable_schedule()->set_rising_rows(50 * job.window_rows());
 }
 
+void UseSpans(pb::JobShape& job, uint64_t records) {
+  job.set_has_spans(true);
+  pb::MatrixSpec& counts = *job.mutable_matrices(kRecordMatrix);
+  counts.set_rows(records * ShardMap(job).shards());
+  counts.set_width(kLaneCountsWidth);
+}
+
 }  // namespace
 
 Scenario::Scenario(uint64_t seed, const Overrides& overrides)
@@ -149,6 +156,9 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
       !trial && job.workers() < 100 && random.OneIn(2) ? 1 : kOtherReportsPerSecond;
   // The audit expects exact counts, and among many more ids some would share one.
   if (!trial && records < 3000 && Mix64(job.seed()) % 3 == 0) AddEmbeddingTable(job);
+  if (!trial && !job.custom_worker() && job.workers() < 100 && Mix64(job.seed()) % 2 == 0) {
+    UseSpans(job, records);
+  }
   if (!trial && weather >= Weather::kStorm && job.seed() % 11 < 2) domains = 2 + job.seed() % 11;
   if (trial) SetUpTrial(overrides);
   if (trial || overrides.with_costs) world.costs = overrides.costs;
@@ -205,12 +215,13 @@ std::string Scenario::Describe() const {
                                     "rollback"};
   return absl::StrFormat(
       "%s; %d workers, %d servers, %d copies, %d matrices, staleness %d; %d+%d machines; "
-      "%d records in %d splits, %d epochs; steps of %d ms; reports every %d ms; network %d us, "
+      "%d records in %d splits, %d epochs, %d lanes; steps of %d ms; reports every %d ms; network "
+      "%d us, "
       "disk %d us",
       kWeathers[static_cast<size_t>(weather)], job.workers(), job.servers(), job.replicas(),
       matrices(), job.staleness(), server_machines, worker_machines, records, plan.splits.size(),
-      job.epochs(), step_time / 1ms, job.report_interval_ms(), world.network_delay / 1us,
-      world.work_delay / 1us);
+      job.epochs(), job.has_spans() ? 2 : 1, step_time / 1ms, job.report_interval_ms(),
+      world.network_delay / 1us, world.work_delay / 1us);
 }
 
 }  // namespace nightjar::sim

@@ -79,6 +79,15 @@ inline int64_t Stamp(TaskIndex task, MatrixId matrix, TaskClock clock) {
   return static_cast<int64_t>(Mix64(Mix64(task * 1000 + matrix) + clock) >> 32);
 }
 
+// In a job with spans, every shard of matrix 0 has such a row for every record.
+struct LaneCounts {
+  int64_t slow = 0;
+  int64_t fast = 0;
+  int64_t spans =
+      0;  // The slow lane adds a hash of the record's span, and the fast one subtracts it.
+};
+constexpr uint32_t kLaneCountsWidth = sizeof(LaneCounts) / sizeof(int64_t);
+
 inline bool IsDamaged(Key record) { return record % 11 == 5; }
 
 struct Scenario {

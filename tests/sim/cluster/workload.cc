@@ -2,9 +2,12 @@
 
 #include <cmath>
 
+#include "core/protocol/span.h"
+
 namespace nightjar::sim {
 namespace {
 constexpr uint32_t kMostKeysInARead = 30;
+constexpr uint32_t kFullStepsInASpan = 4;
 constexpr Duration kEmptyStepTime = 200ms;
 constexpr Duration kLongestSeek = 1s;
 
@@ -37,6 +40,8 @@ Time Workload::Poll(Time now) {
     if (!std::exchange(joined_, true)) {
       next_read_ = session_->next_step();
       feed_.emplace(next_read_, session_->position());
+      fast_rows_ = session_->resumed_span_rows();
+      audit_.probes.Hit(Probe::kResumedInSpan, fast_rows_ > 0);
       audit_.Joined(task_, attempt_, next_read_, floor_);
     }
     for (ShardId shard = 0; shard < ShardMap(scenario_.job).shards(); ++shard) {
@@ -56,8 +61,9 @@ Time Workload::Poll(Time now) {
 bool Workload::Advance(Time now) {
   const StepNumber step = session_->next_step();
   const RedoStep* redo = session_->Redo(step);
-  const uint64_t split = session_->position().split;
-  if (session_->retired() || feed_->HasEnded(*session_)) {
+  const uint64_t split =
+      (scenario_.job.has_spans() ? feed_->position() : session_->position()).split;
+  if (session_->retired() || HasEnded()) {
     for (const OpenRead& read : reads_) session_->AbandonRead(read.id);
     if (turn_) session_->AbandonRead(*turn_);
     audit_.Finished(task_);
@@ -71,7 +77,7 @@ bool Workload::Advance(Time now) {
   if (!FinishReads(step)) return false;
   if (!busy_until_) {
     const bool idle = session_->Granted(split) == nullptr || feed_->MustSeek(*session_);
-    const Duration time = idle ? kEmptyStepTime : scenario_.step_time;
+    const Duration time = idle && spans_.empty() ? kEmptyStepTime : scenario_.step_time;
     busy_until_ = now + random_.Between(0s, 2 * time);
   }
   if (*busy_until_ > now) return false;
@@ -80,12 +86,18 @@ bool Workload::Advance(Time now) {
     session_->HurrySaves();
     return false;
   }
-  if (!TakeInput(now)) return false;
+  const std::optional<PlannedStep> planned = PlanStep(now);
+  if (!planned) return false;
   audit_.probes.Hit(Probe::kStepRedone, redo != nullptr);
   StartReads(step + read_ahead_);
-  Commit();
+  Commit(*planned);
   busy_until_.reset();
   return true;
+}
+
+bool Workload::HasEnded() const {
+  return feed_->HasEnded(*session_) && spans_.empty() &&
+         session_->Redo(session_->next_step()) == nullptr;
 }
 
 bool Workload::HasTurn(StepNumber step) {
@@ -149,8 +161,56 @@ bool Workload::FinishReads(StepNumber through_step) {
   return true;
 }
 
-// False while a step to redo needs a split that has not been granted again.
-bool Workload::TakeInput(Time now) {
+std::optional<Workload::PlannedStep> Workload::PlanStep(Time now) {
+  if (scenario_.job.has_spans()) return PlanStepOfSpan(now);
+  std::optional<Input> input = TakeInput(now);
+  if (!input) return std::nullopt;
+  return PlannedStep{*std::move(input)};
+}
+
+// Follows Trader::TradeSpan, and skips a step at random where that one would catch up.
+std::optional<Workload::PlannedStep> Workload::PlanStepOfSpan(Time now) {
+  const StepNumber step = session_->next_step();
+  const RedoStep* redo = session_->Redo(step);
+  const Cursor unmoved{session_->position(), session_->position()};
+  if (redo != nullptr ? redo->summary.rows == 0 && !MovesCursor(redo->summary) : random_.OneIn(8)) {
+    return PlannedStep{{.summary = {unmoved}}};
+  }
+  const bool reads = spans_.empty() || (spans_.size() == 1 && !feed_->HasEnded(*session_) &&
+                                        spans_.front().summary.rows > 0);
+  if (std::optional<Input> input = reads ? TakeInput(now) : std::nullopt) {
+    spans_.push_back(*std::move(input));
+  }
+  if (spans_.empty()) return std::nullopt;
+
+  const Input& span = spans_.front();
+  const uint64_t rows = span.records.size();
+  const uint64_t left = rows - std::min(rows, fast_rows_);
+  const uint32_t count =
+      redo != nullptr ? redo->summary.rows
+                      : std::min<uint64_t>(left, random_.Between(1, scenario_.job.step_rows()));
+  if (fast_rows_ + count > rows || (count == 0 && left > 0)) {
+    session_->Fail("a span has other rows than when it was first read");
+    finished_ = true;
+    return std::nullopt;
+  }
+  if (count > 0) {
+    const auto records = std::span(span.records).subspan(fast_rows_, count);
+    fast_rows_ += count;
+    audit_.probes.Hit(Probe::kRedoCrossedSpans, redo != nullptr && has_ended_span_);
+    return PlannedStep{{{unmoved, count}, {records.begin(), records.end()}}, span.summary.cursor};
+  }
+  audit_.probes.Hit(Probe::kSlowStepRedone, redo != nullptr && rows > 0);
+  PlannedStep slow{span, span.summary.cursor};
+  slow.summary.rows = 0;
+  spans_.pop_front();
+  fast_rows_ = 0;
+  has_ended_span_ = true;
+  return slow;
+}
+
+// Empty while input to redo needs a split that has not been granted again.
+std::optional<Workload::Input> Workload::TakeInput(Time now) {
   if (!feed_->in_step()) {
     if (feed_->MustSeek(*session_)) {
       if (!seek_ends_)
@@ -158,22 +218,24 @@ bool Workload::TakeInput(Time now) {
       if (now >= *seek_ends_) OpenSplit();
       audit_.probes.Hit(Probe::kSeekingStep, now < *seek_ends_);
     }
-    feed_->BeginStep(*session_, random_.Between(1, scenario_.job.step_rows()));
+    const uint32_t steps = scenario_.job.has_spans() ? kFullStepsInASpan : 1;
+    feed_->BeginStep(*session_, random_.Between(1, uint64_t{steps} * scenario_.job.step_rows()));
   }
   absl::Status status;
   while (status.ok()) {
     const absl::StatusOr<FeedOrder> order = feed_->NextOrder(*session_);
     status = order.status();
     if (!order.ok()) break;
-    if (order->kind == FeedOrder::kEndStep) return true;
-    if (order->kind == FeedOrder::kAwaitGrant) return false;
+    if (order->kind == FeedOrder::kEndStep)
+      return Input{feed_->EndStep(), std::exchange(records_, {})};
+    if (order->kind == FeedOrder::kAwaitGrant) return std::nullopt;
     if (order->kind == FeedOrder::kOpen) OpenSplit();
     if (order->kind == FeedOrder::kRead) {
       status = ReadRecords(std::min<uint64_t>(order->records, scenario_.job.step_rows()));
     }
   }
   session_->Fail(std::string(status.message()));
-  return false;
+  return std::nullopt;
 }
 
 void Workload::OpenSplit() {
@@ -198,10 +260,37 @@ void Workload::Push(MatrixId matrix, const std::vector<Key>& keys,
   NJ_CHECK(step_.Push(**RouteKeys(scenario_.job, matrix, keys), std::span(values)).ok());
 }
 
-void Workload::PushEmbeddings(StepNumber step) {
+void Workload::PushRecords(const PlannedStep& planned) {
+  const std::vector<Key>& records = planned.records;
+  if (!scenario_.job.has_spans()) {
+    return Push(kRecordMatrix, records, std::vector<int64_t>(records.size(), 1));
+  }
+  const bool fast = planned.summary.rows > 0;
+  if (fast) step_.SetSpanEnd(planned.span.end);
+  uint64_t hash = task_;
+  for (const Position end : {planned.span.begin, planned.span.end}) {
+    hash = Mix64(Mix64(Mix64(hash) + end.split) + end.record);
+  }
+  const auto span = static_cast<int64_t>(hash >> 32);
+  const uint32_t shards = ShardMap(scenario_.job).shards();
+  std::vector<Key> keys;
+  std::vector<int64_t> values;
+  for (const Key record : records) {
+    for (ShardId shard = 0; shard < shards; ++shard) {
+      keys.push_back(record * shards + shard);
+      values.insert(values.end(), {fast ? 0 : 1, fast ? 1 : 0, fast ? -span : span});
+    }
+  }
+  Push(kRecordMatrix, keys, values);
+}
+
+void Workload::PushEmbeddings(StepNumber step, const PlannedStep& planned) {
   const MatrixId matrix = scenario_.embeddings();
-  std::vector<Key> ids = records_;
+  std::vector<Key> ids = planned.records;
   for (Key& id : ids) id = scenario_.IdOf(id);
+  if (scenario_.job.has_spans()) {  // Even ids take the fast lane.
+    std::erase_if(ids, [&](Key id) { return (id % 2 == 0) != (planned.summary.rows > 0); });
+  }
   for (const auto& keys :
        {*RouteKeys(scenario_.job, matrix, ids), std::exchange(pulled_ids_, {})}) {
     if (keys == nullptr) continue;
@@ -213,18 +302,19 @@ void Workload::PushEmbeddings(StepNumber step) {
   }
 }
 
-void Workload::Commit() {
-  const StepSummary summary = feed_->EndStep();
-  audit_.probes.Hit(Probe::kEmptyStep, summary.cursor.begin == summary.cursor.end);
+void Workload::Commit(const PlannedStep& planned) {
+  const StepSummary& summary = planned.summary;
+  audit_.probes.Hit(Probe::kEmptyStep, summary.rows == 0 && !MovesCursor(summary));
   const StepNumber step = session_->next_step();
-  Push(kRecordMatrix, records_, std::vector<int64_t>(records_.size(), 1));
+  PushRecords(planned);
   if (scenario_.keeps_sample) {
-    for (const Key& record : records_) step_.Keep(record, AsBytes<Key>({&record, 1}));
+    if (MovesCursor(summary)) {
+      for (const Key& record : planned.records) step_.Keep(record, AsBytes<Key>({&record, 1}));
+    }
     const double rows = summary.rows;
     step_.SetCounters({.weighed_rows = summary.rows, .weight = rows, .sums = {rows / 4}});
   }
-  if (scenario_.has_embeddings()) PushEmbeddings(step);
-  records_.clear();
+  if (scenario_.has_embeddings()) PushEmbeddings(step, planned);
   const Key float_key = random_.Below(scenario_.job.matrices(kFloatMatrix).rows());
   float gradient = static_cast<float>(random_.Below(1000)) / 300 - 1;
   // Primaries merge the rounded ones.

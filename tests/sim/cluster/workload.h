@@ -35,17 +35,30 @@ class Workload : public Node {
     std::shared_ptr<const RoutedKeys> ids;
   };
 
+  // What a step or a span covers.
+  struct Input {
+    StepSummary summary;
+    std::vector<Key> records;
+  };
+  struct PlannedStep : Input {
+    Cursor span;  // In a job with spans. Only its fast steps count rows.
+  };
+
   bool Advance(Time now);
+  bool HasEnded() const;
   bool HasTurn(StepNumber step);
   void StartReads(StepNumber through_step);
   bool FinishReads(StepNumber through_step);
-  bool TakeInput(Time now);
+  std::optional<PlannedStep> PlanStep(Time now);
+  std::optional<PlannedStep> PlanStepOfSpan(Time now);
+  std::optional<Input> TakeInput(Time now);
   void OpenSplit();
   absl::Status ReadRecords(uint64_t wanted);
-  void Commit();
+  void Commit(const PlannedStep& planned);
   template <typename Value>
   void Push(MatrixId matrix, const std::vector<Key>& keys, const std::vector<Value>& values);
-  void PushEmbeddings(StepNumber step);
+  void PushRecords(const PlannedStep& planned);
+  void PushEmbeddings(StepNumber step, const PlannedStep& planned);
   void Score();
   std::optional<double> ScoreSample(ShardId shard);
 
@@ -70,7 +83,10 @@ class Workload : public Node {
   std::optional<FeedState> feed_;  // Once joined.
   Records piece_;                  // Of the open split.
   std::optional<Time> seek_ends_;
-  std::vector<Key> records_;        // Of the open step.
+  std::vector<Key> records_;  // That the feed has read for its open step or span.
+  std::deque<Input> spans_;   // The open span, and at most one that is read ahead.
+  uint64_t fast_rows_ = 0;    // Of the open span, that the fast lane has.
+  bool has_ended_span_ = false;
   std::optional<Time> busy_until_;  // Computing the open step.
 };
 
