@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "cli/submit/defaults.h"
+#include "core/protocol/embedding_sections.h"
 #include "core/table/arithmetic.h"
 #include "core/table/dense_window.h"
 #include "core/table/weights.h"
@@ -32,7 +33,7 @@ namespace {
 class Frame {
  public:
   Frame(const pb::JobSpec& job, std::vector<KeyedValues> parts, bool exact)
-      : parts_(std::move(parts)) {
+      : job_(&job), parts_(std::move(parts)) {
     for (const KeyedValues& part : parts_) {
       const std::vector<uint32_t> rows(part.keys.begin(), part.keys.end());
       const bool sparse = IsSparse(job.matrices(static_cast<int>(part.matrix)));
@@ -49,6 +50,7 @@ class Frame {
     for (size_t i = 0; i < parts_.size(); ++i) {
       Bytes reply;
       weights.Read({&sections_[i], 1}, reply);
+      if (IsEmbedding(MatrixOf(i))) reply = WithMissingRows(i, reply.view());
       DecodeFloats(sections_[i].encoding, reply.data(), Values(i).size(), Values(i).data());
     }
   }
@@ -65,6 +67,7 @@ class Frame {
       pushed_ += std::ssize(Values(i)) - std::ranges::count(Values(i), 0);
       const Encoding encoding = sections_[i].encoding;
       Bytes& values = held_.emplace_back();
+      if (IsEmbedding(MatrixOf(i))) AddMarks(parts_[i], values);
       EncodeFloats(encoding, Values(i).data(), Values(i).size(),
                    values.Extend(Values(i).size() * ValueBytes(encoding)));
       sections_[i].values = values.view();
@@ -85,6 +88,30 @@ class Frame {
  private:
   std::span<float> Values(size_t i) { return std::get<std::span<float>>(parts_[i].values); }
 
+  const pb::MatrixSpec& MatrixOf(size_t i) const { return job_->matrices(sections_[i].matrix); }
+
+  // These two follow embedding_sections.h.
+  Bytes WithMissingRows(size_t i, ByteView reply) const {
+    const size_t row_bytes = MatrixOf(i).width() * ValueBytes(sections_[i].encoding);
+    const char* next = reply.data() + MaskBytes(sections_[i].count);
+    Bytes rows;
+    for (size_t key = 0; key < sections_[i].count; ++key) {
+      void* row = std::memset(rows.Extend(row_bytes), 0, row_bytes);
+      if ((AsSpan<uint64_t>(reply)[key / 64] >> key % 64 & 1) == 0) continue;
+      std::memcpy(row, std::exchange(next, next + row_bytes), row_bytes);
+    }
+    return rows;
+  }
+  static void AddMarks(const KeyedValues& part, Bytes& push) {
+    if (part.keys.empty()) return;
+    push.Put<uint64_t>(part.keys.size());
+    char* marks = push.ExtendPadded(part.keys.size());
+    for (const uint32_t count : part.counts) {
+      *marks++ = static_cast<char>(kHasGradient | std::min<uint32_t>(count, kMostOccurrences));
+    }
+  }
+
+  const pb::JobSpec* job_;
   std::vector<KeyedValues> parts_;
   std::vector<Section> sections_;
   std::vector<Bytes> held_;
@@ -252,6 +279,7 @@ int Main(int argc, char** argv) {
   InputSurvey train = data.train();
   if (fresh.rows > 0) train.estimated_rows = fresh.rows;
   options.model = data.model();
+  if (options.model == pb::JobSpec::DEEP) options.span_steps = 1;  // A replay has one lane.
   if (plain_adam) options.optimizer = pb::MatrixSpec::WINDOW_ADAM;
   pb::JobSpec job;
   const absl::Status status =

@@ -97,6 +97,8 @@ struct StepHeader {
 
 struct ReadHeader {
   uint64_t id = 0;  // Not 0.
+  uint64_t turn_rows =
+      0;  // ReplyHeader::job_rows of the task's last turn: see Turns::TrailsKeeper.
 };
 
 // A step's sections ascend by matrix, and a matrix may have several. The step ticks each matrix

@@ -19,6 +19,7 @@ struct ParkedRead {
   size_t reply_bytes = 0;
   std::vector<SectionHeader> needs;
   bool turn = false;
+  uint64_t turn_rows = 0;
   Time allowed;                   // By the bound.
   std::optional<Bytes> sections;  // Absent if there was no room. The worker then sends it again.
 };

@@ -40,6 +40,7 @@ absl::Status ReadService::OnRead(WorkerSession& session, ByteView bytes, bool tu
   if (std::ranges::count(session.open_reads, header->id) > 0) return absl::OkStatus();
   if (turn) turns_.End(session.id);
   if (!turn && !back_pressure_.Yields(session.connection) && !turns_.WeightsLag() &&
+      !turns_.TrailsKeeper(header->turn_rows) &&
       std::ranges::all_of(sections_, [&](const Section& s) { return gate_.Allows(s); }) &&
       replies_.HasRoom(session.connection, reply_bytes)) {
     Answer(session, header->id, {});
@@ -53,7 +54,8 @@ absl::Status ReadService::OnRead(WorkerSession& session, ByteView bytes, bool tu
               context_.now,
               reply_bytes,
               {sections_.begin(), sections_.end()},
-              turn},
+              turn,
+              header->turn_rows},
              reader.rest());
   return absl::OkStatus();
 }
@@ -65,7 +67,8 @@ void ReadService::OnEnded(const WorkerSession& session) {
 
 bool ReadService::AnswerAllowed() {
   const auto has_room = [this](const ParkedRead& read) {
-    return (!read.turn || turns_.HasRoom()) && !back_pressure_.Yields(read.connection) &&
+    return (read.turn ? turns_.HasRoom() : !turns_.TrailsKeeper(read.turn_rows)) &&
+           !back_pressure_.Yields(read.connection) &&
            replies_.HasRoom(read.connection, read.reply_bytes);
   };
   if (turns_.WeightsLag()) return false;

@@ -152,7 +152,9 @@ void Replicator::Poll(bool awaited) {
   const Duration longest =
       context_.job().rows_in_flight() > 0 ? kLongestGatheringWithTurns : kLongestGathering;
   const bool due = awaited || context_.now - opened_at_ >= longest;
-  if (OpenIsFull() || (!open_.empty() && due && sealed_at_.empty())) Seal();
+  // A dense window that is full gains nothing by waiting, so it travels while the last is synced.
+  const size_t most_ahead = dense_.full() ? 1 : 0;
+  if (OpenIsFull() || (!open_.empty() && due && sealed_at_.size() <= most_ahead)) Seal();
   // In a ring every server would forward as much as it saved.
   if (ShardMap(context_.job()).spread() && backups_.size() >= 2 && backups_[0].in_sync &&
       backups_[1].in_sync) {

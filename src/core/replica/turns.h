@@ -7,10 +7,12 @@
 // it.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "core/replica/context.h"
 #include "core/replica/ledger.h"
+#include "core/table/matrix_spec.h"
 
 namespace nightjar {
 
@@ -21,6 +23,13 @@ class Turns {
 
   // Whether the committed weights lack too many rows to be read. Every shard checks this.
   bool WeightsLag() const { return limit() > 0 && uncommitted() > limit(); }
+  // Whether this shard has yet to commit a whole window that the keeper had when it gave a turn. A
+  // network's rate allows for no such extra delay. NeedCommit then holds, so the wait will end.
+  bool TrailsKeeper(uint64_t turn_rows) const {
+    return has_network_ && limit() > 0 &&
+           std::min(turn_rows, tip_.totals().rows) >=
+               committed_.totals().rows + context_.job().window_rows();
+  }
   // There is always room for one, however large a step is.
   bool HasRoom() const {
     const uint64_t taken = uncommitted() + holders_.size() * context_.job().step_rows();
@@ -57,6 +66,7 @@ class Turns {
   const ServerContext& context_;
   const Ledger& tip_;
   const Ledger& committed_;
+  const bool has_network_ = std::ranges::any_of(context_.job().matrices(), UsesAdam);
   std::map<uint64_t, TaskIndex> holders_;  // By session.
   Time given_at_;
 };

@@ -52,7 +52,7 @@ bool Read::GoesTo(const ReadPart& part, ShardId shard) const {
 }
 
 void Read::AppendRequest(ShardId shard, ReadId id, Bytes& frame) const {
-  frame.Put(ReadHeader{id});
+  frame.Put(ReadHeader{id, turn_rows_});
   for (const ReadPart& part : parts_) {
     if (!GoesTo(part, shard)) continue;
     frame.Put(part.keys->HeaderFor(shard, part.clock, part.encoding));

@@ -21,6 +21,7 @@ class Read {
   static absl::StatusOr<Read> Create(const pb::JobShape& job, std::vector<ReadPart> parts,
                                      ShardId home);
 
+  void SetTurnRows(uint64_t rows) { turn_rows_ = rows; }  // See ReadHeader.
   // For a read of no keys: also asks the `home` shard for all its kept bytes.
   void WantKept() { wants_kept_ = true; }
   ByteView kept() const { return shards_[home_].reply.view(); }
@@ -76,6 +77,7 @@ class Read {
   uint32_t parked_reads_ = 0;
   uint64_t parked_micros_ = 0;
   uint64_t job_rows_ = 0;
+  uint64_t turn_rows_ = 0;
   StepNumber mean_steps_ = 0;
   bool wants_kept_ = false;
 };

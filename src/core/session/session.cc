@@ -193,6 +193,7 @@ class SessionImpl final : public Session {
 
   Read TakeRead(ReadId id) override {
     NJ_CHECK(HasAnswer(id));
+    if (const OpenRead& open = outbox_.reads.at(id); open.turn) turn_rows_ = open.read.job_rows();
     Read read = std::move(outbox_.reads.extract(id).mapped().read);
     read.NoteMissingRows();
     return read;
@@ -253,6 +254,7 @@ class SessionImpl final : public Session {
       return absl::ResourceExhaustedError("too many pulls are unanswered");
     }
     NJ_ASSIGN_OR_RETURN(Read read, Read::Create(setup_.job, std::move(parts), home));
+    read.SetTurnRows(turn_rows_);
     outbox_.reads.emplace(++last_read_, OpenRead{std::move(read), turn});
     return last_read_;
   }
@@ -579,6 +581,7 @@ class SessionImpl final : public Session {
   uint64_t saved_record_ = 0;
   size_t unsaved_bytes_ = 0;
   ReadId last_read_ = 0;
+  uint64_t turn_rows_ = 0;
   std::set<MatrixId> pulled_;
 
   std::optional<Time> waiting_since_;
