@@ -131,9 +131,9 @@ class DeepJobs(Cluster):
                 self.recover()
                 self.wait(lambda _: "snapshot_bytes" not in options or self.has_snapshots())
             for done, names in enumerate(rounds):
-                # A short job must leave room for its recoveries. The rate is full after 1%.
+                # A short job must leave room for its recoveries. The rate is full after 30 steps.
                 spread = LAST_FAULT / (2 if "eval" in options else 4)
-                due = rows * max(0.01, spread * done / len(rounds))
+                due = max(30, rows * max(0.01, spread * done / len(rounds)))
                 self.wait(partial(is_whole, {"rows_trained": due}))
                 assert self.poller.latest["rows_trained"] < LAST_FAULT * rows, "too late to strike"
                 strike(self, names, LONGEST_HOLD, draw, DEEP_FAULTS)

@@ -14,9 +14,9 @@ EMBEDDINGS, FIRST_DENSE_LAYER = 0, 2  # Matrices.
 BAND_ROWS = 64  # These lie on one shard.
 # Of a row's gradient, over the median one. Twice the least is well above the most.
 GRADIENT_RANGE = (0.8, 1.25)
-# Steps fade over the last 5% of the rows. And if an attempt's first steps have one row, the
+# Steps fade over the last quarter of a job. And if an attempt's first steps have one row, the
 # worker takes its ids for constants and pushes only zeros. A lost push would leave no row at all.
-MOST_FAINT = 0.07
+MOST_FAINT = {WEIGHTS: 0.25 * GRADIENT_RANGE[0] + 0.03, SQUARES: 0.07}
 
 Rows = dict[int, np.ndarray]  # By key.
 Model = dict[tuple[int, int], Rows]  # By plane and matrix.
@@ -101,7 +101,7 @@ def wrong_tracers(model: Model, keys: np.ndarray) -> Iterator[str]:
         shares = sizes / np.median(sizes)
         if len(wrong := shares[shares > GRADIENT_RANGE[1]]):
             yield f"in plane {plane}, {len(wrong)} ids were not trained once, as {wrong[0]:.2f}"
-        if (faint := np.mean(shares < GRADIENT_RANGE[0])) > MOST_FAINT:
+        if (faint := np.mean(shares < GRADIENT_RANGE[0])) > MOST_FAINT[plane]:
             yield f"in plane {plane}, {faint:.0%} of the ids have too small a gradient"
 
 

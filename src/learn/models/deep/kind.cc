@@ -104,7 +104,7 @@ void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job
   // At full rate, frequent values would keep the chance of the last few steps' clicks.
   const uint64_t rows = request.input.estimated_rows * job.epochs();
   matrix.mutable_schedule()->set_job_rows(rows);
-  matrix.mutable_schedule()->set_falling_rows(rows / 20);
+  matrix.mutable_schedule()->set_falling_rows(rows / 4);
   SetExpiry(request, matrix);
   PlanAdmission(request, job, matrix);
 }

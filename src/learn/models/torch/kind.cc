@@ -55,7 +55,7 @@ pb::MatrixSpec MatrixOfTable(const ModelRequest& request, const pb::JobSpec& job
   // Without this fall, the frequent ids would keep the chance of the last steps' clicks.
   const uint64_t rows = request.input.estimated_rows * job.epochs();
   matrix.mutable_schedule()->set_job_rows(rows);
-  matrix.mutable_schedule()->set_falling_rows(rows / 20);
+  matrix.mutable_schedule()->set_falling_rows(rows / 4);
   SetExpiry(request, matrix);
   return matrix;
 }
