@@ -30,12 +30,16 @@ async def relay(port: int, upstream: int, delay: float, log: Path) -> None:
     """Logs each request's time and first line, and the time and size of all else that passes."""
     loop = asyncio.get_running_loop()
 
+    def send(sink: asyncio.StreamWriter, data: bytes) -> None:
+        if not sink.is_closing():
+            sink.write(data)
+
     async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, lag: float) -> None:
         with contextlib.suppress(OSError):
             while data := await source.read(1 << 20):
                 line = data.partition(b" HTTP/")[0].decode() if data.startswith(METHODS) else ""
                 print(time.time(), len(data), line, file=lines)
-                loop.call_later(lag, lambda data=data: sink.is_closing() or sink.write(data))
+                loop.call_later(lag, send, sink, data)
                 await sink.drain()
         loop.call_later(lag, sink.close)
 

@@ -84,7 +84,7 @@ The whole night's level is wrong under a drift: on World it is 6% high. Without 
 | The night's click rate | It counts twice what the day's mix of traffic explains. |
 | The first steps' errors | They see only the night's first minutes. |
 | Centred gradients, and a bias that takes the rest | Nothing would then hold the network's mean output. |
-| **How far the parent's predictions for a sample of tonight's rows are off** | `train` must read the parent's weights once. That passes through one machine, and should move to the workers before models have tens of gigabytes. |
+| **How far the parent's predictions for a sample of tonight's rows are off** | The parent's weights must be read once more. `train` did that at first, and workers now share it. |
 
 Only a warm start with day columns or a whole night's level pays that.
 

@@ -150,3 +150,43 @@ One run each, on a 32-core machine that was also doing other work, so the times 
 `build/bench/model_io/fill_model MODEL ROWS` makes such models from a briefly trained one.
 
 A small job, `nightjar train` at its defaults on 8,000 gzipped Criteo rows, took 0.42 s (0.40-0.46, nine runs) on an idle 32-core Zen 3.
+
+## Work that passed through one machine
+
+For the deep night we looked for all that one process does for each byte of the model, or for each file. `bench/two_ends.py` runs a cold night and a warm one on six agents, with storage behind a relay that delays it, and lists the requests.
+The figures are from three cores of a machine at a load of 35 to 70, one run each. Nothing here was run on separate machines.
+
+| What | Before | Now | Gain by itself |
+| --- | --- | --- | --- |
+| Verifying the new model | The master read all of it: 4.7 s for 0.8 GB on a one-core machine | Each server reads its own part back | The master reads no part. Three servers export and read back 1.8 GB in 2.4 s |
+| Looking for changed input, after the export | The master asked about every file | Workers ask, 256 files at a time | 6,600 files at 10 ms, 12 workers: publishing took 2.6 and 2.4 s, and takes 1.6 and 1.8 |
+| A deep parent's scores for tonight's sample | The submitter read all of the parent's weights | Tasks extract the rows during training, as for the gate | Planning takes 0.4-0.5 s from a parent of 8 million rows, as from none |
+| Listing a web folder | 16 requests at once | 48, as for a list of URLs | The same files: planning took 7.2 and 7.5 s, and takes 3.3 to 3.9 |
+| Tallying the gate's slices | Every id went into a map | Only those in a heavy bucket | 80 to 42 CPU-ms, three runs |
+| Reading sampled numbers | Every letter was looked up among other scripts | Not in plain ASCII | 27 to 11 CPU-ms, three runs |
+
+Three more changes were not timed, since loopback cannot show them. An upload to S3 has four parts under way, not one. A warm start fetches ahead of its import. And agents ready the memory for a parent's embeddings during planning.
+
+**What a server's word is worth.** The master used to read a part just before the swap, from another machine. Three things keep that strict.
+
+- The server notes the version of each file that it read, and the master reads any file whose version is another by then. It also reads the parts that an earlier run of the job left. No version is stored in a report, so `rollback` and `promote` read everything.
+- On a cluster, a server drops a path's cached pages first. Otherwise it would verify its own memory, and not what a network file system had stored.
+- The master still asks for every file's size, which shows a folder that is not shared.
+
+We had first meant to trust only a server that reports to this very master. A new master would then have read the whole model.
+
+**Workers only say that all is well.** If one finds a change, an error or three seconds of silence, the master asks about all files as before. So does a master that took over during the export: workers repeat their old answers to a new master.
+Our first version gave each worker 48 connections. It gained little, and a sixth more requests were sent, probably because nginx ran out of connections. With eight, those are gone.
+
+**A server lost during the export,** of four with 120 MB each: scoring and exporting took 1.0 s calm, 1.3 s when it was killed, and 3.5 s when it was paused.
+
+**No timer was found in a local job.** We had expected some. A profile of all processes shows only syncs between the work. 100,000 rows reach their model about 0.45 s after the last row.
+But the fixed cost is about 1.3 CPU-seconds, which misses the aim of a second for a whole small job: 0.7 in the submitter, most of it on two samples, 0.2 in the master, and the rest in the agent and in starting a dozen programs.
+
+What is left:
+
+- The submitter asks a web server about each file, at 47 µs of CPU here, spread evenly over libcurl and the kernel. S3's listings need none of that. Larger files or more cores are the remedy.
+- Planning makes about 80 requests to `--out` one after another, and publishing about 70. At 20 ms that is 1.7 s each. Many are a `HEAD` before a `GET`. They carry the rules for versions, and we left them.
+- On agents, the master starts up to half a second after the submission, and `train` learns of the end up to 0.25 s late.
+- One worker compares with the previous model, beside the export, and reads the compared archives three times.
+- If a parent's folder is read-only, the submitter copies all of the parent.

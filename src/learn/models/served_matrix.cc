@@ -68,8 +68,6 @@ void ServedMatrix::Seal() {
 
 void ServedMatrix::Copy(std::span<const Key> keys, std::span<float> out,
                         std::span<uint8_t> present) const {
-  // An integer passes as two floats.
-  const size_t floats = std::max(width(), row_bytes_ / sizeof(float));
   const auto is_inside = [this](Key key) { return rows_ == 0 || key < rows_; };
   std::array<const float*, kAhead> found{};
   for (size_t first = 0; first < keys.size(); first += kAhead) {
@@ -81,7 +79,7 @@ void ServedMatrix::Copy(std::span<const Key> keys, std::span<float> out,
       std::ranges::transform(some, found.begin(), [this](Key key) { return Values(key).data(); });
     }
     for (size_t i = 0; i < some.size(); ++i) {
-      const std::span<float> row = out.subspan((first + i) * floats, floats);
+      const std::span<float> row = out.subspan((first + i) * width(), width());
       WidenValues({reinterpret_cast<const char*>(found[i]), row_bytes_}, row);
       const bool is_absent = found[i] == zeros_.data<float>();
       if (!present.empty()) present[first + i] = is_absent ? 0 : 1;
