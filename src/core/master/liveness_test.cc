@@ -265,6 +265,32 @@ TEST(Liveness, AFifthOfTheMachinesVanishWithNoSpares) {
   EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::MACHINE_LOST), 9);
 }
 
+TEST(Liveness, AMachineThatHadJustReportedIsLostWithTheOthers) {
+  FakeCluster cluster({.workers = 20, .machines = 30});
+  cluster.setup.job.set_report_interval_ms(1000);
+  for (FakeCluster::Task& task : cluster.tasks) task.speed = 0.001;
+  cluster.StartMaster();
+  cluster.Run(5s);
+  const auto freeze_after_report = [&](TaskIndex task) {
+    cluster.Worker(task).has_news = true;
+    cluster.Run(2 * FakeCluster::kStep);
+    cluster.Freeze(cluster.Worker(task).machine);
+  };
+  freeze_after_report(1);
+  freeze_after_report(2);
+  cluster.Run(900ms);
+  freeze_after_report(3);
+  cluster.Run(400ms);
+  // This one is late for the head count, but by less than a second.
+  cluster.Freeze(cluster.Worker(4).machine);
+  cluster.Run(900ms);
+  cluster.Freeze(cluster.Worker(4).machine, false);
+  cluster.Run(500ms);
+  EXPECT_EQ(cluster.Running(kWorker, 3), 2);
+  cluster.Run(5s);
+  EXPECT_EQ(cluster.Replaced(), 3);
+}
+
 // Its workers' machines report every 9 s.
 constexpr FakeShape kLarge = {.workers = 800, .servers = 16, .machines = 900};
 

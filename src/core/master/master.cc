@@ -201,6 +201,7 @@ class MasterImpl final : public Master {
     reports_.SendSchedules();
     suspects_.AddLinkEnds(attempts_.TakeUnconfirmedLinkEnds());
     for (const MachineId machine : suspects_.Choose()) reports_.CallRoll(machine);
+    for (const MachineId machine : suspects_.ChooseForHeadCount()) reports_.DemandReport(machine);
   }
 
   // A store that is restored from a backup of just before this save must not go unnoticed, so the

@@ -23,6 +23,8 @@ uint64_t LargestShardBytes(const pb::MasterState& state) {
   return largest;
 }
 
+// A replica's files stay within three times its rows and this: see core/replica/storage_budget.h.
+constexpr uint64_t kSmallShardsExtraDisk = 1'300'000'000;
 constexpr uint64_t kLeastWorkerBytes = uint64_t{64} << 20;
 
 }  // namespace
@@ -33,7 +35,9 @@ Needs::Needs(const pb::JobShape& job, const pb::MasterState& measured)
 Needs::Needs(const pb::JobShape& job, uint64_t measured_shard_bytes)
     : server_memory(std::max(ReplicaBytes(job), measured_shard_bytes) *
                     ShardMap(job).replicas_per_server() * 5 / 4),
-      server_disk(4 * server_memory),
+      server_disk(std::min(
+          4 * server_memory,
+          server_memory * 12 / 5 + kSmallShardsExtraDisk * ShardMap(job).replicas_per_server())),
       worker_memory(std::max(kLeastWorkerBytes, job.worker_bytes())) {}
 
 uint64_t Needs::ServersOn(const pb::AgentReport& machine) const {

@@ -37,6 +37,7 @@ BackupLink::~BackupLink() { Disconnect(); }
 
 void BackupLink::StartJoining() {
   throttle_ = {};
+  copied_for_ = {};
   throttle_.Allow(storage_.checkpointer().budget().JoinerAllowance());
 }
 
@@ -63,19 +64,28 @@ bool BackupLink::IsNear() const {
          unsynced_bytes_ <= std::max<uint64_t>(kNearBytes, sample_bytes_);
 }
 
-void BackupLink::Report(pb::CatchUp& report) const {
-  *report.mutable_member() = backup_;
-  const bool in_snapshot = phase_ == Phase::kSendingSnapshot || snapshot_written_ < snapshot_sent_;
-  report.set_phase(phase_ == Phase::kStreaming ? pb::CatchUp::LOG
-                   : in_snapshot               ? pb::CatchUp::SNAPSHOT
-                   : phase_ == Phase::kProbing ? pb::CatchUp::LOADING
-                                               : pb::CatchUp::CONNECTING);
+uint64_t BackupLink::BytesLeft() const {
   uint64_t left = storage_.LogBytesAfter(sent_);
   if (phase_ == Phase::kStreaming) left += unsynced_bytes_;
-  if (in_snapshot) {
-    left += std::max(snapshot_expected_, snapshot_sent_) - snapshot_written_;
-  }
-  report.set_bytes_left(left);
+  if (InSnapshot()) left += std::max(snapshot_expected_, snapshot_sent_) - snapshot_written_;
+  return left;
+}
+
+std::optional<double> BackupLink::SecondsLeft() const {
+  if (phase_ == Phase::kDisconnected ||
+      throttle_.written() < context_.setup.limits.unacknowledged_bytes)
+    return std::nullopt;
+  return std::chrono::duration<double>(copied_for_).count() * static_cast<double>(BytesLeft()) /
+         static_cast<double>(throttle_.written());
+}
+
+void BackupLink::Report(pb::CatchUp& report) const {
+  *report.mutable_member() = backup_;
+  report.set_phase(phase_ == Phase::kStreaming ? pb::CatchUp::LOG
+                   : InSnapshot()              ? pb::CatchUp::SNAPSHOT
+                   : phase_ == Phase::kProbing ? pb::CatchUp::LOADING
+                                               : pb::CatchUp::CONNECTING);
+  report.set_bytes_left(BytesLeft());
   report.set_bytes_done(throttle_.written());
   report.set_idle_ms(context_.MillisSince(std::max(progressed_at_, starved_at_)));
 }
@@ -228,7 +238,13 @@ void BackupLink::SendKeepThrough(LogIndex common, const pb::TermHistory& history
   Send(message);
 }
 
-void BackupLink::Poll() {
+void BackupLink::Poll(bool held) {
+  const Duration passed = context_.now - std::exchange(polled_at_, context_.now);
+  if (held) {
+    progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
+  } else if (InSnapshot() || phase_ == Phase::kStreaming) {
+    copied_for_ += passed;
+  }
   if (context_.now - sample_began_ > kNearTime) {
     sample_began_ = context_.now;
     sample_bytes_ = 0;
@@ -236,8 +252,8 @@ void BackupLink::Poll() {
   if (reading_ && unsynced_bytes_ == 0 && snapshot_written_ == snapshot_sent_)
     starved_at_ = context_.now;
   if (phase_ == Phase::kDisconnected && context_.now >= retry_at_) Connect();
-  if (phase_ == Phase::kSendingSnapshot) SendCheckpoints();
-  if (phase_ == Phase::kStreaming) SendEntries();
+  if (phase_ == Phase::kSendingSnapshot && !held) SendCheckpoints();
+  if (phase_ == Phase::kStreaming && !held) SendEntries();
   if (phase_ != Phase::kDisconnected && context_.now - last_sent_ >= kHeartbeatInterval &&
       context_.network.UnsentBytes(connection_) == 0) {
     pb::Replication message;

@@ -16,7 +16,8 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
 
   void OnMessage(ConnectionId connection, const pb::Replication& message);
   void OnClosed(ConnectionId connection);
-  void Poll();
+  // While `held`, it sends only heartbeats.
+  void Poll(bool held);
   // Sends the entries that both backups need next to this one only, which forwards them.
   void SendForBoth(BackupLink& other);
   // The backup was in sync, and must now catch up.
@@ -29,17 +30,24 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   bool IsNear() const;
   // The backup still needs the log after this entry. Nothing if it is disconnected or seems hung.
   std::optional<LogIndex> NeedsAfter() const;
+  // Until it has caught up, at its speed so far. Unknown until it has written a full window.
+  std::optional<double> SecondsLeft() const;
   CatchUpThrottle& throttle() { return throttle_; }
   void Report(pb::CatchUp& report) const;
   // When it last gave up on the other backup's forwarding.
   Time resent_at() const { return resent_at_; }
   ConnectionId connection() const { return connection_; }
+  Time progressed_at() const { return progressed_at_; }
   Time last_heard() const { return last_heard_; }
   bool ever_heard() const { return ever_heard_; }
 
  private:
   enum class Phase { kDisconnected, kProbing, kSendingSnapshot, kStreaming };
 
+  uint64_t BytesLeft() const;
+  bool InSnapshot() const {
+    return phase_ == Phase::kSendingSnapshot || snapshot_written_ < snapshot_sent_;
+  }
   void Connect();
   void Disconnect();
   void Enter(Phase phase);
@@ -77,6 +85,8 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   bool reading_ = false;
 
   CatchUpThrottle throttle_;
+  Time polled_at_;
+  Duration copied_for_{};  // The time that it has had for what throttle_ has seen it write.
   Time progressed_at_;
   Time starved_at_;            // It last had nothing to write, and waited for the primary's disk.
   Time sample_began_;          // Its speed is sampled over short spans.

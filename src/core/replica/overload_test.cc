@@ -59,6 +59,49 @@ class OverloadTest : public ServerTest {
   StepNumber sent_ = 0;
 };
 
+// A primary has lost both backups, and two empty servers join. Shard 0 prefers server 1.
+class LonePrimaryTest : public OverloadTest {
+ protected:
+  void AddJoiners(uint64_t first_bytes_per_second, uint64_t second_bytes_per_second) {
+    Train(Join(0), 4s, [] { return false; });
+    window_bytes_ = 256 << 10;
+    for (const ServerId id : {0, 1, 2}) {
+      processes_[id]->Kill();
+      if (id > 0) disks_[id].Restore({});
+      Start(id);
+    }
+    processes_[1]->SlowLinks(first_bytes_per_second);
+    processes_[2]->SlowLinks(second_bytes_per_second);
+    Place(0, {0}, {1, 2});
+  }
+  bool CaughtUp(int joiners, Duration limit) {
+    world_.RunUntil([&] { return master_.reports[0].caught_up_size() == joiners; }, limit);
+    return master_.reports[0].caught_up_size() == joiners;
+  }
+};
+
+TEST_F(LonePrimaryTest, ItFeedsOneJoinerFirst) {
+  AddJoiners(2 << 20, 2 << 20);
+  ASSERT_TRUE(CaughtUp(1, 6s));
+  const pb::ReplicaReport& report = master_.reports[0];
+  EXPECT_LT(report.catch_up(1).bytes_done(), report.catch_up(0).bytes_done() * 2 / 3);
+  EXPECT_TRUE(CaughtUp(2, 6s));
+}
+
+TEST_F(LonePrimaryTest, ASlowJoinerHoldsNobody) {
+  AddJoiners(500 << 10, 2 << 20);
+  ASSERT_TRUE(CaughtUp(1, 6s));
+  EXPECT_EQ(master_.reports[0].caught_up(0).server(), 2);
+}
+
+TEST_F(LonePrimaryTest, AJoinerThatPausesHoldsNobody) {
+  AddJoiners(2 << 20, 2 << 20);
+  ASSERT_FALSE(CaughtUp(1, 100ms));
+  processes_[1]->Pause();
+  ASSERT_TRUE(CaughtUp(1, 6s));
+  EXPECT_EQ(master_.reports[0].caught_up(0).server(), 2);
+}
+
 TEST_F(OverloadTest, JoinerSlowerThanTheLogCatchesUpWhileTrainingGoesOn) {
   Puppet& worker = Join(0);
   AddJoinerBehindSlowLink(worker);

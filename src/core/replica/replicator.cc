@@ -161,8 +161,9 @@ void Replicator::Poll(bool awaited) {
     backups_[0].link->SendForBoth(*backups_[1].link);
   }
   std::optional<LogIndex> pin;
+  const Progress* held = JoinerToHold();
   for (Progress& backup : backups_) {
-    backup.link->Poll();
+    backup.link->Poll(&backup == held);
     context_.ReportWhenMissed(backup.link->last_heard());
     if (!backup.in_sync) AdvanceJoin(backup);
     if (const auto after = backup.link->NeedsAfter()) pin = std::min(*after, pin.value_or(*after));
@@ -170,6 +171,23 @@ void Replicator::Poll(bool awaited) {
   storage_.Pin(pin);
   TimeReplicas();
   WatchForStall();
+}
+
+// A primary that has lost both backups stops the job until one joiner is whole, so it feeds only
+// one. The shards of a ring prefer different ones, whose disks then share the work. A joiner that
+// has paused, or would need over twice the other's time, holds nobody. See
+// journal/mass-preemption.md.
+const Replicator::Progress* Replicator::JoinerToHold() const {
+  if (backups_.size() != 2 || std::ranges::any_of(backups_, &Progress::counts)) return nullptr;
+  const bool ascending = backups_[0].link->backup().server() < backups_[1].link->backup().server();
+  const size_t preferred = (storage_.shard() + (ascending ? 0 : 1)) % 2;
+  const BackupLink& first = *backups_[preferred].link;
+  const Progress& second = backups_[1 - preferred];
+  const std::optional<double> first_needs = first.SecondsLeft();
+  const std::optional<double> second_needs = second.link->SecondsLeft();
+  const bool holds = first_needs && second_needs && *first_needs <= 2 * *second_needs &&
+                     context_.now - first.progressed_at() < kMissedAfter;
+  return holds ? &second : nullptr;
 }
 
 void Replicator::NoteYield() {

@@ -68,6 +68,7 @@ class Replicator {
   }
   bool OpenIsFull() const;
   void Seal();
+  const Progress* JoinerToHold() const;
   void AdvanceJoin(Progress& backup);
   using Replicas = absl::InlinedVector<const pb::Member*, 3>;
   // Those that commits wait for, and that have yet to sync this entry.

@@ -103,6 +103,8 @@ class ServerTest : public testing::Test {
     ServerSetup setup{job_, id, ++attempts_[id], name, id};
     setup.limits.uncommitted_bytes = kQueueBytes;
     setup.limits.reply_bytes = kQueueBytes;
+    setup.limits.unacknowledged_bytes = window_bytes_;
+    setup.limits.disk_read_bytes = std::min(setup.limits.disk_read_bytes, window_bytes_);
     setup.limits.least_bytes_to_forward = 0;
     setup.initial_weights = [this, id](ShardId shard) {
       auto weights = Weights::Create(job_, shard);
@@ -215,6 +217,7 @@ class ServerTest : public testing::Test {
 
   sim::World world_{1};
   pb::JobShape job_;
+  size_t window_bytes_ = ServerLimits().unacknowledged_bytes;
   std::array<sim::SimDisk, 3> disks_{sim::SimDisk(world_), sim::SimDisk(world_),
                                      sim::SimDisk(world_)};
   std::array<sim::Process*, 3> processes_{};

@@ -570,6 +570,9 @@ class TrialRun {
       world_.After(pause, [paused] { std::ranges::for_each(paused, &Process::Resume); });
       ShowLongestStep("when a machine pauses", pause + 3s, 5);
     }
+    machines_[masters_.newest()->machine()].Destroy();
+    MachineOfServer(3).Destroy();
+    ShowLongestStep("when the master's machine is lost with a server's", 15s, Seconds(kPromise));
   }
 
   Stage& stage_;

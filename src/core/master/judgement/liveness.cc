@@ -93,7 +93,12 @@ void Liveness::Survey() {
         continue;
       // A hint is not enough against one whose first packets to a new master may just be slow.
       if (silence.early() && !cluster_.view(slot).heard) continue;
-      missed[slot.id] = std::max(missed[slot.id], std::min(Millis(silence.ms()), in_touch));
+      Duration length = std::min(Millis(silence.ms()), in_touch);
+      // A peer speaks up as soon as it misses a server. The verdict need not wait for it to repeat
+      // that.
+      if (slot.is_server() && cluster_.view(slot).heard)
+        length += cluster_.clock.Since(witness.last_heard);
+      missed[slot.id] = std::max(missed[slot.id], length);
     }
   };
   size_t silent_servers = 0;

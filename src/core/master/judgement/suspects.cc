@@ -136,6 +136,25 @@ void Suspects::ChooseSpares(std::set<MachineId>& chosen) const {
   for (const auto& [unheard, id] : unasked) chosen.insert(id);
 }
 
+std::vector<MachineId> Suspects::ChooseForHeadCount() {
+  if (head_counted_ && cluster_.clock.Since(*head_counted_) < kStallLimit) return {};
+  const auto is_overdue = [&](const MachineView& machine) {
+    return machine.load() > 0 && machine.connection != 0 && !cluster_.Responsive(machine);
+  };
+  if (std::ranges::count_if(cluster_.machines, is_overdue) < 2) return {};
+  head_counted_ = cluster_.clock.now();
+  std::vector<MachineId> chosen;
+  for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+    const MachineView& machine = cluster_.machines[id];
+    // Those that report seldom are too many to ask at once, and are left to Choose.
+    if (machine.load() > 0 && cluster_.Responsive(machine) &&
+        machine.slack < cluster_.clock.report_interval()) {
+      chosen.push_back(id);
+    }
+  }
+  return chosen;
+}
+
 std::set<MachineId> Suspects::Choose() {
   const Duration elapsed = cluster_.clock.Since(chosen_);
   if (elapsed < kTick) return {};

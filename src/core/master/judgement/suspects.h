@@ -18,6 +18,9 @@ class Suspects {
   // Those of whom nobody has heard for longest come first. There are kRollCallsPerSecond, and more
   // while machines are being found lost.
   std::set<MachineId> Choose();
+  // Of many machines that go at once, one has only just reported, and the job would wait a whole
+  // interval longer for it. So once two working machines are overdue, all others are asked at once.
+  std::vector<MachineId> ChooseForHeadCount();
 
  private:
   // Any machine that reports, if its answer would show that another's silence is real.
@@ -32,6 +35,7 @@ class Suspects {
   std::set<MachineId> link_ends_;
   std::map<MachineId, Moment> link_ends_called_;
   Moment chosen_{};
+  std::optional<Moment> head_counted_;
   std::optional<uint32_t> lost_;  // Attempts that had been lost with their machines by then.
   double allowance_ = 0;          // Roll calls that may be made at once.
 };

@@ -28,11 +28,11 @@ std::string NeedsMachine(const Cluster& cluster, Slot slot) {
     return absl::StrFormat("%s needs a machine that runs workers and has memory free (agents: %d)",
                            slot.Name(), agents);
   }
+  const Needs needs(cluster.job, cluster.draft);
   return absl::StrFormat(
-      "%s needs a machine with %d MiB of memory, four times that of disk, a port, and no other "
-      "copy of its "
+      "%s needs a machine with %d MiB of memory, %d MiB of disk, a port, and no other copy of its "
       "shards (agents: %d, copies of each shard: %d)",
-      slot.Name(), (Needs(cluster.job, cluster.draft).server_memory >> 20) + 1, agents,
+      slot.Name(), (needs.server_memory >> 20) + 1, (needs.server_disk >> 20) + 1, agents,
       cluster.job.replicas());
 }
 

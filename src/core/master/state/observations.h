@@ -53,6 +53,7 @@ struct Contact {
   // When the master made the latest roll call that it has answered.
   Moment call_answered{};
   // How much later than the clock's report interval its next report is due, on its machine.
+  // Negative if the master has demanded one sooner.
   Duration slack{};
   RecentMaximum lateness;  // Of its reports.
 };

@@ -120,11 +120,12 @@ void Reports::HearProcess(Slot slot) {
   Hear(observed_.view(slot), machine, true);
 }
 
-void Reports::CallRoll(MachineId id) {
+void Reports::CallRoll(MachineId id, Duration least_slack) {
   MachineView& machine = observed_.machines[id];
   const auto expect = [&](Contact& contact) {
     const Duration waited = cluster_.clock.Since(contact.last_heard);
-    contact.slack = std::clamp(waited - cluster_.clock.report_interval(), {}, contact.slack);
+    contact.slack =
+        std::min(std::max(waited - cluster_.clock.report_interval(), least_slack), contact.slack);
   };
   expect(machine);
   for (const Slot slot : machine.listed) expect(observed_.view(slot));

@@ -27,8 +27,10 @@ class Reports {
   // Ends the job if a ledger line shows anything that the store never decided.
   void CheckMark(const pb::TaskMark& mark);
 
-  // Asks the machine for its reports, which are due from now.
-  void CallRoll(MachineId id);
+  // Asks the machine for its reports, which are due from now, or a usual interval after the last.
+  void CallRoll(MachineId id) { CallRoll(id, /*least_slack=*/{}); }
+  // Likewise, but they are due from now in any case.
+  void DemandReport(MachineId id) { CallRoll(id, -cluster_.clock.report_interval()); }
   // Beside the other orders, so that they share a packet. A machine that must report more often
   // is also asked now. The store's witnesses get their marks here too.
   void SendSchedules();
@@ -36,6 +38,7 @@ class Reports {
   StoreWitnesses& store_witnesses() { return store_witnesses_; }
 
  private:
+  void CallRoll(MachineId id, Duration least_slack);
   MachineId FindMachine(const pb::AgentReport& report);
   void Attach(MachineId id, ConnectionId connection);
   void SetSchedule(MachineView& machine);

@@ -1,0 +1,70 @@
+#!/usr/bin/env python3
+"""Measures the stall when two of a large shard's three machines fall silent at once.
+
+Three servers hold a sparse matrix that a custom worker has filled. The worker then takes short
+steps, and times them itself. Every machine is an agent on loopback, so all share one disk.
+"""
+
+import argparse
+import os
+import signal
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
+from harness import BUILD, Etcd, wait_until  # noqa: E402
+from machines import machines_of, send, temporary_lab  # noqa: E402
+
+JOB = '[[matrix]]\nname = "wide"\nwidth = 250\nrule = "adagrad"\n'
+STEP_MEGABYTES = 10
+WORKER = """
+import sys, time, numpy, nightjar
+task, filling = nightjar.join(), int(sys.argv[1])
+values = numpy.random.default_rng(1).random((5000, 250), numpy.float32)
+with open(sys.argv[2], "a", buffering=1) as times:
+    while True:
+        began, rows = time.monotonic(), 5000 if task.step < filling else 30
+        task.push(task.route(0, numpy.arange(rows) + task.step % filling * 5000), values[:rows])
+        ends = [nightjar.Position(0, task.step + i) for i in (0, 1)]
+        task.wait_until_saved(task.commit(nightjar.StepSummary(*ends, rows=1)))
+        if rows == 30:
+            print(time.monotonic() - began, file=times)
+            time.sleep(0.02)
+"""
+
+
+def measure(megabytes: int) -> float:
+    with temporary_lab() as lab:
+        lab.env["PYTHONPATH"] = str(BUILD / "python")
+        (lab.folder / "job.toml").write_text(JOB)
+        times = lab.folder / "times"
+        times.touch()
+        store = Etcd(lab).url
+        program = [sys.executable, "-c", WORKER, megabytes // STEP_MEGABYTES, times]
+        lab.agent(store, "seat", *program, roles="master,worker")
+        for index in range(5):
+            lab.agent(store, f"machine-{index}", roles="server")
+        job = lab.train(
+            "job.toml", command="run", store=store, agents=6, servers=3, workers=1, step_rows=1
+        )
+
+        def steps() -> list[float]:
+            return [float(line) for line in times.read_text().split()]
+
+        wait_until(lambda: len(steps()) > 200, "the matrix to fill")
+        servers = job.wait_for_progress()["servers"]
+        before = len(steps())
+        send(machines_of([server["pid"] for server in servers[:2]]), signal.SIGSTOP)
+        wait_until(lambda: len(steps()) > before + 20, "the job to go on")
+        return max(steps()[before:])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--megabytes", type=int, default=1200, help="on each server")
+    options = parser.parse_args()
+    print(f"stall: {measure(options.megabytes):.2f} s, at a load of {os.getloadavg()[0]:.0f}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,56 @@
+# The stall when many machines go at once
+
+## The problem
+
+A mass preemption stopped real jobs for 9 to 12 s (`thousand-machines.md`, `hundred-cores.md`). The target is 3 s. Such a stall has two parts: the verdicts with what follows them, and the copy of any shard that has only one replica left.
+
+**A wrong guess.** We suspected the master: successors placed on dead machines, verdicts that wait for each other, turns held by the dead. The simulator showed none of those. A fence ends a dead worker's turn, and the whole first part took about 3 s.
+The rest was the copy.
+
+## The verdicts
+
+`simulate --trial preemption --machines 100 --workers 100 --servers 12 --matrices 3 --steps 900 --step-ms 60 --server-speed 8` destroys machines without a reset, in a job with turns and a staleness of 1.
+It spares each shard's last replica, and **its shards are tiny, so it leaves the copy out.** Each figure is the longest that any task, a lost one too, went without saving a step: the median of the seeds, and the worst.
+
+| Seconds | Before, 4 seeds | With a head count, 8 | And a peer's word stands, 8 |
+| --- | --: | --: | --: |
+| No fault | 0.5, 0.6 | 0.5, 0.6 | 0.5, 0.6 |
+| A server's machine | 1.8, 2.4 | 1.8, 2.2 | 1.8, 2.2 |
+| A worker's machine | 2.4, 2.5 | 2.3, 2.6 | 2.2, 2.6 |
+| A fifth of all machines | 2.9, 3.02 | 2.7, 3.06 | **2.5, 2.7** |
+| Others come in their place | 0.4, 0.4 | 0.4, 0.4 | 0.4, 0.4 |
+| A machine pauses: the worst | 3.1 | 3.3 | **2.3** |
+| The master's machine, together with a server's | | 8.0, 8.5 | 8.1, 9.0 |
+
+- **A head count.** A machine is lost when its report is a second late, which is 1 to 2 s after it went. Among twenty, one has always just reported. So once two working machines are overdue, the master asks all others, and their reports are due from then.
+  Each still gets its second, and whatever late reports have earned it. This happens at most every 5 s, and passes over machines that report seldom, as most do beyond 200.
+- **A peer's word stands.** A server reports a peer after half a second of silence, and the verdict needed a whole one, so it waited for that server's next report. The master now counts on from the first.
+
+We did not shorten the second, or replace the allowances for late reports and crowding by one limit. They are what keeps healthy processes on an overloaded machine, and on a punctual cluster they add nothing.
+So the 3 s do not hold while reports come late, nor when the master goes too, since nothing is decided during an election.
+
+## The copy
+
+With a fifth of 100 machines gone, some shard usually has one replica left ([the odds](copysets.md#the-odds)). It commits nothing until another is whole.
+
+A lone primary used to feed both joiners at once, although one is enough to go on. In a ring of three, the survivor then sends six shards and each joiner writes three. It now feeds one first, and neighbouring shards choose different ones:
+three shards sent, and at most two written. Both get a first window, which measures them, so that a slow or paused joiner never holds a quick one. This only delays messages, so the Spin model covers it as it stands.
+Leaving the second joiner out of the configuration would have thrown away what it had received.
+
+`bench/two_replicas_lost.py` freezes two of three servers' machines, with 1.2 GB on each. All processes share four cores and one disk of a busy machine. The builds ran in turn.
+
+| Code | Stalls, in seconds |
+| --- | --- |
+| fd7d2e81 | 9.0, 21.6, 12.3 |
+| With checkpoints, which a joiner restores as they arrive | 4.7, 5.1, 4.1 |
+| And one joiner first | 5.9, 3.8, 3.2 |
+
+**So the target is missed whenever a large shard loses two replicas.** Three shards of 4 GB need 10 s of a 10 Gbit/s link, and a joiner that syncs 170 MB/s needs 47 s for two of them. These ways round that were weighed:
+
+| Option | Verdict |
+| --- | --- |
+| Commit on the one replica. | The other two may only have paused. If the third then goes, the loss of one server has lost acknowledged updates, against the first promise. |
+| A joiner syncs new entries at once, and gets the rows meanwhile. | Its log is of no use without the rows, so this has the same fault, unless recovery can join an old disk to that log. That needs a new kind of disk in recovery, placement and handover. Not built. |
+| Train on, and acknowledge nothing until the copy is whole. | It keeps the promises. But the lost workers' successors need a committed fence on that shard, and the primary would apply what it may have to take back. Not built. |
+| `--domain`, for machines that are preempted together. | Works today: with three domains, losing one leaves no shard alone. |
+| `--replicas 4` or `5`. | Works today. With about 30 servers, a random fifth leaves some shard with fewer than two in 18% or 3% of draws, against 72%. |
