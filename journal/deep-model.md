@@ -20,6 +20,8 @@ The defaults were chosen on these, so they prove nothing about other input. On P
 
 ## Where the optimizer runs
 
+[Dense tables](dense-tables.md) have since replaced this, and the rule for steps below.
+
 Workers that each run Adam and push differences would have needed no change to the servers, but their steps add up: with 16 workers that is known to give nearly a constant. So Adam is a rule of the row table, and makes one update of a window's sum.
 
 - A read must reflect the open window, so it computes the update that the window's close would make. `Preview` and `Fold` share one function, and a test holds them to the same bits.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "core/protocol/step_times.h"

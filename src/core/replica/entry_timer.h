@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "core/replica/context.h"
 #include "core/storage/log_entry.h"

@@ -1,5 +1,8 @@
 #include "core/table/dense_window.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/time_spent.h"
 #include "base/vectorize.h"
 #include "core/table/arithmetic.h"

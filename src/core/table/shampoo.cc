@@ -1,6 +1,8 @@
 #include "core/table/shampoo.h"
 
+#include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace nightjar {
 namespace {

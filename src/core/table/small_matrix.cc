@@ -1,6 +1,8 @@
 #include "core/table/small_matrix.h"
 
+#include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/vectorize.h"
 
