@@ -158,6 +158,18 @@ void PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
       PlanLevelSample(input.sample, input.estimated_rows, job.epochs(), job.servers());
 }
 
+// The network takes a full step for each window, so one with few clicks mostly teaches it chance.
+// This many of a job's `rows` should be in flight therefore: see journal/deep-quality.md.
+double RowsWithEnoughClicks(const Rows& sample, double rows) {
+  constexpr double kClicksInFlight = 64;
+  constexpr double kFewestTrips = 64;
+  const auto size = std::ssize(sample.labels);
+  const auto rarer = size - std::max(std::ranges::count(sample.labels, 0.0F),
+                                     std::ranges::count(sample.labels, 1.0F));
+  return std::min(kClicksInFlight * static_cast<double>(size) / static_cast<double>(rarer + 1),
+                  rows / kFewestTrips);
+}
+
 class Deep : public ModelKind {
  public:
   ModelTraits traits() const override {
@@ -255,7 +267,9 @@ uint64_t NetworkRowsInFlight(const ModelRequest& request, const pb::JobSpec& job
   const auto rows = static_cast<double>(request.input.estimated_rows * job.epochs());
   const double growth = std::cbrt(rows / kRowsOfFewestTrips) * LeftToLearn(request, job);
   const double fewest = DeepKind().traits().round_trips * (UsesShampoo(request) ? 1 : 2);
-  return static_cast<uint64_t>(rows / fewest / std::max(growth, 1.0));
+  const double least =
+      job.model() == pb::JobSpec::DEEP ? RowsWithEnoughClicks(request.input.sample, rows) : 0;
+  return static_cast<uint64_t>(std::max(rows / fewest / std::max(growth, 1.0), least));
 }
 
 const ModelKind& DeepKind() {
