@@ -55,7 +55,8 @@ struct Input {
   InputSurvey eval;
   uint64_t digest = 0;
   uint64_t content = 0;
-  uint64_t digest_with_logins = 0;  // What a record of version 1 holds.
+  uint64_t digest_with_logins = 0;     // What a record of version 1 holds.
+  uint64_t digest_with_weak_tags = 0;  // What one of 0.3.0 holds, and a trained night.
 };
 
 absl::StatusOr<Input> Survey(const JobOptions& options) {
@@ -66,12 +67,13 @@ absl::StatusOr<Input> Survey(const JobOptions& options) {
   NJ_ASSIGN_OR_RETURN(input.content, DigestContent(input.train.files));
   for (const InputSurvey* survey : {&input.train, &input.eval}) {
     for (const BlobInfo& file : survey->files) {
-      const auto add = [&](const std::string& url, uint64_t& digest) {
-        const std::string line = absl::StrCat(url, " ", file.size, " ", file.version);
+      const auto add = [&](const std::string& url, const std::string& version, uint64_t& digest) {
+        const std::string line = absl::StrCat(url, " ", file.size, " ", version);
         digest = XXH3_64bits_withSeed(line.data(), line.size(), digest);
       };
-      add(file.url, input.digest);
-      add(WithLogin(file.url), input.digest_with_logins);
+      add(file.url, BareVersion(file.version), input.digest);
+      add(file.url, file.version, input.digest_with_weak_tags);
+      add(WithLogin(file.url), file.version, input.digest_with_logins);
     }
   }
   return input;
@@ -129,7 +131,8 @@ class Submitter {
     if (difference.empty()) {
       NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
       const uint64_t digest = stored_.version() == 1 ? input_->digest_with_logins : input_->digest;
-      if (digest == stored_.input_digest() &&
+      const uint64_t stored = stored_.input_digest();
+      if ((stored == digest || stored == input_->digest_with_weak_tags) &&
           !IsOtherContent(stored_.content_digest(), input_->content)) {
         return ExamineRepeat();
       }
@@ -311,8 +314,8 @@ class Submitter {
     if (!input_) {
       NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
     }
-    NJ_ASSIGN_OR_RETURN(
-        night_, NightlyInput::Read(request_, input_->train, input_->digest, input_->content));
+    NJ_ASSIGN_OR_RETURN(night_, NightlyInput::Read(request_, input_->train,
+                                                   input_->digest_with_weak_tags, input_->content));
     return night_->FindFinished();
   }
 

@@ -110,9 +110,9 @@ bool EtcdHistory::ShowsOnlyOurDeletions(std::string_view begin, std::string_view
   if (reply.ok() && reply->body.contains("compact_revision")) {
     reply = watch_after(EtcdNumber(reply->body, "compact_revision"));
   }
-  if (!reply.ok() || !reply->body.contains("events")) return false;
-  const json& events = reply->body["events"];
-  for (const json& event : events) {
+  if (!reply.ok() || reply->body["events"].empty()) return false;
+  json& events = reply->body["events"];
+  for (json& event : events) {
     if (EtcdDecoded(event["kv"], "key").starts_with(prefix_)) continue;
     foreign_deletion_ = EtcdNumber(event["kv"], "mod_revision");
     return false;

@@ -8,15 +8,21 @@
 
 namespace nightjar {
 
+// Empty unless `object` has such a string.
+inline std::string EtcdText(const nlohmann::json& object, const char* name) {
+  const auto found = object.find(name);
+  return found != object.end() && found->is_string() ? found->get<std::string>() : "";
+}
+
 // The gateway writes 64-bit numbers as strings, and leaves out zeros and empty fields.
 inline uint64_t EtcdNumber(const nlohmann::json& object, const char* name) {
   uint64_t number = 0;
-  return absl::SimpleAtoi(object.value(name, "0"), &number) ? number : 0;
+  return absl::SimpleAtoi(EtcdText(object, name), &number) ? number : 0;
 }
 
 inline std::string EtcdDecoded(const nlohmann::json& object, const char* name) {
   std::string bytes;
-  absl::Base64Unescape(object.value(name, ""), &bytes);
+  absl::Base64Unescape(EtcdText(object, name), &bytes);
   return bytes;
 }
 

@@ -28,7 +28,7 @@ class EtcdStore final : public Store {
   // etcd's reads are linearizable unless asked to be otherwise.
   absl::StatusOr<StoreEntry> Get(std::string_view key) override {
     NJ_ASSIGN_OR_RETURN(const auto reply, gateway_.Call("kv/range", {{"key", FullKey(key)}}));
-    auto entries = EntriesIn(reply.body);
+    NJ_ASSIGN_OR_RETURN(auto entries, EntriesIn(reply.body));
     return entries.empty() ? StoreEntry{std::string(key)} : std::move(entries.front());
   }
 
@@ -88,7 +88,7 @@ class EtcdStore final : public Store {
       return revision;
     }
 
-    const auto found = EntriesIn(reply.body["responses"][0]["response_range"]);
+    NJ_ASSIGN_OR_RETURN(const auto found, EntriesIn(reply.body["responses"][0]["response_range"]));
     if (!reply.repeated) return kAbsent;
     if (!found.empty() && found[0].version > expected && found[0].value == value) {
       return found[0].version;
@@ -100,8 +100,9 @@ class EtcdStore final : public Store {
   absl::StatusOr<bool> Erase(std::string_view key, StoreVersion expected) override {
     NJ_ASSIGN_OR_RETURN(auto reply,
                         IfAt(key, expected, {{"request_delete_range", {{"key", FullKey(key)}}}}));
-    return reply.body.value("succeeded", false) ||
-           EntriesIn(reply.body["responses"][0]["response_range"]).empty();
+    if (reply.body.value("succeeded", false)) return true;
+    NJ_ASSIGN_OR_RETURN(const auto found, EntriesIn(reply.body["responses"][0]["response_range"]));
+    return found.empty();
   }
 
   // Runs `operation` if the key is at `version`, and otherwise reads the key.
@@ -132,11 +133,16 @@ class EtcdStore final : public Store {
             .history = {EtcdNumber(pair, "create_revision"), EtcdNumber(pair, "version")}};
   }
 
-  std::vector<StoreEntry> EntriesIn(const json& range) const {
+  absl::StatusOr<std::vector<StoreEntry>> EntriesIn(const json& range) const {
     std::vector<StoreEntry> entries;
     if (!range.contains("kvs")) return entries;
     for (const json& pair : range["kvs"]) {
-      if (EtcdDecoded(pair, "key") != history_.TallyKey()) entries.push_back(EntryOf(pair));
+      const std::string key = EtcdDecoded(pair, "key");
+      if (!key.starts_with(prefix_)) {
+        return AsEtcdOutage(
+            absl::UnavailableError("etcd's reply has a key that was not asked for"));
+      }
+      if (key != history_.TallyKey()) entries.push_back(EntryOf(pair));
     }
     return entries;
   }

@@ -7,6 +7,10 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
+
+#include "cluster/store/etcd_json.h"
+
 namespace nightjar {
 namespace {
 
@@ -20,6 +24,7 @@ constexpr char kEtcdIsFull[] =
     "it has reached its quota and takes no writes. Run etcdctl compact REVISION with the revision "
     "that etcdctl endpoint status -w json gives, etcdctl defrag --cluster "
     "and etcdctl alarm disarm, and start etcd with --auto-compaction-retention=1h";
+constexpr char kNotEtcd[] = "the answer is not from the client port of etcd 3.4 or later";
 constexpr char kNoGateway[] =
     "this port does not serve etcd's JSON gateway. Name a port of --listen-client-http-urls if "
     "etcd "
@@ -65,10 +70,33 @@ int LimitSilence(void* /*unused*/, curl_socket_t socket, curlsocktype /*purpose*
   return CURL_SOCKOPT_OK;
 }
 
+// A proxy may answer in JSON of its own, and the library throws on a field of another type.
+bool HasEtcdShape(const json& message) {
+  if (!message.is_object()) return false;
+  for (auto field = message.begin(); field != message.end(); ++field) {
+    const auto is = [&](std::initializer_list<std::string_view> names) {
+      return std::ranges::find(names, field.key()) != names.end();
+    };
+    bool fits = true;
+    if (is({"header", "kv", "response_range"})) {
+      fits = HasEtcdShape(*field);
+    } else if (is({"kvs", "responses", "leases", "events"})) {
+      fits = field->is_array() && std::all_of(field->begin(), field->end(), HasEtcdShape);
+    } else if (is({"key", "value", "version", "revision", "mod_revision", "create_revision",
+                   "compact_revision", "ID", "TTL", "grantedTTL", "dbSizeInUse", "token"})) {
+      fits = field->is_string();
+    } else if (is({"succeeded"})) {
+      fits = field->is_boolean();
+    }
+    if (!fits) return false;
+  }
+  return true;
+}
+
 // etcd reports gRPC codes, which Abseil's mirror. Unauthenticated asks for a new token.
-absl::Status RefusalIn(const json& reply) {
-  const auto code = static_cast<absl::StatusCode>(reply.value("code", reply.value("grpc_code", 2)));
-  const std::string message = reply.value("message", reply.dump());
+absl::Status RefusalIn(const json& reply, const std::string& text, long http_code) {
+  std::string message = EtcdText(reply, "message");
+  if (message.empty()) message = text;
   const auto says = [&](const char* words) { return absl::StrContains(message, words); };
   if (says("database space exceeded")) return absl::ResourceExhaustedError(kEtcdIsFull);
   if (says("lease already exists")) return absl::AlreadyExistsError(message);
@@ -76,10 +104,16 @@ absl::Status RefusalIn(const json& reply) {
   if (says("user name is empty") || says("revision of auth store is old")) {
     return absl::UnauthenticatedError(message);
   }
-  const bool lasting =
-      code == absl::StatusCode::kInvalidArgument || code == absl::StatusCode::kOutOfRange ||
-      code == absl::StatusCode::kPermissionDenied || code == absl::StatusCode::kUnauthenticated;
-  return {lasting ? code : absl::StatusCode::kUnavailable, message};
+  // etcd sends none of these with a 429 or a 5xx, so there the number is a proxy's own.
+  const auto code = reply.find(reply.contains("code") ? "code" : "grpc_code");
+  if (code != reply.end() && http_code != 429 && http_code < 500) {
+    using enum absl::StatusCode;
+    for (const auto lasting :
+         {kInvalidArgument, kOutOfRange, kPermissionDenied, kUnauthenticated}) {
+      if (*code == static_cast<int>(lasting)) return {lasting, message};
+    }
+  }
+  return absl::UnavailableError(message);
 }
 
 absl::Status TransportError(CURLcode result, const std::string& detail) {
@@ -145,7 +179,9 @@ absl::StatusOr<json> EtcdTransfer::Reply(CURLcode code) const {
   const bool ended_watch = code == CURLE_WRITE_ERROR && url.ends_with(kEtcdWatch);
   if (code != CURLE_OK && !ended_watch) return TransportError(code, detail.data());
   if (url.ends_with(kEtcdMetrics)) return ParseEtcdMetrics(text);
-  return ParseEtcdReply(text);
+  long http_code = 0;
+  curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &http_code);
+  return ParseEtcdReply(text, http_code);
 }
 
 Duration EtcdTransfer::AnsweredIn() const {
@@ -155,7 +191,7 @@ Duration EtcdTransfer::AnsweredIn() const {
   return std::max<curl_off_t>(ended - sent, 1) * 1us;
 }
 
-absl::StatusOr<json> ParseEtcdReply(const std::string& text) {
+absl::StatusOr<json> ParseEtcdReply(const std::string& text, long http_code) {
   json reply = json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (!reply.is_object()) {
     if (absl::StrContains(text, "CommonName")) {
@@ -164,12 +200,14 @@ absl::StatusOr<json> ParseEtcdReply(const std::string& text) {
           "name. Issue one without, and log in with a password");
     }
     if (absl::StrContains(text, "404 page")) return absl::PermissionDeniedError(kNoGateway);
-    return absl::UnavailableError("the answer is not from the client port of etcd 3.4 or later");
+    return absl::UnavailableError(kNotEtcd);
   }
   for (const char* wrapper : {"result", "error"}) {  // A stream of one reply.
-    if (reply.contains(wrapper) && reply[wrapper].is_object()) reply = json(reply[wrapper]);
+    if (reply.contains(wrapper) && reply[wrapper].is_object())
+      reply = json(std::move(reply[wrapper]));
   }
-  if (!reply.contains("header")) return RefusalIn(reply);
+  if (!reply.contains("header")) return RefusalIn(reply, text, http_code);
+  if (http_code != 200 || !HasEtcdShape(reply)) return absl::UnavailableError(kNotEtcd);
   return reply;
 }
 

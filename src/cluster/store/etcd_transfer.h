@@ -44,7 +44,8 @@ struct EtcdTransfer {
                                                                    curl_easy_cleanup};
 };
 
-absl::StatusOr<nlohmann::json> ParseEtcdReply(const std::string& text);
+// In what this returns, each field that the store reads has the type that etcd gives it.
+absl::StatusOr<nlohmann::json> ParseEtcdReply(const std::string& text, long http_code);
 
 // Whether etcd itself has refused this user the request, whatever the status's code has become.
 bool EtcdDenied(const absl::Status& status);

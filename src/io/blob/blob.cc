@@ -75,14 +75,19 @@ absl::StatusOr<BlobInfo> StatBlob(const std::string& url) {
   return backend->Stat(url);
 }
 
+std::string BareVersion(const std::string& version) {
+  return version.substr(version.starts_with("W/") ? 2 : 0);
+}
+
 absl::Status CheckUnchanged(std::span<const BlobInfo> blobs) {
   const auto url = [&](size_t index) -> std::string_view { return blobs[index].url; };
   return ForEachUrlInParallel(blobs.size(), url, [&](size_t index) {
     const BlobInfo& then = blobs[index];
     const absl::StatusOr<BlobInfo> now = StatBlob(then.url);
     if (!now.ok()) return absl::IsNotFound(now.status()) ? absl::OkStatus() : now.status();
-    return now->size == then.size && now->version == then.version ? absl::OkStatus()
-                                                                  : BlobChanged(then.url);
+    const bool same =
+        now->size == then.size && BareVersion(now->version) == BareVersion(then.version);
+    return same ? absl::OkStatus() : BlobChanged(then.url);
   });
 }
 

@@ -23,6 +23,10 @@ struct BlobInfo {
   std::string version;  // Changes when the content does: a modification time or an ETag.
 };
 
+// What tells whether a file has changed: its version without the mark of a weak ETag, which Apache
+// sends only in a file's first second.
+std::string BareVersion(const std::string& version);
+
 struct BlobListing {
   std::vector<BlobInfo> files;
   std::vector<std::string> hidden;  // The URLs of the files and folders that were passed over.

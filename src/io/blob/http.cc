@@ -22,7 +22,6 @@
 namespace nightjar {
 namespace {
 
-constexpr Duration kReadStall = 10s;
 constexpr Duration kWriteStall = 60s;  // A server may store a large body before it answers.
 constexpr long kBufferBytes = 128 << 10;
 constexpr size_t kMaxSpillBytes = 32 << 10;
@@ -69,14 +68,38 @@ absl::StatusCode CodeOf(CURLcode result) {
   }
 }
 
+// S3's refusals that may pass, whichever HTTP status they come with.
+bool MayPass(std::string_view s3_code) {
+  constexpr auto kCodes = std::to_array<std::string_view>(
+      {// The request was damaged on its way.
+       "BadDigest", "IncompleteBody", "XAmzContentSHA256Mismatch",
+       // It was late, as when its process was paused.
+       "RequestExpired", "RequestTimeTooSkewed", "RequestTimeout", "RequestTimeoutException",
+       // It met another.
+       "ConditionalRequestConflict", "OperationAborted", "PriorRequestNotComplete",
+       // The service is busy or unwell.
+       "BandwidthLimitExceeded", "InternalError", "RequestLimitExceeded", "RequestThrottled",
+       "RequestThrottledException", "ServiceUnavailable", "SlowDown", "ThrottledException",
+       "Throttling", "ThrottlingException", "TooManyRequestsException"});
+  return std::ranges::find(kCodes, s3_code) != kCodes.end();
+}
+
+// A server's words end up in protobuf and JSON strings, which take only UTF-8.
+std::string AsAscii(std::string_view bytes) {
+  std::string text;
+  for (const char byte : bytes) {
+    const auto code = static_cast<uint8_t>(byte);
+    text += code < 0x80 ? std::string(1, byte) : absl::StrCat("%", absl::Hex(code));
+  }
+  return text;
+}
+
 absl::StatusCode CodeOf(long http_code, std::string_view s3_code) {
   if (http_code == 404 || http_code == 410) return absl::StatusCode::kNotFound;
   if (http_code == 412 || http_code == 416) return absl::StatusCode::kFailedPrecondition;
   if (http_code == 507) return absl::StatusCode::kResourceExhausted;
-  // A signature grows stale while its process is paused.
   if ((http_code >= 500 && http_code != 501) || http_code == 408 || http_code == 429 ||
-      s3_code == "RequestTimeout" || s3_code == "RequestTimeTooSkewed" ||
-      s3_code == "ConditionalRequestConflict") {
+      MayPass(s3_code)) {
     return absl::StatusCode::kUnavailable;
   }
   if (http_code == 401 || http_code == 403) return absl::StatusCode::kPermissionDenied;
@@ -212,7 +235,11 @@ void HttpTransfer::Configure() {
     set(CURLOPT_ACCEPT_ENCODING, "gzip");
     set(CURLOPT_HTTP_CONTENT_DECODING, 0L);
   }
-  if (IsRead(request_)) return;
+  if (IsRead(request_)) {
+    // However slow a server is, its kernel accepts a connection at once.
+    set(CURLOPT_CONNECTTIMEOUT, static_cast<long>(kFirstReadStall / 1s));
+    return;
+  }
   set(CURLOPT_CUSTOMREQUEST, request_.method.c_str());
   set(CURLOPT_HEADERDATA, this);
   set(
@@ -262,7 +289,7 @@ uint64_t HttpTransfer::BytesMoved() const {
 
 // Only time spent here counts as a stall, as the caller may go long without reading.
 absl::Status HttpTransfer::WaitForBody() {
-  const Duration patience = IsRead(request_) ? kReadStall : kWriteStall;
+  const Duration patience = IsRead(request_) ? request_.read_stall : kWriteStall;
   Time moved_at = std::chrono::steady_clock::now();
   uint64_t moved = BytesMoved();
   received_ = false;
@@ -304,7 +331,8 @@ absl::Status HttpTransfer::Refusal() {
   const pugi::xml_node error = document.child("Error");  // S3 explains itself.
   std::string message = absl::StrCat(request_.name, ": ", request_.method, " gave HTTP ", code());
   if (!error.empty()) {
-    absl::StrAppend(&message, ", ", error.child_value("Code"), ": ", error.child_value("Message"));
+    absl::StrAppend(&message, ", ", AsAscii(error.child_value("Code")), ": ",
+                    AsAscii(error.child_value("Message")));
   }
   if (code() == 403 && request_.method == "HEAD" && request_.name.starts_with("s3://")) {
     message += ", as S3 also does for a missing object unless s3:ListBucket is granted";
@@ -387,7 +415,11 @@ std::string HttpTransfer::final_url() const {
 
 bool Backoff::Retry(const absl::Status& status, Duration patience,
                     const std::stop_token& own_stop) {
-  if (counts_tries_) tried_ += std::min<Duration>(Time::clock::now() - try_began_, kReadStall);
+  if (counts_tries_) {
+    const Duration took = Time::clock::now() - try_began_;
+    tried_ += std::min(took, read_stall());
+    if (took >= read_stall() && stalls_ + 1 < kReadStalls.size()) ++stalls_;
+  }
   if (!IsTransient(status) || slept_ >= patience || slept_ + tried_ >= kPatient) return false;
   const std::stop_token stop = StoppableStorage::Or(own_stop);
   longest_ = std::min<Duration>(2 * longest_, 5s);
@@ -413,7 +445,9 @@ absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request,
   for (Backoff backoff(/*counts_tries=*/IsRead(request));;) {
     absl::StatusOr<HttpResponse> response;
     {
-      HttpTransfer transfer(request);
+      HttpRequest this_try = request;
+      this_try.read_stall = backoff.read_stall();
+      HttpTransfer transfer(std::move(this_try));
       response = FetchOnce(request, transfer);
       if (transfer.code() != 0) {
         patient = true;
@@ -431,14 +465,14 @@ absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request,
 }
 
 std::string VersionOfETag(std::string_view etag) {
-  std::string version(etag);
+  std::string version = AsAscii(etag);
   std::erase(version, '"');  // Servers differ on quoting it in listings.
   return version;
 }
 
 std::string VersionOf(const HttpTransfer& transfer) {
   const std::string etag = transfer.header("ETag");
-  return etag.empty() ? transfer.header("Last-Modified") : VersionOfETag(etag);
+  return etag.empty() ? AsAscii(transfer.header("Last-Modified")) : VersionOfETag(etag);
 }
 
 }  // namespace nightjar

@@ -3,6 +3,7 @@
 
 #include <curl/curl.h>
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <span>
@@ -16,6 +17,8 @@
 namespace nightjar {
 
 struct HttpRequest;
+
+inline constexpr Duration kFirstReadStall = 10s;
 
 // An S3 bucket, whose region may be learnt only from a refusal, and whose keys may expire.
 class RegionalHost {
@@ -38,9 +41,10 @@ struct HttpRequest {
   std::string aws_region;
   std::string aws_keys;  // "ID:SECRET" signs the request.
   std::string ca_file;
-  bool accepts_gzip = false;   // The body is then taken as it comes.
-  bool may_be_absent = false;  // Fetch then takes a 404 as a response.
-  bool only_once = false;      // Neither Fetch nor libcurl repeats it.
+  bool accepts_gzip = false;              // The body is then taken as it comes.
+  bool may_be_absent = false;             // Fetch then takes a 404 as a response.
+  bool only_once = false;                 // Neither Fetch nor libcurl repeats it.
+  Duration read_stall = kFirstReadStall;  // A GET or HEAD is given up after this much silence.
 
   uint64_t body_size = 0;
   // Fills a prefix of the buffer from the body at an offset, and returns its length.
@@ -107,15 +111,22 @@ class Backoff {
   static constexpr Duration kBrief = 4s;      // A wrong address should fail soon.
   static constexpr Duration kPatient = 1min;  // Rides out a server's restart or overload.
 
-  // With `counts_tries`, which suits reads, the tries and the sleeps together end after kPatient.
+  // With `counts_tries`, which suits reads, no try starts once tries and sleeps reach kPatient.
   // No try counts for more than one stall, so a process that was paused still has its tries.
   explicit Backoff(bool counts_tries = false) : counts_tries_(counts_tries) {}
 
   // Sleeps and returns true if `status` deserves another try. Only the sleeps use up `patience`.
   bool Retry(const absl::Status& status, Duration patience, const std::stop_token& own_stop = {});
 
+  // For the next try. A lost connection is best given up soon, but a slow server is as slow the
+  // next time. So this grows with each stall, to the minute that AWS's clients wait.
+  Duration read_stall() const { return kReadStalls[stalls_]; }
+
  private:
+  static constexpr std::array<Duration, 3> kReadStalls{kFirstReadStall, 20s, kPatient};
+
   const bool counts_tries_;
+  size_t stalls_ = 0;
   Time try_began_ = Time::clock::now();
   Duration tried_{};
   Duration longest_ = 25ms;

@@ -1,11 +1,11 @@
 // A web server: folders are its index pages, and files are written with PUT.
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <fcntl.h>
 
 #include <filesystem>
 
 #include "base/percent.h"
+#include "io/blob/html_links.h"
 #include "io/blob/open_file.h"
 #include "io/blob/parallel.h"
 #include "io/blob/put_writer.h"
@@ -32,19 +32,14 @@ std::string_view PartBelow(std::string_view folder_url, std::string_view link) {
 // The names of the files and folders that an index page lists.
 absl::StatusOr<std::vector<std::string>> EntriesOf(const HttpResponse& response,
                                                    const std::string& name) {
-  constexpr std::string_view kLink = "href=\"";
-  const std::string_view page = response.body;
-  const std::string lower = absl::AsciiStrToLower(response.body);
   std::vector<std::string> entries;
   std::string absolute;
-  for (size_t at = 0; (at = lower.find(kLink, at)) != lower.npos;) {
-    const bool is_anchor = lower.compare(lower.rfind('<', at) + 1, 2, "a ") == 0;
-    at += kLink.size();
-    std::string_view link = page.substr(at, page.find('"', at) - at);
+  for (std::string_view link : LinksIn(response.body)) {
+    if (link.starts_with("mailto:") || link.starts_with("javascript:")) continue;
     if (link.starts_with("./")) link.remove_prefix(2);
     if (IsEntry(link)) {
       entries.emplace_back(link);
-    } else if (link = PartBelow(response.final_url, link); is_anchor && IsEntry(link)) {
+    } else if (link = PartBelow(response.final_url, link); IsEntry(link)) {
       absolute.append(link).push_back('\n');
     }
   }
@@ -98,8 +93,7 @@ class Http : public RemoteBackend {
 
   absl::StatusOr<std::unique_ptr<BlobWriter>> Create(const std::string& url) override {
     const std::string folder = Environment("TMPDIR");
-    NJ_ASSIGN_OR_RETURN(OpenFile spool,
-                        OpenFile::Open(folder.empty() ? "/var/tmp" : folder, O_TMPFILE | O_RDWR));
+    NJ_ASSIGN_OR_RETURN(OpenFile spool, OpenFile::Nameless(folder.empty() ? "/var/tmp" : folder));
     return MakePutWriter(MakeRequest(url, "PUT"), std::move(spool));
   }
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "io/blob/blob.h"
+#include "io/blob/http.h"
 
 namespace nightjar {
 namespace {
@@ -276,6 +277,64 @@ TEST_F(HttpTest, AWriteThatIsOnlyAcceptedOrPartlyDoneHasFailed) {
   const std::string url = Start().url;
   EXPECT_THAT(RemoveBlob(url).ToString(), testing::HasSubstr("HTTP 202"));
   EXPECT_THAT(RemoveBlob(url).ToString(), testing::HasSubstr("HTTP 207"));
+}
+
+TEST_F(HttpTest, ATagThatIsNoLongerWeakIsNoChange) {
+  server_.Get("/file",
+              [&](const Request&, Response& response) { Send(response, "\"v1\"", SIZE_MAX); });
+  BlobInfo blob = Start();
+  blob.version = "W/v1";
+  EXPECT_EQ(ReadBlobRange(blob, 0, 9).status(), absl::OkStatus());
+  EXPECT_EQ(CheckUnchanged({&blob, 1}), absl::OkStatus());
+  blob.version = "W/v0";
+  EXPECT_TRUE(absl::IsFailedPrecondition(ReadBlobRange(blob, 0, 9).status()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(CheckUnchanged({&blob, 1})));
+}
+
+TEST_F(HttpTest, AVersionIsTextWhateverBytesTheTagHas) {
+  server_.Get("/file",
+              [&](const Request&, Response& response) { Send(response, "\"caf\xe9\"", SIZE_MAX); });
+  const BlobInfo blob = StatBlob(Start().url).value();
+  EXPECT_EQ(blob.version, "caf%e9");
+  EXPECT_EQ(ReadBlobRange(blob, 0, 9).status(), absl::OkStatus());
+}
+
+TEST_F(HttpTest, ReadsAnIndexPageAsABrowserDoes) {
+  server_.Get("/file/", [&](const Request&, Response& response) {
+    response.set_content(R"(<!doctype html><html><link href="style.css"/>
+        <script>row = '<a href="made">'</script><!-- <a href="old"> --> 1 < 2
+        <a href="R&amp;D/"><a title="a > b" href='it&#39;s'><A
+        HREF = c&#x2B;&#43;><a data-href="no" href="salt & pepper"><a href="mailto:me@here">
+        <a href="?C=N&amp;O=D"><a href="x&amp;amp;"></html><a href)",
+                         "text/html");
+  });
+  EXPECT_THAT(ListNames(Start().url).value(),
+              testing::UnorderedElementsAre("R&D/", "it's", "c++", "salt%20&%20pepper", "x&amp;"));
+}
+
+TEST_F(HttpTest, RepeatsOnlyThoseRefusalsOfS3ThatMayPass) {
+  server_.Put("/bucket/(.*)", [&](const Request& request, Response& response) {
+    if (++requests_ > 1) return;
+    response.status = 400;
+    response.set_content("<Error><Code>" + request.matches.str(1) + "</Code></Error>", "text/xml");
+  });
+  const std::string url = Start().url;
+  // NOLINTBEGIN(concurrency-mt-unsafe): the server's threads read no variables.
+  setenv("AWS_ENDPOINT_URL_S3", url.substr(0, url.rfind('/')).c_str(), 1);
+  setenv("AWS_ACCESS_KEY_ID", "test", 1);
+  // NOLINTEND(concurrency-mt-unsafe)
+  for (const std::string code : {"BadDigest", "IncompleteBody", "Throttling", "EntityTooLarge"}) {
+    requests_ = 0;
+    EXPECT_EQ(WriteBlob("s3://bucket/" + code, "x").ok(), code != "EntityTooLarge") << code;
+  }
+}
+
+TEST_F(HttpTest, WaitsLongerForAServerThatIsAlwaysSlowToAnswer) {
+  server_.Get("/file", [&](const Request&, Response& response) {
+    std::this_thread::sleep_for(kFirstReadStall + 1500ms);
+    response.set_content("x", "text/plain");
+  });
+  EXPECT_EQ(StatBlob(Start().url).status(), absl::OkStatus());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <cstdlib>
 #include <system_error>
 
 #include "base/storage_progress.h"
@@ -49,6 +50,16 @@ absl::StatusOr<OpenFile> OpenFile::Open(const std::string& path, int flags) {
   return OpenFile(descriptor, path);
 }
 
+// Not O_TMPFILE, which NFS and some kernels lack.
+absl::StatusOr<OpenFile> OpenFile::Nameless(const std::string& folder) {
+  std::string path = folder + "/.nightjar-XXXXXX";
+  const int descriptor = mkostemp(path.data(), O_CLOEXEC);
+  if (descriptor < 0) return FileError("open", folder);
+  OpenFile file(descriptor, folder);
+  if (unlink(path.c_str()) != 0) return FileError("remove", path);
+  return file;
+}
+
 absl::StatusOr<size_t> OpenFile::ReadAt(uint64_t offset, std::span<char> buffer) const {
   const ssize_t count = TEMP_FAILURE_RETRY(
       pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset)));
@@ -73,6 +84,11 @@ absl::Status OpenFile::Sync() const {
   NJ_ASSIGN_OR_RETURN(const struct stat status, Stat());
   for (off_t offset = 0; offset + kPieceBytes < status.st_size; offset += kPieceBytes) {
     if (sync_file_range(descriptor(), offset, kPieceBytes, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0) {
+      // A kernel or a file system may lack this call, and fsync then does all the work. Any other
+      // error counts, since fsync would not report it again.
+      if (errno == ENOSYS || errno == EOPNOTSUPP || errno == EINVAL || errno == EPERM ||
+          errno == ESPIPE)
+        break;
       return FileError("sync", path_);
     }
     NoteStorageProgress();

@@ -18,6 +18,8 @@ absl::Status FileError(std::string_view action, const std::string& path);
 class OpenFile {
  public:
   static absl::StatusOr<OpenFile> Open(const std::string& path, int flags);
+  // A new file on the disk of `folder`, which is gone once it is closed.
+  static absl::StatusOr<OpenFile> Nameless(const std::string& folder);
 
   absl::StatusOr<size_t> ReadAt(uint64_t offset, std::span<char> buffer) const;
   absl::Status Write(std::string_view bytes) const;

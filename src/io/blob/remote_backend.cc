@@ -54,6 +54,7 @@ class RangeReader : public BlobReader {
   absl::StatusOr<size_t> ReadPatiently(std::span<char> buffer, const std::stop_token& stop) {
     Backoff backoff(/*counts_tries=*/true);
     while (true) {
+      request_.read_stall = backoff.read_stall();
       absl::StatusOr<size_t> count = TryRead(buffer, stop);
       if (count.ok()) return count;
       transfer_.reset();
@@ -88,7 +89,9 @@ class RangeReader : public BlobReader {
     const absl::Status status = transfer_->Start();
     if (absl::IsFailedPrecondition(status)) return BlobChanged(blob_.url);
     NJ_RETURN_IF_ERROR(status);
-    if (VersionOf(*transfer_) != blob_.version) return BlobChanged(blob_.url);
+    if (BareVersion(VersionOf(*transfer_)) != BareVersion(blob_.version)) {
+      return BlobChanged(blob_.url);
+    }
     if (transfer_->code() != 206) return SkipToOffset(scratch);
     const std::string range = transfer_->header("Content-Range");
     if (!range.ends_with(absl::StrCat("/", blob_.size))) return BlobChanged(blob_.url);

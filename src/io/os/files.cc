@@ -69,6 +69,7 @@ absl::StatusOr<Descriptor> LockFile(const fs::path& path, Duration patience) {
 
 absl::StatusOr<std::string> ReadWord(const fs::path& path) {
   std::ifstream file(path);
+  file.peek();  // RestOf would take a read that fails for an empty file.
   if (!file) return FileError("read", path);
   return RestOf(file);
 }

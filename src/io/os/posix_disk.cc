@@ -62,8 +62,9 @@ class DirectFile {
       const uint64_t at = offset + out.size();
       const size_t skip = at % kBlockBytes;
       const size_t wanted = std::min(kStagingBytes, CeilToBlock(skip + size - out.size()));
-      const ssize_t count = pread(fd(), Staging(), wanted, static_cast<off_t>(at - skip));
-      if (count < 0) return absl::DataLossError(FileError("read", path_).message());
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pread(fd(), Staging(), wanted, static_cast<off_t>(at - skip)));
+      if (count < 0) return ReadFailure(path_, errno);
       if (static_cast<size_t>(count) <= skip) break;
       out.Append(ByteView(Staging(), count).substr(skip, size - out.size()));
     }
@@ -212,6 +213,14 @@ class PosixDisk final : public Disk {
 };
 
 }  // namespace
+
+absl::Status ReadFailure(const fs::path& path, int error) {
+  // The first three come from a device, and the others from a file system's own checks.
+  const bool lost =
+      error == EIO || error == ENODATA || error == EILSEQ || error == EBADMSG || error == EUCLEAN;
+  return {lost ? absl::StatusCode::kDataLoss : absl::StatusCode::kUnavailable,
+          FileError("read", path, error).message()};
+}
 
 absl::Status TryPosixDisk(const fs::path& folder, uint64_t bytes) {
   const fs::path path = folder / "disk-trial";

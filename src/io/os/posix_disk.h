@@ -18,4 +18,8 @@ absl::Status TryPosixDisk(const std::filesystem::path& folder, uint64_t bytes);
 // Syncs every folder above `path`: a synced file is only as durable as the names that lead to it.
 void SyncPathTo(const std::filesystem::path& path);
 
+// kDataLoss only if the errno says that the stored bytes are bad, since recovery may then give them
+// up. Any other, such as ENOMEM, is kUnavailable.
+absl::Status ReadFailure(const std::filesystem::path& path, int error);
+
 }  // namespace nightjar

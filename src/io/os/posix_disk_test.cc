@@ -83,5 +83,12 @@ TEST_F(PosixDiskTest, SecondOpenerWaitsForTheFirst) {
   EXPECT_TRUE(second.get());
 }
 
+TEST(PosixDisk, OnlyBadBytesAreLostData) {
+  for (const int error : {EIO, EBADMSG}) EXPECT_TRUE(absl::IsDataLoss(ReadFailure("log", error)));
+  for (const int error : {ENOMEM, EAGAIN, ESTALE}) {
+    EXPECT_TRUE(absl::IsUnavailable(ReadFailure("log", error)));
+  }
+}
+
 }  // namespace
 }  // namespace nightjar
