@@ -46,7 +46,7 @@ def free_range(count):
 
 def test_a_full_size_job_is_drawn_whole_and_its_names_are_text(full_size, tab):
     tab.open(full_size)
-    page = tab.markup()
+    page = wait_until(lambda: "Stalled" in (now := tab.markup()) and now, "a confirmed status")
     assert len(re.findall(r'title="task \d+,', page)) == 800
     assert len(re.findall(r'title="shard \d+,', page)) == 64
     assert re.findall(r'class="(bad|warn)" title="shard (\d+)', page) == [
@@ -71,7 +71,7 @@ def test_on_a_phone_nothing_is_cut_off_and_a_tap_shows_the_tooltip(full_size, ta
     tab.tap("#tasks :nth-child(64)")
     tab.wait_for("#tasks-picked", "task 63, attempt 0 on <b>host63</b>")
     tab.tap("#shards :nth-child(31)")
-    tab.wait_for("#shards-picked", "in sync: 30, 31;")
+    tab.wait_for("#shards-picked", "in sync: 30, 31; shard 30 has 2 of 3 copies: server 32 needs")
 
 
 def test_viewers_share_queries_and_slow_clients_hold_nobody_up(full_size):
@@ -142,7 +142,7 @@ def test_beyond_loopback_it_needs_the_token_and_shows_only_what_is_confirmed(
     assert page == f"http://127.0.0.1:{last}/"
     wait_until(lambda: f"Watch it at {link}" in job.process.output, "the link")
     tab.open(link)
-    assert "Stalled: shard 0" in tab.text("#verdict")
+    tab.wait_for("#verdict", "Stalled: shard 0")
 
     secret = (lab.folder / "shared-secret").read_text().strip()
     for path in ("", "status.json", "metrics"):
@@ -197,7 +197,9 @@ def test_the_page_shows_the_gates_verdict_even_in_a_hidden_tab(lab, etcd, clicks
         hands.signal(signal.SIGSTOP)  # The job cannot end before the tab is open.
         job = lab.train(**clicks, **options, store=etcd.url, workers=2, servers=2)
         tab.open(job.wait_for(lambda now: now["page"] and now["state"] == "starting")["page"])
-        assert "max-loss (not run)" in tab.text("#checks")
+        assert f"max-loss ({'accepted' if 'accept' in options else 'not run'})" in tab.text(
+            "#checks"
+        )
         if hidden:
             tab.hide()
         hands.signal(signal.SIGCONT)
@@ -209,6 +211,8 @@ def test_the_page_shows_the_gates_verdict_even_in_a_hidden_tab(lab, etcd, clicks
     assert (code, title) == (3, "refused · Nightjar") and "version 2: max-loss: " in verdict
     assert tab.text("#checks span:has(.bad)") == "max-loss (refused)"
     assert tab.text("#versions .bad").startswith("2")
+    assert watch(False, max_loss=0.01, accept="max-loss", seed=2)[0] == 0
+    assert "accepted by --accept, despite max-loss: " in tab.text("#versions .good")
 
 
 def test_the_page_names_a_slow_task_that_keeps_its_clock_up(lab, tab):
@@ -225,3 +229,72 @@ def test_the_page_names_a_slow_task_that_keeps_its_clock_up(lab, tab):
     job = start_worker(lab, source, workers=4, staleness=0, report_interval_ms=200)
     tab.open(job.wait_for(lambda now: min(task["steps"] for task in now["tasks"]) > 20)["page"])
     assert "Slowest: task 2 " in tab.text("#laggard")
+
+
+UNTIL_TOLD = """
+    import os
+    while not os.path.exists({flag!r}):
+        task.push(task.route(0, np.zeros(1, np.uint64)), np.array([1]))
+        task.commit()
+        time.sleep(0.01)
+    task.finish()
+    """
+
+
+def test_an_open_page_follows_a_cancelled_job_to_its_publication(lab, tab):
+    from test_python import start_worker
+
+    flag = lab.folder / "finish"
+    source = UNTIL_TOLD.format(flag=str(flag))
+    job = start_worker(lab, source, workers=1)
+    tab.open(job.wait_for(lambda now: now["tasks"][0]["steps"])["page"])
+    lab.run("cancel", *job.where)
+    assert job.process.wait() == 130
+    tab.wait_for("#master", "no master here")
+    assert tab.text("#verdict").startswith("Cancelled")
+    flag.touch()
+    assert start_worker(lab, source, workers=1).process.wait() == 0
+    tab.wait_for("#verdict", "Published as version 1.")
+
+
+def test_an_open_page_sees_the_outcome_from_a_master_that_ends_at_once(lab, tab):
+    from test_python import start_worker
+
+    flag = lab.folder / "finish"
+    job = start_worker(lab, UNTIL_TOLD.format(flag=str(flag)), workers=1)
+    status = job.wait_for(lambda now: now["tasks"][0]["steps"])
+    tab.open(status["page"])
+    agent = parent_of(status["master"]["pid"])
+    for pid in (agent, status["master"]["pid"]):
+        os.kill(pid, signal.SIGSTOP)
+    tab.wait_for("#verdict", "does not answer yet")  # Before the request has timed out.
+    flag.touch()
+    os.kill(status["master"]["pid"], signal.SIGKILL)
+    os.kill(agent, signal.SIGCONT)
+    assert job.process.wait() == 0
+    tab.wait_for("#verdict", "Published as version 1.")
+
+
+def test_the_page_says_why_a_copy_is_missing(lab, etcd, counted, tab):
+    lab.agent(etcd.url, "boss", roles="master,worker")
+    servers = [lab.agent(etcd.url, name, roles="server") for name in "abc"]
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=4, epochs=1000))
+    tab.open(job.wait_for_progress()["page"])
+    servers[0].kill()
+    tab.wait_for("#verdict", "needs a machine")
+    tab.wait_for("#shortages", "needs a machine")
+    assert "catching up" not in tab.markup()
+
+
+def test_a_damaged_line_counts_once_and_the_loss_of_ratings_is_an_rmse(lab, tab):
+    # Each pair is rated both 0 and 20, so no model's RMSE is below 10.
+    lines = [f"{i // 2 % 50}\t{i // 2 % 7}\t{i % 2 * 20}\n" for i in range(20_000)]
+    lines[15_000] = lines[16_001] = "1\t2\tnone\n"
+    (lab.folder / "ratings.tsv").write_text("".join(lines))
+    options = {"data": "ratings.tsv", "model": "mf", "format": "ratings"}
+    job = lab.train(**options, epochs=1000, step_rows=100, staleness=0, workers=2)
+    tab.open(job.wait_for(lambda now: now["rows_trained"] > 60_000)["page"])
+    status = job.wait_for(lambda now: now["rows_skipped"] >= 2)
+    assert status["rows_skipped"] == 2 and 5 < status["loss"] < 30
+    tab.wait_for("#skipped", "2 skipped")
+    assert 5 < float(tab.text("#figures :nth-child(6) dd")) < 30

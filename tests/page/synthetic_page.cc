@@ -35,7 +35,9 @@ void AddProcesses(pb::JobStatus& status) {
     task.set_host(Name("host", id));
     task.set_pid(id % 300 == 99 ? 0 : 1000 + id);
     task.set_steps(id == kStraggler ? 695 : 700 - id * id / 7 % 3);
-    task.set_work_ms_per_step(id == kSlowest ? 90 : 20 + id % 7);
+    task.set_work_ms_per_step(id == kSlowest ? 15 : 20 + id % 7);  // It takes small steps.
+    task.set_rows_per_second(id == kSlowest ? 5e3 : 2e4 + id % 7 * 1e3);
+    task.set_rows_per_work_second(2 * task.rows_per_second());
     task.mutable_clocks()->Resize(kMatrices, task.steps());
   }
   for (int id = 0; id < kServers; ++id) {
@@ -43,6 +45,7 @@ void AddProcesses(pb::JobStatus& status) {
     pb::ShardStatus& shard = *status.add_shards();
     shard.set_id(id);
     shard.set_primary(id);
+    if (id == 30) shard.set_shortage("shard 30 has 2 of 3 copies: server 32 needs a machine");
     shard.set_serving(id != 9);
     shard.set_keys_per_second(4e6 + id * 37 % 20 * 2e5);
     for (int copy = 0; copy < (id == 30 ? 2 : 3); ++copy) shard.add_in_sync((id + copy) % kServers);

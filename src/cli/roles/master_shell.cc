@@ -150,6 +150,7 @@ class MasterShell : public Node, public MasterHost {
   absl::Status Start(MasterSetup setup) {
     submitted_ = Time::clock::now() - setup.job_age;
     const bool is_new = !setup.saved;
+    took_over_ = !is_new;
     const bool is_publishing = setup.saved && setup.saved->publishing();
     if (setup.saved && setup.saved->summary().run() != setup.run) {
       ForgetReadBack(*setup.saved);
@@ -241,6 +242,7 @@ class MasterShell : public Node, public MasterHost {
         return;
       }
       page_ = *std::move(page);
+      if (took_over_) page_->ExpectViewers();
     }
     news.set_page(page_->address());
     news.set_page_needs_token(page_->needs_token());
@@ -297,6 +299,7 @@ class MasterShell : public Node, public MasterHost {
   Time submitted_;                   // On the steady clock, which nobody can set.
   std::optional<InputWatch> input_;  // Once made, only kPublishLane uses it.
   std::unique_ptr<PageServer> page_;
+  bool took_over_ = false;
   bool joined_export_ = false;  // An earlier master began it.
   bool page_failed_ = false;
   std::optional<Time> leave_at_;

@@ -38,6 +38,7 @@ std::string MakeOverview(const std::string& out, const GateResults& gate) {
            {"version", "job", "state", "finished", "rows_trained", "eval", "refusals"}) {
         shown[name] = version[name];
       }
+      if (version["gate"].contains("accepted")) shown["accepted"] = version["gate"]["accepted"];
     }
   }
   for (const std::string name : kCheckNames) {

@@ -21,10 +21,10 @@ void AddJob(const pb::JobStatus& status, Exposition& out) {
   out.Single("progress_ratio", "The share of the input that is trained.", status.progress());
   out.Single("elapsed_seconds", "Time since the job was submitted.", status.seconds());
   if (status.has_seconds_left()) {
-    out.Single("remaining_seconds", "Time left at the recent rate.", status.seconds_left());
+    out.Single("remaining_seconds", "A forecast of the time left to train.", status.seconds_left());
   }
   out.Single("rows_trained_total", "Rows trained and saved.", status.rows_trained());
-  out.Single("rows_skipped_total", "Damaged lines.", status.rows_skipped());
+  out.Single("rows_skipped_total", "Damaged lines.", DamagedLines(status));
   out.Single("recent_loss", "Training loss over about the last tenth of the rows.",
              RecentLoss(status));
   out.Single("cpu_seconds_total", "CPU time of all the job's processes.", status.cpu_seconds());

@@ -2,6 +2,7 @@
 "use strict";
 
 const REFRESH_MS = 1000;
+const OVERDUE_MS = 1500;  // The master answers twice a second.
 const PATIENCE_MS = 8000;
 const CHART_POINTS = 60;
 const $ = (id) => document.getElementById(id);
@@ -10,7 +11,7 @@ const words = (name) => name.replaceAll("_", " ");
 const plural = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 const hasEnded = ({state}) => ["succeeded", "failed", "cancelled"].includes(state);
 const millis = (ms) => `${ms.toPrecision(ms < 1000 ? 3 : 6) * 1} ms`;
-const objectionsTo = ({refusals}) => (refusals ?? []).map(({check, reason}) => `${check}: ${reason}`).join("; ");
+const listed = (objections) => (objections ?? []).map(({check, reason}) => `${check}: ${reason}`).join("; ");
 const toneOf = (replacement) => (replacement.cause === "moved" ? "good" : "bad");
 
 function span(seconds) {
@@ -69,7 +70,7 @@ function drawEnd(status) {
   const [outcome, version] = outcomeOf(status);
   if (outcome === "published") return say("good", `Published as version ${version.version}.`);
   if (outcome === "refused") {
-    return say("bad", `Refused by the gate, and kept as version ${version.version}: ${objectionsTo(version)}.`);
+    return say("bad", `Refused by the gate, and kept as version ${version.version}: ${listed(version.refusals)}.`);
   }
   if (outcome === "cancelled") return say("warn", "Cancelled. The same command resumes it.");
   if (outcome === "failed") return say("bad", `Failed: ${status.explanation}.`);
@@ -83,7 +84,10 @@ function drawVerdict(status) {
   if (state === "running" && explanation) return say("bad", `Stalled: ${explanation}.`);
   if (state === "starting") return say("", explanation ? `Starting: ${explanation}.` : "Starting.");
   if (explanation) return say("warn", `${name}: ${explanation}.`);
-  if (degraded) return say("warn", `${name}, with ${plural(degraded, "shard")} short of copies.`);
+  if (degraded) {
+    const [reason] = status.short_shards;
+    return say("warn", `${name}, with ${plural(degraded, "shard")} short of copies${reason ? `; ${reason}` : ""}.`);
+  }
   if (slow) {
     const process = `${slow.role === "worker" ? "task" : slow.role} ${slow.id} on ${slow.host}`;
     return say("warn", `${name} at the pace of ${process}: ${slow.detail}.`);
@@ -165,7 +169,8 @@ function drawHistory(status) {
     const rows = now.rows - before.rows;
     rates.push([now.seconds, rows / (now.seconds - before.seconds)]);
     if (rows > 0 && now.loss_sum && (before.weight || !before.rows)) {
-      losses.push([now.seconds, (now.loss_sum - before.loss_sum) / (now.weight - before.weight)]);
+      const mean = (now.loss_sum - before.loss_sum) / (now.weight - before.weight);
+      losses.push([now.seconds, status.squared_loss ? Math.sqrt(mean) : mean]);
     }
   }
   drawChart($("loss"), losses, {until});
@@ -182,16 +187,19 @@ function stepsPerReport(status, before) {
 
 const placeOf = (task) => `task ${task.id} on ${task.host || "no machine"}`;
 
-// The others wait for a slow task at the staleness bound, so its clock hardly shows it. Its work does.
+// A slow task's clock hardly shows it: it takes smaller steps, or else the others wait for it. Its
+// rows for each second of work do. A program that counts no rows is ranked by its steps.
 function rankByWork(tasks) {
-  const values = tasks.map((task) => task.work_ms_per_step);
-  const known = values.filter((ms) => ms > 0).sort((a, b) => a - b);
+  const byRows = tasks.some((task) => task.rows_per_work_second);
+  const values = tasks.map(({rows_per_work_second: rate, work_ms_per_step: ms}) => (byRows ? rate && 1 / rate : ms));
+  const known = values.filter((cost) => cost > 0).sort((a, b) => a - b);
   if (known.length === 0) return {values, scale: 1, label: "", sentence: ""};
   const [median, most] = [known[(known.length - 1) >> 1], known.at(-1)];
   const scale = Math.max(most, 4 * median);
-  const sentence = `Slowest: ${placeOf(tasks[values.indexOf(most)])}, with ${millis(most)} of work a step. ` +
-      `The median is ${millis(median)}.`;
-  return {values, scale, label: millis(scale), sentence};
+  const pace = (cost) => (byRows ? `${compact(1 / cost)} rows a second` : `${millis(cost)} a step`);
+  const sentence = `Slowest: ${placeOf(tasks[values.indexOf(most)])}, with ${pace(most)} while it works. ` +
+      `The median is ${pace(median)}.`;
+  return {values, scale, label: pace(scale), sentence};
 }
 
 function rankByLag(status, before, matrices) {
@@ -225,6 +233,7 @@ function drawTasks(status, before) {
     cell.style.setProperty("--lag", `${Math.round(100 * share)}%`);
     cell.title = `task ${task.id}, attempt ${task.attempt} on ${task.host || "no machine"}\n` +
         `${task.steps} steps, ${lag.values[task.id]} behind${task.waiting ? ", waiting for the servers" : ""}` +
+        (task.rows_per_second ? `\n${compact(task.rows_per_second)} rows a second` : "") +
         (task.work_ms_per_step ? `\n${millis(task.work_ms_per_step)} of work a step` : "");
   }
   $("scale").textContent = label;
@@ -232,7 +241,7 @@ function drawTasks(status, before) {
   drawPicked($("tasks"));
 }
 
-function drawShards({shards, servers, job, state}) {
+function drawShards({shards, servers, job, state, short_shards: shortages}) {
   const busiest = Math.max(1, ...shards.map((shard) => shard.keys_per_second));
   const map = cells($("shards"), shards.length, 25);
   for (const shard of shards) {
@@ -249,10 +258,11 @@ function drawShards({shards, servers, job, state}) {
     cell.title = [
       `shard ${shard.id}, epoch ${shard.epoch}`,
       primary ? `primary: server ${primary.id} on ${primary.host}` : "no primary",
-      `in sync: ${shard.in_sync.join(", ")}; catching up: ${shard.joining.join(", ") || "none"}`,
+      `in sync: ${shard.in_sync.join(", ")}${shard.shortage && `; ${shard.shortage}`}`,
       `${shard.parked_reads} reads parked, commits wait ${shard.commit_wait_ms} ms`,
     ].join("\n");
   }
+  $("shortages").replaceChildren(...shortages.map((sentence) => element("li", sentence)));
   drawPicked($("shards"));
 }
 
@@ -302,6 +312,10 @@ function drawGate({checks = [], state}) {
       ({check, objection}) => element("li", `${check}: ${objection}`)));
 }
 
+function gateVerdictOn({refusals, accepted}) {
+  return listed(refusals) || (accepted?.length ? `accepted by --accept, despite ${listed(accepted)}` : "passed");
+}
+
 function drawVersions({versions = []}, before) {
   if (JSON.stringify(versions) === JSON.stringify(before?.versions)) return;
   $("kept").hidden = versions.length === 0;
@@ -309,7 +323,7 @@ function drawVersions({versions = []}, before) {
     {current: "good", refused: "bad"}[kept.state] ?? "",
     [kept.version, kept.finished ?? "–", compact(kept.rows_trained),
      (kept.eval?.logloss ?? kept.eval?.rmse)?.toFixed(5) ?? "–", kept.state,
-     kept.eval?.calibration?.toFixed(3) ?? "–", objectionsTo(kept) || "passed"]]));
+     kept.eval?.calibration?.toFixed(3) ?? "–", gateVerdictOn(kept)]]));
 }
 
 let shown;    // The last confirmed status,
@@ -344,7 +358,20 @@ function rest() {
   });
 }
 
+// A job that has failed or was cancelled may be resumed, so its page goes on asking.
+function drawUnconfirmed(reason) {
+  const time = confirmedAt?.toLocaleTimeString();
+  if (shown && hasEnded(shown)) {
+    $("master").textContent = `no master here since ${time}; \`nightjar status\` shows a resume elsewhere`;
+    return;
+  }
+  say("", reason + (shown ? ` Below is the job at ${time}.` : ""));
+  document.querySelector("main").className = "stale";
+  document.title = "no master · Nightjar";
+}
+
 async function refresh() {
+  const overdue = setTimeout(drawUnconfirmed, OVERDUE_MS, "The master does not answer yet.");
   try {
     const status = await fetchStatus();
     if (shown && status.job.id !== shown.job.id) return location.reload();
@@ -352,11 +379,11 @@ async function refresh() {
     drawVerdict(status);
     draw();
     document.querySelector("main").className = "";
-    if (hasEnded(status)) return;
+    if (status.state === "succeeded") return;
   } catch (error) {
-    say("", error.message + (shown ? ` Below is the job at ${confirmedAt.toLocaleTimeString()}.` : ""));
-    document.querySelector("main").className = "stale";
-    document.title = "no master · Nightjar";
+    drawUnconfirmed(error.message);
+  } finally {
+    clearTimeout(overdue);
   }
   rest().then(refresh);
 }

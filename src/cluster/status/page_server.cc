@@ -17,7 +17,8 @@ namespace {
 constexpr Duration kQueryGap = 500ms;  // The master saves this often anyway.
 constexpr Duration kAnswerPatience = 3s;
 constexpr Duration kLongestSleep = 8s;
-constexpr Duration kLastLook = 3s;  // A visible page asks a second after its last answer.
+constexpr Duration kLastLook = 3s;   // A visible page asks a second after its last answer.
+constexpr Duration kFirstLook = 2s;  // One that has no master asks every second.
 // Below the kernel's ephemeral ports, and clear of those that browsers refuse.
 constexpr uint32_t kFirstUsualPort = 11000;
 constexpr uint32_t kUsualPorts = 8000;
@@ -46,7 +47,10 @@ class PageServerImpl final : public PageServer {
 
   const std::string& address() const override { return address_; }
   bool needs_token() const override { return needs_token_; }
-  bool watched() const override { return Time::clock::now() < watched_until_.load(); }
+  bool watched() const override {
+    return Time::clock::now() < std::max(watched_until_.load(), expected_until_);
+  }
+  void ExpectViewers() override { expected_until_ = Time::clock::now() + kFirstLook; }
 
   void SetOverview(std::string overview) override {
     asio::post(io_, [this, overview = std::move(overview)] { job_.set_overview(overview); });
@@ -57,7 +61,8 @@ class PageServerImpl final : public PageServer {
       ended_ = true;
       WakeSleepers();
     });
-    return watched() ? kLastLook : Duration();
+    const Time now = Time::clock::now();
+    return now < watched_until_.load() ? kLastLook : std::max<Duration>(expected_until_ - now, {});
   }
 
  private:
@@ -151,6 +156,7 @@ class PageServerImpl final : public PageServer {
   asio::steady_timer alarm_{io_};
   std::vector<HttpServer::Reply> sleepers_;
   std::atomic<Time> watched_until_;
+  Time expected_until_;  // Only the owner's thread uses it.
   bool ended_ = false;
   bool ticking_ = false;
   bool asking_ = false;

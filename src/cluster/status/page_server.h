@@ -36,6 +36,9 @@ class PageServer {
 
   // Whether a page has lately been open. Scrapes of the metrics do not count.
   virtual bool watched() const = 0;
+  // An earlier master's page may still be open, and must not miss a job that ends at once. So the
+  // job counts as watched until such a page would have asked.
+  virtual void ExpectViewers() = 0;
   // Replaces the job's.
   virtual void SetOverview(std::string overview) = 0;
   // The job has ended. Returns how long the open pages need to see that.

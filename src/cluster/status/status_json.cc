@@ -27,6 +27,7 @@ Json ShardJson(const pb::ShardStatus& shard) {
           {"primary", shard.has_primary() ? Json(shard.primary()) : Json()},
           {"in_sync", shard.in_sync()},
           {"joining", shard.joining()},
+          {"shortage", shard.shortage()},
           {"serving", shard.serving()},
           {"parked_reads", shard.parked_reads()},
           {"commit_wait_ms", shard.commit_wait_ms()},
@@ -88,6 +89,8 @@ Json CommonJson(const pb::JobStatus& status) {
     json["steps"] = task.steps();
     json["waiting"] = task.waiting();
     json["work_ms_per_step"] = std::round(task.work_ms_per_step() * 1000) / 1000;
+    json["rows_per_second"] = task.rows_per_second();
+    json["rows_per_work_second"] = task.rows_per_work_second();
   }
   for (const pb::ShardStatus& shard : status.shards()) shards.push_back(ShardJson(shard));
   for (int cause = 0; cause < status.replaced_by_cause_size(); ++cause) {
@@ -100,7 +103,7 @@ Json CommonJson(const pb::JobStatus& status) {
           {"pace_setter", PaceSetterJson(status)},
           {"short_shards", status.short_shards()},
           {"progress", status.progress()},
-          {"rows_skipped", status.rows_skipped()},
+          {"rows_skipped", DamagedLines(status)},
           {"rows_per_second", status.rows_per_second()},
           {"loss", RecentLoss(status)},
           {"seconds", status.seconds()},
@@ -157,6 +160,7 @@ std::string TimelineJson(const pb::JobStatus& status) { return Dump(Replacements
 std::string PageJson(const pb::JobStatus& status, const pb::JobRecord& job) {
   Json json = CommonJson(status);
   json["job"] = JobJson(job);
+  json["squared_loss"] = status.squared_loss();
   if (const Json overview = Json::parse(job.overview(), nullptr, false); overview.is_object())
     json.update(overview);
   Json& history = json["history"] = Json::array();

@@ -88,7 +88,12 @@ double RecentLoss(const pb::JobStatus& status) {
     if (sample.weight() > 0 && sample.rows() <= status.rows_trained() / 10 * 9) since = sample;
   }
   const double weight = TrainedWeight(status) - since.weight();
-  return weight > 0 ? (status.loss_sum() - since.loss_sum()) / weight : 0;
+  const double mean = weight > 0 ? (status.loss_sum() - since.loss_sum()) / weight : 0;
+  return status.squared_loss() ? std::sqrt(std::max(mean, 0.0)) : mean;
+}
+
+uint64_t DamagedLines(const pb::JobStatus& status) {
+  return status.has_damaged_lines() ? status.damaged_lines() : status.rows_skipped();
 }
 
 std::string Abbreviate(double count) {
@@ -121,7 +126,7 @@ std::string ProgressLine(const pb::JobStatus& status) {
 std::string StatusText(const pb::JobStatus& status, const std::string& page_url) {
   std::string text = absl::StrFormat(
       "%s\n%s in; %d rows skipped, %d shards degraded, %d attempts replaced, longest stall %.1fs\n",
-      ProgressLine(status), Span(status.seconds()), status.rows_skipped(), status.degraded_shards(),
+      ProgressLine(status), Span(status.seconds()), DamagedLines(status), status.degraded_shards(),
       status.attempts_replaced(), status.longest_stall_seconds());
   if (status.has_pace_setter()) {
     const pb::PaceSetter& setter = status.pace_setter();

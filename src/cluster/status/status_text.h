@@ -20,6 +20,9 @@ std::string DescribeReplacement(const pb::Replacement& old);
 // Over about the last tenth of the rows, since the mean over all of them hides how it goes now.
 double RecentLoss(const pb::JobStatus& status);
 
+// Each counted once, however many epochs have skipped it.
+uint64_t DamagedLines(const pb::JobStatus& status);
+
 // One line: progress, rows/s, loss, time left, and why the job is stalled if it is.
 std::string ProgressLine(const pb::JobStatus& status);
 // Several lines. `page_url` may be empty.

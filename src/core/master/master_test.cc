@@ -199,6 +199,37 @@ TEST(Master, RatesAreSteadyAndHistoryIsBounded) {
   EXPECT_EQ(status.longest_stall_seconds(), 0);
 }
 
+TEST(Master, AFewSlowSecondsHardlyMoveTheTimeLeft) {
+  RunningCluster cluster({.workers = 1, .servers = 2});
+  cluster.tasks[0].speed = 50;
+  cluster.Run(200s);
+  const double before = cluster.Status().seconds_left();
+  cluster.tasks[0].speed = 25;
+  cluster.Run(5s);
+  EXPECT_LT(cluster.Status().rows_per_second(), 3000);
+  EXPECT_NEAR(cluster.Status().seconds_left(), before, 0.03 * before);
+}
+
+TEST(Master, ABackupThatLagsBehindAStoppedOneIsNotBlamed) {
+  for (const uint32_t stopped : {1, 2}) {
+    RunningCluster cluster({.servers = 3});
+    cluster.edit = [&](pb::Control& message) {
+      if (!message.has_server_report()) return;
+      pb::ServerReport& report = *message.mutable_server_report();
+      if (report.member().server() == stopped) report.set_disk_wait_ms(2000);
+      for (pb::ReplicaReport& replica : *report.mutable_replicas()) {
+        if (replica.shard() != 0) continue;
+        replica.set_commit_wait_ms(2000);
+        for (const pb::Member& member : cluster.Config(0).in_sync()) {
+          if (member.server() != 0) *replica.add_lagging() = member;
+        }
+      }
+    };
+    cluster.RunUntil([&] { return !cluster.Status().explanation().empty(); });
+    EXPECT_THAT(cluster.Status().explanation(), HasSubstr("for server " + std::to_string(stopped)));
+  }
+}
+
 TEST(Master, RowsTrainedDuringAnOutageAreNoBurstOfSpeed) {
   RunningCluster cluster({.workers = 1, .servers = 2});
   cluster.tasks[0].speed = 50;

@@ -127,6 +127,7 @@ class SessionImpl final : public Session {
     const bool has_input = summary.cursor.end != position_ || (works && !master_.LacksGrant());
     if ((!HasInput() || has_input) && next_step() >= seeking_steps_) ++worked_steps_;
     position_ = summary.cursor.end;
+    committed_rows_ += summary.rows;
     // A new attempt commits empty steps to catch up with the other tasks. If those counted as
     // progress, one that always crashes on its next row would restart for ever.
     if (HasInput() && !works && position_ == resume_.position) {
@@ -536,6 +537,7 @@ class SessionImpl final : public Session {
     if (!joined_) report.mutable_program()->insert(setup_.program.begin(), setup_.program.end());
     report.set_saved_steps(outbox_.saved_steps);
     report.set_seeking_steps(seeking_steps_);
+    report.set_rows(committed_rows_);
     report.set_warmed_up(worked_steps_ >= kWarmUpSteps);
     report.mutable_clocks()->Add(saved_clocks_.begin(), saved_clocks_.end());
     master_.DescribeSplits(report);
@@ -573,6 +575,7 @@ class SessionImpl final : public Session {
   bool joined_ = false;
   StepNumber seeking_steps_ = 0;
   uint64_t worked_steps_ = 0;
+  uint64_t committed_rows_ = 0;
   ResumePoint resume_;
 
   std::vector<TaskClock> clocks_;

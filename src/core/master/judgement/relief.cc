@@ -21,10 +21,13 @@ constexpr double kLaunchSeconds = 2;
 // The predictions are rough, so a remedy must clearly beat doing nothing.
 constexpr double kClearlySooner = 0.9;
 
-// A job that cannot tell, such as one without input files, is taken to be long.
+// At the present rate, which the laggard sets. A job that cannot tell, such as one without input
+// files, is taken to be long.
 double SecondsLeft(const Cluster& cluster) {
   const pb::JobStatus& summary = cluster.draft.summary();
-  return summary.has_seconds_left() ? summary.seconds_left() : 3600;
+  if (!summary.has_seconds_left()) return 3600;
+  const double rate = summary.rows_per_second();  // 0 until a new master has counted rows.
+  return rate > 0 ? RowsLeft(summary) / rate : summary.seconds_left();
 }
 
 double SecondsToCopy(const Cluster& cluster, ServerId server) {

@@ -74,6 +74,21 @@ std::string Absence(const Cluster& cluster, ShardId shard, ServerId server) {
   return text;
 }
 
+// A healthy backup lags too while the one that forwards entries to it has stopped. The one to blame
+// is the one whose own disk or report is longest overdue.
+std::optional<ServerId> AwaitedServer(const Cluster& cluster, const pb::ReplicaReport& primary) {
+  const auto delay = [&](ServerId id) {
+    const ServerView& server = cluster.servers[id];
+    return Millis(server.report.disk_wait_ms()) + cluster.clock.Since(server.last_heard);
+  };
+  std::optional<ServerId> awaited;
+  for (const pb::Member& member : primary.lagging()) {
+    if (!cluster.IsCurrent(member)) return std::nullopt;
+    if (!awaited || delay(member.server()) > delay(*awaited)) awaited = member.server();
+  }
+  return awaited;
+}
+
 std::string ShardProblem(const Cluster& cluster, ShardId shard) {
   const pb::ShardConfig& config = cluster.config(shard);
   if (!config.has_primary()) return "has no primary: " + cluster.shards[shard].recovery.obstacle;
@@ -99,12 +114,17 @@ std::string ShardProblem(const Cluster& cluster, ShardId shard) {
     }
     return "has only one copy: " + hindrance;
   }
-  if (replica == nullptr || replica->lagging().empty() || !cluster.IsCurrent(replica->lagging(0))) {
-    return "is waiting for its primary to take over";
+  const std::optional<ServerId> awaited =
+      replica == nullptr ? std::nullopt : AwaitedServer(cluster, *replica);
+  if (!awaited) return "is waiting for its primary to take over";
+  // A primary that has just woken counts its own pause as a wait for its backups.
+  if (cluster.clock.Since(cluster.servers[config.primary().server()].steady_since) < kNoticeable) {
+    return absl::StrFormat("has waited %.0f s to commit",
+                           Seconds(Millis(replica->commit_wait_ms())));
   }
   return absl::StrFormat("has waited %.0f s for %s to sync",
                          Seconds(Millis(replica->commit_wait_ms())),
-                         Where(cluster, Slot::Server(replica->lagging(0).server())));
+                         Where(cluster, Slot::Server(*awaited)));
 }
 
 std::string TaskProblem(const Cluster& cluster, TaskIndex id) {

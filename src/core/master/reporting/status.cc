@@ -57,6 +57,26 @@ void AddToHistory(const pb::Sample& sample, pb::JobStatus& summary) {
   *history.Add() = sample;
 }
 
+// A survey's finding may be about the slot's last attempt. And while a server is silent, those who
+// wait for it look slow.
+bool IsStillToBlame(const Cluster& cluster, Slot pace_setter) {
+  for (ServerId id = 0; id < cluster.servers.size(); ++id) {
+    const ServerView& server = cluster.servers[id];
+    if (Slot::Server(id) != pace_setter && server.heard && !cluster.Responsive(server))
+      return false;
+  }
+  return pace_setter.is_server() ? cluster.servers[pace_setter.id].whole_since.has_value()
+                                 : cluster.workers[pace_setter.id].report.joined();
+}
+
+// Each epoch skips the same lines again, and no more epochs have begun than have been dealt out.
+void CountDamagedLines(const Cluster& cluster, pb::JobStatus& summary) {
+  if (summary.rows_skipped() == 0 || cluster.draft.next_split() == 0) return;
+  const uint64_t epochs = (cluster.draft.next_split() - 1) / cluster.plan.splits.size() + 1;
+  const uint64_t lines = (summary.rows_skipped() - 1) / epochs + 1;
+  summary.set_damaged_lines(std::max(summary.damaged_lines(), lines));
+}
+
 }  // namespace
 
 pb::JobStatus DescribeJob(const pb::MasterState& state) {
@@ -86,7 +106,8 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
   pb::JobStatus status = DescribeJob(cluster.saved());
   if (HasEnded(status.state())) return status;
   status.set_explanation(ExplainStall(cluster));
-  if (const auto& setter = cluster.observed.pace_setter) {
+  if (const auto& setter = cluster.observed.pace_setter;
+      setter && IsStillToBlame(cluster, setter->slot)) {
     pb::PaceSetter& shown = *status.mutable_pace_setter();
     *shown.mutable_process() =
         setter->slot.Process(AttemptIn(cluster.saved(), setter->slot).shown());
@@ -102,6 +123,8 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
     if (worker.steps.value() > 0 && !task.finished()) {
       const double working = std::max(1 - worker.waiting.value(), 0.0);
       task.set_work_ms_per_step(1000 * working / worker.steps.value());
+      task.set_rows_per_second(worker.rows.value());
+      if (working > 0) task.set_rows_per_work_second(worker.rows.value() / working);
     }
     if (const MachineView* machine = cluster.MachineOf(Slot::Worker(task.id()))) {
       status.set_task_report_ms(
@@ -114,6 +137,7 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
   for (pb::ShardStatus& shard : *status.mutable_shards()) {
     if (std::string shortage = ExplainShortage(cluster, shard.id());
         !shortage.empty() && !IsLoading(cluster)) {
+      shard.set_shortage(shortage);
       status.add_short_shards(std::move(shortage));
     }
     const pb::ReplicaReport* replica = cluster.PrimaryReport(shard.id());
@@ -131,6 +155,7 @@ pb::JobStatus Chronicle::Update(double saved_share) {
   double cpu_seconds = cluster_.draft.past_cpu_seconds();
   for (const auto& machine : cluster_.draft.machines()) cpu_seconds += machine.cpu_seconds();
   summary.set_cpu_seconds(std::max(summary.cpu_seconds(), cpu_seconds));
+  CountDamagedLines(cluster_, summary);
   if (HasEnded(cluster_.saved().summary().state())) return summary;
   summary.set_seconds(std::max(summary.seconds(), cluster_.observed.seconds));
 
@@ -175,6 +200,7 @@ pb::JobStatus Chronicle::Update(double saved_share) {
 }
 
 void Chronicle::UpdateRates(const pb::Sample& sample, pb::JobStatus& summary) {
+  if (first_.rows() == 0) first_ = sample;
   if (recent_.empty() || sample.seconds() >= recent_.back().seconds() + kLeastSampleGap) {
     recent_.push_back(sample);
   }
@@ -187,9 +213,24 @@ void Chronicle::UpdateRates(const pb::Sample& sample, pb::JobStatus& summary) {
   summary.set_rows_per_second(running && span >= kLeastSampleGap ? rows / span : 0);
   summary.clear_seconds_left();
   if (summary.rows_per_second() > 0 && summary.progress() > 0) {
-    const double rows_left = static_cast<double>(sample.rows()) * (1 / summary.progress() - 1);
-    summary.set_seconds_left(rows_left / summary.rows_per_second());
+    summary.set_seconds_left(ForecastSeconds(sample, summary));
   }
+}
+
+// Looks as many rows back as are left, so that a few slow seconds hardly move a forecast of an
+// hour.
+double Chronicle::ForecastSeconds(const pb::Sample& now, const pb::JobStatus& summary) const {
+  const double rows_left = RowsLeft(summary);
+  const auto rows_since = [&](const pb::Sample& then) {
+    return static_cast<double>(now.rows() - then.rows());
+  };
+  const pb::Sample* since =
+      first_.seconds() < recent_.front().seconds() ? &first_ : &recent_.front();
+  for (const pb::Sample& then : summary.history()) {
+    if (then.seconds() > recent_.front().seconds() || rows_since(then) < rows_left) break;
+    if (then.seconds() > since->seconds()) since = &then;
+  }
+  return (now.seconds() - since->seconds()) * rows_left / rows_since(*since);
 }
 
 }  // namespace nightjar

@@ -18,9 +18,11 @@ class Chronicle {
 
  private:
   void UpdateRates(const pb::Sample& sample, pb::JobStatus& summary);
+  double ForecastSeconds(const pb::Sample& now, const pb::JobStatus& summary) const;
 
   const Cluster& cluster_;
   std::deque<pb::Sample> recent_;
+  pb::Sample first_;  // This master's first that has rows. Before it the job may have lain idle.
   uint64_t steps_ = 0;
   std::optional<Moment> advanced_;
 };

@@ -137,4 +137,9 @@ bool AnyTwin(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk,
 // How many of the shard's in-sync disks are at hand.
 int DisksAtHand(const Cluster& cluster, ShardId shard);
 
+// For a job that has made some progress.
+inline double RowsLeft(const pb::JobStatus& summary) {
+  return static_cast<double>(summary.rows_trained()) * (1 / summary.progress() - 1);
+}
+
 }  // namespace nightjar

@@ -104,6 +104,7 @@ struct WorkerView : ProcessView {
   pb::WorkerReport report;
   RecentShare waiting{10};  // For the servers.
   RecentShare steps{10};
+  RecentShare rows{10};
   // On greeted_on.
   struct Sent {
     uint64_t grants = 0;

@@ -454,6 +454,7 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
                    report.seconds_spent());
   if (WorkerView& worker = observed_.workers[id]; report.joined()) {
     worker.waiting.Observe(worker.last_heard, Seconds(Millis(report.waited_ms())));
+    worker.rows.Observe(worker.last_heard, static_cast<double>(report.rows()));
     worker.steps.Observe(worker.last_heard, static_cast<double>(report.saved_steps()));
   }
   observed_.workers[id].report = std::move(report);

@@ -481,6 +481,7 @@ void StateEditor::SetFigures(pb::JobStatus figures) {
   summary().set_cpu_seconds(figures.cpu_seconds());
   summary().set_seconds(figures.seconds());
   summary().set_progress(figures.progress());
+  if (figures.has_damaged_lines()) summary().set_damaged_lines(figures.damaged_lines());
   NoteStall(figures.longest_stall_seconds());
   summary().set_rows_per_second(figures.rows_per_second());
   summary().clear_seconds_left();
