@@ -37,15 +37,11 @@ std::optional<std::string> ChangeTo(const ModuleJob& job, const std::string& des
 }
 
 void TrainModule(Task& task, const py::function& learn, const py::function& score) {
-  const auto arithmetic = [&](ModuleBatch& batch, const StepContext* step) {
+  const auto arithmetic = [&](ModuleBatch& batch, bool learns) {
     py::gil_scoped_acquire gil;
     // Python's state for the trainer's thread must last from step to step, as torch.compile's does.
     if (thread_local bool kept = false; !std::exchange(kept, true)) gil.inc_ref();
-    if (step == nullptr) {
-      score(&batch);
-    } else {
-      learn(&batch, Mix64(Mix64(Mix64(task.job().seed) + step->task) + step->number));
-    }
+    (learns ? learn : score)(&batch);
   };
   const WithoutGil gil;
   RunTrainer(task, [&](const pb::JobSpec& job) -> std::unique_ptr<Batch> {
@@ -85,25 +81,26 @@ class PublishedModule {
   std::vector<size_t> Scan(const py::object& data, const py::function& visit,
                            const FileColumns& columns, const FileHeader& header,
                            const std::optional<std::string>& quote) const {
-    ModuleBatch batch(job(), nullptr);
+    ModuleBatch batch(job(), [&](ModuleBatch& own, bool /*learns*/) {
+      const py::gil_scoped_acquire gil;
+      visit(&own);
+    });
     if (NamedValues::Takes(data)) {
       if (columns || header || quote) throw py::type_error(kOnlyForFiles);
       const NamedValues values(*live_, data);
       const WithoutGil gil;
-      Show(ValueOrThrow(EncodeValues(job().input(), values.names(), values, values.rows())), batch,
-           visit);
+      Show(ValueOrThrow(EncodeValues(job().input(), values.names(), values, values.rows())), batch);
       return {};
     }
     const std::optional<ScoredFiles> files = FilesOf(data, columns, header, quote);
     if (!files)
       throw py::type_error("give paths, a dict of columns, a data frame or an Arrow table");
     const WithoutGil gil;
-    return ScanFiles(*files, batch, visit);
+    return ScanFiles(*files, batch);
   }
 
  private:
-  std::vector<size_t> ScanFiles(const ScoredFiles& files, ModuleBatch& batch,
-                                const py::function& visit) const {
+  std::vector<size_t> ScanFiles(const ScoredFiles& files, ModuleBatch& batch) const {
     OrderedScan scan(Labels::kIgnored);
     ThrowIfError(scan.PlanForModule(job(), files));
     std::vector<size_t> damaged;
@@ -114,20 +111,19 @@ class PublishedModule {
           damaged.push_back(sound + record.before_row);
         }
         sound += scanned.rows.size();
-        Show(scanned.rows, batch, visit);
+        Show(scanned.rows, batch);
         return absl::OkStatus();
       }));
     }
     return damaged;
   }
 
-  void Show(const Rows& rows, ModuleBatch& batch, const py::function& visit) const {
-    const std::vector<KeyedValues> parts = batch.Hold(rows);
-    for (const KeyedValues& part : std::span(parts).first(job().module().tables_size())) {
+  void Show(const Rows& rows, ModuleBatch& batch) const {
+    for (const KeyedValues& part : batch.Hold(rows)) {
+      if (part.matrix == MatrixOfTensor(job().module(), 0)) break;  // The module has those.
       model_->matrix(part.matrix).Copy(part.keys, std::get<std::span<float>>(part.values));
     }
-    const py::gil_scoped_acquire gil;
-    visit(&batch);
+    batch.Score();
   }
 
   std::unique_ptr<LiveModel> live_;
@@ -140,9 +136,17 @@ Array<T> Lend(std::span<const T> items) {
   return NewArray({items.size()}, items.data(), py::none());
 }
 
+// Python sees only a batch's current rows, and numbers them from 0.
 ModuleBatch::RowRange RangeIn(const ModuleBatch& batch, size_t first, size_t count) {
-  if (first + count > batch.targets().size()) throw py::index_error();
-  return {first, count};
+  if (first + count > batch.current().count) throw py::index_error();
+  return {batch.current().first + first, count};
+}
+
+template <typename T>
+Array<T> LendCurrent(const ModuleBatch& batch, const std::vector<T>& by_row) {
+  const auto [first, count] = batch.current();
+  if (first + count > by_row.size()) throw py::index_error();
+  return Lend(std::span(by_row).subspan(first, count));
 }
 
 // Calls `use` with the values of a tensor of float32 or bfloat16, which has the lookup's size.
@@ -160,10 +164,10 @@ void WithTensor(const EmbeddingLookup& lookup, py::array& tensor, auto use) {
 
 // `outputs` has one or more values for each row. False unless all are finite.
 bool SetMargins(ModuleBatch& batch, size_t first, const Array<float>& outputs) {
-  const size_t count = RangeIn(batch, first, outputs.shape(0)).count;
+  const auto [start, count] = RangeIn(batch, first, outputs.shape(0));
   const std::span<const float> values = View(outputs);
   for (size_t i = 0; i < count; ++i)
-    batch.margins()[first + i] = values[i * (values.size() / count)];
+    batch.margins()[start + i] = values[i * (values.size() / count)];
   return std::ranges::all_of(values, [](float value) { return std::isfinite(value); });
 }
 
@@ -173,14 +177,14 @@ void BindModuleBatch(py::module_& module) {
   py::class_<EmbeddingLookup>(module, "Lookup")
       .def_property_readonly("is_plain", &EmbeddingLookup::is_plain);
   py::class_<B>(module, "ModuleBatch")
-      .def("__len__", [](B& b) { return b.targets().size(); })
+      .def("__len__", [](B& b) { return b.current().count; })
       .def_property_readonly("base_odds", [](B& b) { return b.job().module().base_odds(); })
-      .def_property_readonly("labels", [](B& b) { return Lend<float>(b.targets().labels); })
-      .def_property_readonly("weights", [](B& b) { return Lend<float>(b.targets().weights); })
-      .def("numbers", [](B& b, size_t index) { return Lend<double>(b.numbers().at(index)); })
+      .def_property_readonly("labels", [](B& b) { return LendCurrent(b, b.targets().labels); })
+      .def_property_readonly("weights", [](B& b) { return LendCurrent(b, b.targets().weights); })
+      .def("numbers", [](B& b, size_t index) { return LendCurrent(b, b.numbers().at(index)); })
       .def("further_labels",
            [](B& b, size_t index) {
-             return Lend<double>(b.numbers().at(b.job().module().numbers_size() + index));
+             return LendCurrent(b, b.numbers().at(b.job().module().numbers_size() + index));
            })
       .def("tensor",
            [](B& b, int index) {

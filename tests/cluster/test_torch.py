@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 from harness import BUILD, PATIENCE, ROOT, SANITIZED
 
-PYTHON = ROOT / ".tools/torch/bin/python"
+PYTHON = ROOT / os.environ.get("NIGHTJAR_TORCH_PYTHON", ".tools/torch/bin/python")
 EXAMPLES = ROOT / "examples"
 PROGRAMS = ROOT / "tests/cluster/torch_programs.py"
 HEADER = "click,bought,item,history,interests,price,weight\n"
@@ -78,11 +78,13 @@ def python(lab, *words):
     return json.loads(done.stdout)
 
 
-def test_a_history_and_two_labels_are_learnt_exactly_once_while_every_role_is_killed(lab):
+@pytest.mark.parametrize("span", [None, 4], ids=["one lane", "two lanes"])
+def test_a_history_and_two_labels_are_learnt_once_while_every_role_is_killed(lab, span):
     trained, _ = write_night(lab.folder / "night", 150_000, 1)
     labels, chances = write_night(lab.folder / "test", 10_000, 2)
     (lab.folder / "hold").touch()
-    job = start(lab, "Held", data="night", eval="test", workers=2, learning_rate=0.01)
+    options = {"workers": 2, "span_steps": span, "learning_rate": 0.01}
+    job = start(lab, "Held", data="night", eval="test", **options)
     status = job.wait_for_progress()
     for role in [status["tasks"][0], status["servers"][1], status["master"]]:
         os.kill(role["pid"], signal.SIGKILL)
@@ -95,8 +97,28 @@ def test_a_history_and_two_labels_are_learnt_exactly_once_while_every_role_is_ki
     losses = log_losses(labels, scores["files"])
     assert math.isclose(losses[0], report["eval"]["logloss"], rel_tol=1e-5)
     assert np.allclose(scores["files"], scores["columns"], atol=1e-5)
-    assert (losses < 1.07 * log_losses(labels, chances)).all()
+    assert max(losses / log_losses(labels, chances)) < 1.07
     assert abs(scores["network.0.running_mean"][-1] - 4.48) < 0.1  # Of log(1 + price).
+
+
+def test_the_example_for_clicks_runs_on_agents_that_have_never_seen_it(lab, etcd, clicks):
+    lab.env["PYTHONPATH"] = str(BUILD / "python")
+    for name in "ab":
+        lab.agent(etcd.url, name, allow_code=True)
+    words = [EXAMPLES / "torch_clicks.toml", "--", PYTHON, "torch_clicks.py"]
+    options = {"store": etcd.url, "agents": 2, "workers": 2, "code": EXAMPLES, "param": "width=8"}
+    report = lab.train(*words, command="run", **clicks, **options).finish()
+    assert report["rows_trained"] == 20_000 and report["eval"]["auc"] > 0.55
+    assert report["model"]["job"]["matrices"][0]["width"] == 8
+
+    lab.env["PYTHONPATH"] += f":{EXAMPLES}"
+    score = "print(nightjar.torch.load('model', torch_clicks.Clicks).predict(sys.argv[1]).tolist())"
+    chances = python(
+        lab, "-c", f"import nightjar.torch, sys, torch_clicks; {score}", clicks["eval"]
+    )
+    files = sorted(clicks["eval"].glob("*.tsv"))
+    labels = [line[0] == "1" for file in files for line in file.read_text().splitlines()]
+    assert math.isclose(log_losses(labels, chances), report["eval"]["logloss"], rel_tol=1e-5)
 
 
 def test_nights_are_judged_against_each_other_and_roll_back(lab):

@@ -120,3 +120,16 @@ def test_pip_install(source, numpy, tmp_path):
     installed = os.environ | {"NIGHTJAR_BUILD": str(nightjar.parent)}
     tests = ROOT / "tests/cluster/test_python.py"
     subprocess.run([python, "-m", "pytest", tests], env=installed, check=True)
+
+
+def test_the_wheel_trains_a_pytorch_module(tmp_path):
+    pytest.importorskip("scikit_build_core")
+    interpreter = ROOT / ".tools/torch/bin/python"
+    if not interpreter.exists():
+        pytest.skip("PyTorch was not fetched")
+    run(interpreter, "-m", "venv", "--system-site-packages", "--without-pip", "venv")
+    python, nightjar = tmp_path / "venv/bin/python", tmp_path / "venv/bin/nightjar"
+    run(python, "-m", "pip", "install", *PIP_OFFLINE, next((ROOT / "dist").glob("*.whl")))
+    installed = {"NIGHTJAR_BUILD": str(nightjar.parent), "NIGHTJAR_TORCH_PYTHON": str(python)}
+    tests = [sys.executable, "-m", "pytest", ROOT / "tests/cluster/test_torch.py", "-k", "agents"]
+    subprocess.run(tests, env=os.environ | installed, check=True)

@@ -105,7 +105,7 @@ class Table(Input):
     """Embeddings that live on the servers, a row for each value of each column.
 
     With `shared`, equal values of different columns have one row. Rows start as noise of deviation
-    `init_scale`. A value is trained from about its `min_count`th occurrence.
+    `init_scale`. A value is trained from about its `min_count`th occurrence, by default the job's.
     """
 
     def __init__(
@@ -115,15 +115,15 @@ class Table(Input):
         *,
         shared: bool = False,
         init_scale: float = 0.03,
-        min_count: int = 1,
+        min_count: int | None = None,
     ) -> None:
         super().__init__(columns)
-        if width < 1 or min_count < 1 or not init_scale >= 0:
+        if width < 1 or (min_count is not None and min_count < 1) or not init_scale >= 0:
             raise ValueError("width and min_count must be at least 1, and init_scale at least 0")
         self.width = width
         self.shared = shared and len(self.columns) > 1
         self.init_scale = init_scale
-        self.min_count = min_count
+        self.min_count = min_count or 0
 
     def _sums(self, batch: Batch, table: int, places: list[int], column: str | None) -> Tensor:
         lookup = batch._step.find_columns(table, places, *batch._range)

@@ -48,6 +48,7 @@ def train(
     model = Model(make, job.params, labels, job.seed)
     if change := model.change_since(job):
         task.fail(f"the module is not the one that was submitted: {change}")
+    torch.default_generator.manual_seed(hash((job.seed, task.id, task.attempt)))  # For dropout.
     halves = bfloat16 and _core.has_fast_bfloat16()
     worker = _Worker(task, job, model, loss or _log_loss, halves, batch_rows)
     gc.freeze()  # Or each full collection would walk all of PyTorch.
@@ -96,10 +97,9 @@ class _Worker:
         self._has_constants = False
         self._names = self._tensor_names()
 
-    def learn(self, step: _core.ModuleBatch, seed: int) -> None:
+    def learn(self, step: _core.ModuleBatch) -> None:
         model = self._model
         torch.set_flush_denormal(True)
-        torch.default_generator.manual_seed(seed)
         model.load(step, constants=not self._has_constants)
         self._has_constants = True
         labels = self._labels(step)

@@ -168,14 +168,17 @@ void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capa
   job.set_window_rows(std::clamp<uint64_t>(window - overshoot, 1, job.window_rows()));
 }
 
-// Gives a deep model two lanes, if the slow one would still make many round trips. The figures are
+// Gives a network two lanes, if the slow one would still make many round trips. The figures are
 // from journal/two-lanes.md.
 void ChooseSpans(const JobOptions& options, const InputSurvey& input, pb::JobSpec& job) {
   constexpr uint64_t kSlowRoundTrips = 24;
   constexpr uint64_t kUsualSpanRows = 1 << 18;
   constexpr uint32_t kUsualSpanSteps = 32;
   constexpr uint32_t kStalenessWithSpans = 16;
-  if (job.model() != pb::JobSpec::DEEP) return;
+  // A PyTorch module gets them only by --span-steps, for a job whose servers bind. On one machine
+  // they saved it no time, and cost loss: see journal/pytorch.md.
+  const bool is_asked = options.span_steps && !options.module.tables().empty();
+  if (job.model() != pb::JobSpec::DEEP && !is_asked) return;
   const uint64_t task_rows = input.estimated_rows * job.epochs() / job.workers();
   const uint32_t usual = std::min(task_rows / kSlowRoundTrips, kUsualSpanRows) / job.step_rows();
   job.set_span_steps(std::min(options.span_steps.value_or(std::min(usual, kUsualSpanSteps)),

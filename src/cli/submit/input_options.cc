@@ -187,7 +187,7 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
       .keeps_places = traits.custom_worker,
       .tags_items = traits.has_network || (!traits.custom_worker && !options.matrix_tables.empty()),
       .has_day_levels = traits.has_day_levels,
-      .octave_bits = traits.has_network ? 3U : 0U};
+      .octave_bits = traits.octave_bits};
   if (!options.input.shares().empty() && !traits.has_network) {
     return absl::InvalidArgumentError("--share is for --model deep");
   }

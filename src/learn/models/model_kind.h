@@ -26,6 +26,7 @@ struct ModelTraits {
   bool has_day_levels = false;   // See learn/calibration/day_levels.h.
   // It has dense layers, which travel whole in every step, and an input for each column.
   bool has_network = false;
+  uint32_t octave_bits = 0;  // Of a new numeric column: see ColumnEncoding.
   // How often in a job the weights must go from a read to a read that reflects its push. The
   // default step is the largest that allows this.
   uint32_t round_trips = 80;

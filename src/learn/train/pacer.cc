@@ -49,10 +49,16 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
       std::ceil(std::min({fair, timely, kMostGrowth * static_cast<double>(quota_)})));
 }
 
-size_t Pacer::round_quota() const {
+size_t Pacer::quota() const {
+  if (!few_sizes_) return quota_;
   size_t rows = step_rows_;
   while (3 * rows > 4 * quota_) rows /= 2;
   return rows;
+}
+
+size_t Pacer::StepOf(size_t left) const {
+  if (few_sizes_) return std::min(left, quota());
+  return left / std::max<size_t>((left + quota_ - 1) / quota_, 1);
 }
 
 uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {
@@ -62,7 +68,7 @@ uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {
 
 uint32_t StepsOfSpan(const pb::JobSpec& job, uint64_t job_rows) {
   constexpr uint64_t kSpansToEitherEnd = 3;
-  const uint64_t all_rows = job.matrices().rbegin()->schedule().job_rows();  // An estimate.
+  const uint64_t all_rows = job.matrices(0).schedule().job_rows();  // An estimate.
   const uint64_t left = std::max(all_rows, job_rows) - std::min(all_rows, job_rows);
   const uint64_t steps = std::min(job_rows, left) / job.workers() / job.step_rows();
   return std::clamp<uint64_t>(steps / kSpansToEitherEnd, 1, job.span_steps());

@@ -22,13 +22,17 @@ class Pacer {
     Duration pace_age{};  // Since the reply that told the job's pace.
   };
 
-  Pacer(uint32_t step_rows, uint32_t workers)
-      : step_rows_(step_rows), workers_(workers), quota_(std::min(step_rows, kFirstQuota)) {}
+  // With `few_sizes`, a quota is the whole step, its half, its quarter and so on. PyTorch compiles
+  // its kernels anew for each number of rows, which takes longer than a step.
+  Pacer(uint32_t step_rows, uint32_t workers, bool few_sizes = false)
+      : step_rows_(step_rows),
+        workers_(workers),
+        few_sizes_(few_sizes),
+        quota_(std::min(step_rows, kFirstQuota)) {}
 
-  size_t quota() const { return quota_; }
-  // The nearest of the whole step, its half, its quarter and so on. PyTorch compiles its kernels
-  // anew for each number of rows, which takes longer than a step.
-  size_t round_quota() const;
+  size_t quota() const;
+  // The rows of a span's next step, if this many are left.
+  size_t StepOf(size_t left) const;
   // It would fall behind the average worker even if it never had to wait.
   bool slow() const { return slow_; }
   // For sudden trouble, such as input that slows to a trickle. Ending the step early keeps this
@@ -49,6 +53,7 @@ class Pacer {
 
   uint32_t step_rows_;
   uint32_t workers_;
+  bool few_sizes_;
   size_t quota_;
   bool slow_ = false;
   Speed own_;

@@ -94,10 +94,12 @@ TEST(Pacer, DeadlineStaysShortWhileNoRowsAreSaved) {
 TEST(Pacer, StepsHaveAFloor) { EXPECT_EQ(SettledQuota(1ms, 16ms), kRows / 16); }
 
 TEST(Pacer, ARoundQuotaHalvesTheWholeStep) {
-  EXPECT_EQ(Pacer(1250, kWorkers).round_quota(), 1250);
+  EXPECT_EQ(Pacer(1250, kWorkers, true).quota(), 1250);
   ASSERT_EQ(Pacer(120'000, kWorkers).quota(), 32'768);
-  EXPECT_EQ(Pacer(120'000, kWorkers).round_quota(), 30'000);
-  EXPECT_EQ(Pacer(80'000, kWorkers).round_quota(), 40'000);
+  EXPECT_EQ(Pacer(120'000, kWorkers, true).quota(), 30'000);
+  EXPECT_EQ(Pacer(80'000, kWorkers, true).quota(), 40'000);
+  EXPECT_EQ(Pacer(1000, kWorkers, true).StepOf(2100), 1000);
+  EXPECT_EQ(Pacer(1000, kWorkers).StepOf(2100), 700);
 }
 
 TEST(Pacer, OnlyATaskBelowTheMeanSkipsAndNeverBeyondTheBound) {

@@ -57,8 +57,7 @@ void Trader::TradeSpan(Lot& lot) {
     RedoEmptySteps();
     const std::optional<Redo> redo = task_.redo(task_.step());
     const uint32_t left = rows - std::min(rows, done);
-    const size_t steps_left = std::max<size_t>((left + pacer_.quota() - 1) / pacer_.quota(), 1);
-    count = redo ? redo->summary.rows : left / steps_left;
+    count = redo ? redo->summary.rows : pacer_.StepOf(left);
     if (done + count > rows || (count == 0 && left > 0)) {
       task_.Fail("a span has other rows than when it was first read: the input has changed");
     }

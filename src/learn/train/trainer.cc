@@ -30,7 +30,9 @@ pb::JobSpec SpecOf(Task& task) {
 class Trainer {
  public:
   Trainer(Task& task, const BatchMaker& make_batch)
-      : task_(task), make_batch_(make_batch), pacer_(task.job().step_rows, task.job().workers) {
+      : task_(task),
+        make_batch_(make_batch),
+        pacer_(task.job().step_rows, task.job().workers, job_.has_module()) {
     for (Lot* lot : {&now_, &next_}) {
       lot->batch = make_batch(job_);
       lot->batch->UseCrew(crew_);
@@ -146,7 +148,6 @@ class Trainer {
   }
 
   size_t LotRows() const {
-    if (job_.has_module()) return pacer_.round_quota();
     return pacer_.quota() * (has_spans_ ? StepsOfSpan(job_, task_.pace().job_rows) : 1);
   }
 

@@ -8,20 +8,6 @@
 
 namespace nightjar {
 
-namespace {
-
-// How often an id must occur in a span of these rows to take the fast lane: see
-// journal/two-lanes.md. Each fast step counts the id anew, so it must be one that the span admits
-// anyway.
-uint32_t FastLaneCount(const pb::JobSpec& job, size_t rows) {
-  constexpr uint32_t kRowsPerOccurrence = 1024;
-  if (job.span_steps() < 2) return UINT32_MAX;
-  return std::max({static_cast<uint32_t>(rows) / kRowsPerOccurrence,
-                   job.matrices(kEmbeddingMatrix).min_count(), 2U});
-}
-
-}  // namespace
-
 DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
     : job_(job),
       row_width_(job.matrices(kEmbeddingMatrix).width()),
@@ -52,7 +38,8 @@ void DeepBatch::Add(const Rows& rows) {
 }
 
 std::vector<KeyedValues> DeepBatch::Seal() {
-  features_.Seal(FastLaneCount(job_, targets_.size()), FastLaneCount(job_, 0));
+  features_.Seal(FastLaneCount(job_, kEmbeddingMatrix, targets_.size()),
+                 FastLaneCount(job_, kEmbeddingMatrix, 0));
   smoother_.Find(features_);
   FindConstantFeatures();
   margins_.resize(targets_.size());

@@ -62,27 +62,6 @@ float EmbeddingsInRow(const InputSurvey& input) {
   return std::max(1.0F, entries / static_cast<float>(input.sample.size() + 1));
 }
 
-// Admission loses an id's first occurrences, which only a small job misses. So the default rises
-// with the series' rows, and a count that the user has named is kept.
-void PlanAdmission(const ModelRequest& request, const pb::JobSpec& job, pb::MatrixSpec& matrix) {
-  constexpr uint64_t kRowsForEachCount = 2'000'000;
-  constexpr uint64_t kLargestDefault = 5;
-  const pb::MatrixSpec& old = request.previous ? request.previous->matrices(kEmbeddingMatrix)
-                                               : pb::MatrixSpec::default_instance();
-  std::optional<uint32_t> named = request.options.min_count;
-  if (!named && old.min_count() > 0 && !old.grows()) named = old.min_count();
-  const uint64_t rows = request.input.estimated_rows;
-  const uint64_t usual =
-      std::min(1 + (job.series().rows() + rows) / kRowsForEachCount, kLargestDefault);
-  matrix.set_min_count(named.value_or(usual));
-  matrix.set_grows(!named);
-
-  const uint32_t in_one_epoch = (matrix.min_count() - 1) / job.epochs() + 1;
-  const IdEstimate ids = EstimateIds(request.input.sample, rows, in_one_epoch);
-  matrix.set_expected_ids(ids.distinct);
-  matrix.set_expected_rows(std::max(ids.admitted, old.expected_rows()));
-}
-
 // The constants of these two functions are measured in journal/deep-model.md.
 //
 // Embeddings start as zeros, so a value that the model has never seen adds nothing to a row, and an
@@ -106,7 +85,7 @@ void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job
   matrix.mutable_schedule()->set_job_rows(rows);
   matrix.mutable_schedule()->set_falling_rows(rows / 4);
   SetExpiry(request, matrix);
-  PlanAdmission(request, job, matrix);
+  PlanAdmission(request, request.input.sample, request.options.min_count, job);
 }
 
 void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
@@ -176,6 +155,7 @@ class Deep : public ModelKind {
     return {.score = ScoreType::kLogOdds,
             .has_day_levels = true,
             .has_network = true,
+            .octave_bits = 3,
             .round_trips = 300};
   }
 
@@ -270,6 +250,29 @@ uint64_t NetworkRowsInFlight(const ModelRequest& request, const pb::JobSpec& job
   const double least =
       job.model() == pb::JobSpec::DEEP ? RowsWithEnoughClicks(request.input.sample, rows) : 0;
   return static_cast<uint64_t>(std::max(rows / fewest / std::max(growth, 1.0), least));
+}
+
+// Admission loses an id's first occurrences, which only a small job misses. So the default rises
+// with the series' rows, and a count that the user has named is kept.
+void PlanAdmission(const ModelRequest& request, const Rows& sample, std::optional<uint32_t> named,
+                   pb::JobSpec& job) {
+  const int id = job.matrices_size() - 1;
+  pb::MatrixSpec& matrix = *job.mutable_matrices(id);
+  constexpr uint64_t kRowsForEachCount = 2'000'000;
+  constexpr uint64_t kLargestDefault = 5;
+  const pb::MatrixSpec& old =
+      request.previous ? request.previous->matrices(id) : pb::MatrixSpec::default_instance();
+  if (!named && old.min_count() > 0 && !old.grows()) named = old.min_count();
+  const uint64_t rows = request.input.estimated_rows;
+  const uint64_t usual =
+      std::min(1 + (job.series().rows() + rows) / kRowsForEachCount, kLargestDefault);
+  matrix.set_min_count(named.value_or(usual));
+  matrix.set_grows(!named);
+
+  const uint32_t in_one_epoch = (matrix.min_count() - 1) / job.epochs() + 1;
+  const IdEstimate ids = EstimateIds(sample, rows, in_one_epoch);
+  matrix.set_expected_ids(ids.distinct);
+  matrix.set_expected_rows(std::max(ids.admitted, old.expected_rows()));
 }
 
 const ModelKind& DeepKind() {

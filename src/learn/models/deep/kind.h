@@ -7,6 +7,10 @@ namespace nightjar {
 // --model deep.
 const ModelKind& DeepKind();
 
+// The min_count and the expected size of the job's last matrix, which embeds the ids of `sample`.
+void PlanAdmission(const ModelRequest& request, const Rows& sample, std::optional<uint32_t> named,
+                   pb::JobSpec& job);
+
 // The rule, the rate and its schedule, for a layer or a PyTorch module's parameter.
 void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job, pb::MatrixSpec& matrix);
 

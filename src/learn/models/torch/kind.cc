@@ -31,7 +31,11 @@ absl::Status CheckModuleOptions(const ModelRequest& request, const pb::JobSpec& 
         "with '", tensor.name(), "', the module has over ", kMostNetworkWeights,
         " values, which all travel in each step. Keep large tables in a nightjar.torch.Embedding"));
   }
-  if (request.previous == nullptr || !request.previous->has_module()) return absl::OkStatus();
+  if (request.previous == nullptr) return absl::OkStatus();
+  if (!CheckModuleFits(*request.previous).ok()) {
+    return absl::InvalidArgumentError("cannot start from " + job.init() +
+                                      ", which holds no PyTorch module");
+  }
   const std::optional<std::string> change =
       ModuleChange(request.previous->module(), options.module);
   if (!change) return absl::OkStatus();
@@ -40,9 +44,20 @@ absl::Status CheckModuleOptions(const ModelRequest& request, const pb::JobSpec& 
                                                  ". Train a new model, without --init"));
 }
 
-pb::MatrixSpec MatrixOfTable(const ModelRequest& request, const pb::JobSpec& job,
-                             const pb::ModuleTable& table) {
-  pb::MatrixSpec matrix;
+// The sampled ids of the table's columns, without the items of lists.
+Rows SampleOfTable(const InputSurvey& input, const pb::ModuleTable& table) {
+  const NameIndex columns({input.spec.columns().begin(), input.spec.columns().end()});
+  Rows sample{.labels = input.sample.labels};
+  for (const std::string& name : table.columns()) {
+    const uint32_t place = columns.Find(name).value_or(UINT32_MAX);
+    if (place < input.sample.columns.size()) sample.columns.push_back(input.sample.columns[place]);
+  }
+  return sample;
+}
+
+// The constants are measured in journal/pytorch.md.
+void AddModuleTable(const ModelRequest& request, const pb::ModuleTable& table, pb::JobSpec& job) {
+  pb::MatrixSpec& matrix = *job.add_matrices();
   matrix.set_name(table.name());
   matrix.set_width(table.width());
   matrix.set_rule(pb::MatrixSpec::ROWWISE_ADAGRAD);
@@ -51,13 +66,13 @@ pb::MatrixSpec MatrixOfTable(const ModelRequest& request, const pb::JobSpec& job
   matrix.set_beta(1.3F);
   matrix.set_l2(request.options.l2.value_or(0) / job.series().weight_unit());
   matrix.set_init_scale(table.init_scale());
-  matrix.set_min_count(table.min_count());
-  // Without this fall, the frequent ids would keep the chance of the last steps' clicks.
-  const uint64_t rows = request.input.estimated_rows * job.epochs();
-  matrix.mutable_schedule()->set_job_rows(rows);
-  matrix.mutable_schedule()->set_falling_rows(rows / 4);
+  // At full rate, the frequent ids would swing together on the first steps' late gradients, which
+  // kills the network's units, and would keep the chance of the last steps' clicks.
+  pb::RateSchedule& schedule = *matrix.mutable_schedule() = LinearSchedule(request, job);
+  schedule.set_falling_rows(schedule.job_rows() / 4);
   SetExpiry(request, matrix);
-  return matrix;
+  PlanAdmission(request, SampleOfTable(request.input, table),
+                table.min_count() > 0 ? table.min_count() : request.options.min_count, job);
 }
 
 pb::MatrixSpec MatrixOfValues(const ModelRequest& request, const pb::JobSpec& job,
@@ -77,6 +92,8 @@ class Torch : public ModelKind {
     traits.custom_worker = true;
     traits.infers_types = false;
     traits.has_day_levels = false;
+    traits.octave_bits =
+        1;  // Finer buckets overfit, unless neighbours learn together as deep's do.
     return traits;
   }
 
@@ -87,7 +104,7 @@ class Torch : public ModelKind {
                                                      : InitialBias(request.input.sample));
     job.mutable_series()->set_weight_unit(UnitOfSeries(request));
     for (const pb::ModuleTable& table : module.tables()) {
-      *job.add_matrices() = MatrixOfTable(request, job, table);
+      AddModuleTable(request, table, job);
     }
     for (const pb::ModuleTensor& tensor : module.tensors()) {
       *job.add_matrices() = MatrixOfValues(request, job, tensor);

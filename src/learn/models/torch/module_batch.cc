@@ -72,12 +72,12 @@ absl::Status CheckModuleFits(const pb::JobSpec& job) {
 }
 
 ModuleBatch::ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic)
-    : job_(job), arithmetic_(std::move(arithmetic)), parts_(job.matrices_size()) {
+    : job_(job), arithmetic_(std::move(arithmetic)), values_(job.matrices_size()) {
   const pb::ModuleSpec& module = job.module();
   const pb::InputSpec& input = job.input();
   const NameIndex columns({input.columns().begin(), input.columns().end()});
   for (const pb::ModuleTable& spec : module.tables()) {
-    Table& table = tables_.emplace_back();
+    Table& table = tables_.emplace_back(Table{GroupedIds(spec.columns_size())});
     table.shared = spec.shared();
     for (const std::string& name : spec.columns()) {
       Column& column = table.columns.emplace_back(Column{columns.Find(name).value(), {}});
@@ -87,11 +87,11 @@ ModuleBatch::ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic)
     }
   }
   for (int tensor = 0; tensor < module.tensors_size(); ++tensor) {
-    Part& part = parts_[MatrixOfTensor(module, tensor)];
-    part.keys.resize(module.tensors(tensor).rows());
-    std::iota(part.keys.begin(), part.keys.end(), Key{0});
-    part.values.resize(part.keys.size() * module.tensors(tensor).width());
+    const pb::ModuleTensor& spec = module.tensors(tensor);
+    values_[MatrixOfTensor(module, tensor)].resize(spec.rows() * spec.width());
+    tensor_keys_.resize(std::max(tensor_keys_.size(), spec.rows()));
   }
+  std::iota(tensor_keys_.begin(), tensor_keys_.end(), Key{0});
   const NameIndex numbers(module.numbers().empty() ? Names() : NumericColumns(input));
   for (const std::string& name : module.numbers()) {
     number_places_.push_back(numbers.Find(name).value());
@@ -106,11 +106,8 @@ void ModuleBatch::Clear() {
   targets_.Clear();
   for (std::vector<double>& column : numbers_) column.clear();
   for (Table& table : tables_) {
-    table.distinct.Clear();
-    for (Column& column : table.columns) {
-      column.ids.clear();
-      column.starts.resize(1);
-    }
+    table.ids.Clear();
+    for (Column& column : table.columns) column.starts.resize(1);
   }
 }
 
@@ -122,29 +119,28 @@ void ModuleBatch::Add(const Rows& rows) {
     numbers_[i].insert(numbers_[i].end(), more.begin(), more.end());
   }
   for (Table& table : tables_) {
-    for (Column& column : table.columns) AddColumn(rows, table, column);
+    for (size_t column = 0; column < table.columns.size(); ++column) AddColumn(rows, table, column);
   }
 }
 
-void ModuleBatch::AddColumn(const Rows& rows, Table& table, Column& column) {
+void ModuleBatch::AddColumn(const Rows& rows, Table& table, size_t number) {
+  Column& column = table.columns[number];
+  std::vector<Feature>& features = table.ids.features(number);
+  const size_t known = features.size();
   if (column.tag) {
-    features_.clear();
     for (size_t item = 0; const size_t end : rows.row_ends) {
       for (; item < end; ++item) {
-        if (TagOfItem(rows.features[item]) == column.tag) features_.push_back(rows.features[item]);
+        if (TagOfItem(rows.features[item]) == column.tag) features.push_back(rows.features[item]);
       }
-      column.starts.push_back(column.ids.size() + features_.size());
+      column.starts.push_back(features.size());
     }
   } else {
-    features_ = rows.columns[column.place];
+    const std::vector<Feature>& more = rows.columns[column.place];
+    features.insert(features.end(), more.begin(), more.end());
   }
+  if (!table.shared) return;
   // Equal values of a shared table differ only by their lists' tags.
-  if (table.shared) {
-    for (Feature& feature : features_) feature = TagItem(0, feature);
-  }
-  const size_t known = column.ids.size();
-  column.ids.resize(known + features_.size());
-  table.distinct.Add(features_, column.ids.data() + known);
+  for (Feature& feature : std::span(features).subspan(known)) feature = TagItem(0, feature);
 }
 
 bool ModuleBatch::IsConstant(MatrixId matrix) const {
@@ -153,53 +149,80 @@ bool ModuleBatch::IsConstant(MatrixId matrix) const {
              pb::ModuleTensor::CONSTANT;
 }
 
+void ModuleBatch::SealTable(MatrixId matrix, std::vector<KeyedValues>& parts) {
+  Table& table = tables_[matrix];
+  GroupedIds& ids = table.ids;
+  const uint32_t often = FastLaneCount(job_, static_cast<int>(matrix), targets_.size());
+  ids.Seal(often, often, [&](size_t column) {
+    table.columns[column].ids.resize(ids.features(column).size());
+    return table.columns[column].ids.data();
+  });
+  const size_t width = job_.matrices(static_cast<int>(matrix)).width();
+  values_[matrix].resize(ids.keys().size() * width);
+  table.gradients.clear();
+  const auto add = [&](size_t first, size_t count, bool slow) {
+    parts.push_back({matrix, Precision::kBfloat16, ids.keys().subspan(first, count),
+                     std::span(values_[matrix]).subspan(first * width, count * width),
+                     ids.counts().subspan(first, count), Precision::kInt8, slow});
+  };
+  add(ids.frequent(), ids.keys().size() - ids.frequent(), /*slow=*/true);
+  if (job_.span_steps() > 1) add(0, ids.frequent(), /*slow=*/false);
+}
+
 std::vector<KeyedValues> ModuleBatch::Seal() {
+  margins_.resize(targets_.size());
   std::vector<KeyedValues> parts;
-  for (MatrixId matrix = 0; matrix < parts_.size(); ++matrix) {
+  for (MatrixId matrix = 0; matrix < tables_.size(); ++matrix) SealTable(matrix, parts);
+  for (MatrixId matrix = tables_.size(); matrix < values_.size(); ++matrix) {
     const pb::MatrixSpec& spec = job_.matrices(static_cast<int>(matrix));
-    Part& part = parts_[matrix];
-    KeyedValues& sent = parts.emplace_back(KeyedValues{.matrix = matrix});
-    // A step without rows pushes nothing, or Adam would take its zeros for a gradient.
+    KeyedValues& part = parts.emplace_back(KeyedValues{.matrix = matrix});
+    // A step without rows pushes nothing, or the optimizer would take its zeros for a gradient.
     if (targets_.size() == 0 || (has_constants_ && IsConstant(matrix))) continue;
-    if (matrix < tables_.size()) {
-      Table& table = tables_[matrix];
-      part.keys.resize(table.distinct.hashes().size());
-      std::ranges::transform(table.distinct.hashes(), part.keys.begin(),
-                             [](Feature feature) { return KeyOfFeature(feature, 0); });
-      part.values.resize(part.keys.size() * spec.width());
-      table.counts.assign(part.keys.size(), 0);
-      for (const Column& column : table.columns) {
-        for (const uint32_t id : column.ids) ++table.counts[id];
-      }
-      sent.counts = table.counts;
-      sent.push_precision = Precision::kInt8;
-    }
     // A vector, such as a norm's scales, is small, and its rounding errors do not average out.
-    if (spec.rule() != pb::MatrixSpec::FLOAT_SUM && spec.rows() != 1) {
-      sent.precision = Precision::kBfloat16;
+    if (spec.rule() != pb::MatrixSpec::FLOAT_SUM && spec.rows() > 1) {
+      part.precision = Precision::kBfloat16;
     }
-    sent.keys = part.keys;
-    sent.values = std::span(part.values);
+    part.keys = std::span(tensor_keys_).first(spec.rows());
+    part.values = std::span(values_[matrix]);
   }
   return parts;
 }
 
-void ModuleBatch::Compute(const StepContext* step) {
-  margins_.resize(targets_.size());
-  if (margins_.empty()) return;
-  arithmetic_(*this, step);
+void ModuleBatch::Compute(RowRange rows, bool learns) {
+  if (rows.count == 0) return;
+  current_ = rows;
+  arithmetic_(*this, learns);
   has_constants_ = true;
 }
 
-double ModuleBatch::Learn(const StepContext& step) {
+double ModuleBatch::LearnRows(size_t first, size_t count) {
   for (size_t table = 0; table < tables_.size(); ++table) {
-    tables_[table].gradients.assign(parts_[table].values.size(), 0);
+    tables_[table].gradients.resize(values_[table].size());
   }
-  Compute(&step);
-  for (size_t table = 0; table < tables_.size(); ++table) {
-    std::ranges::copy(tables_[table].gradients, parts_[table].values.begin());
+  Compute({first, count}, /*learns=*/true);
+  for (int matrix = 0; Table & table : tables_) {
+    const std::span fast(table.gradients.data(),
+                         size_t{table.ids.frequent()} * job_.matrices(matrix).width());
+    std::ranges::copy(fast, values_[matrix++].begin());
+    std::ranges::fill(fast, 0);
   }
-  return SumLogLoss(margins_, targets_);
+  Targets own;
+  own.labels.assign(targets_.labels.data() + first, targets_.labels.data() + first + count);
+  own.weights.assign(targets_.weights.data() + first, targets_.weights.data() + first + count);
+  return SumLogLoss(std::span(margins_).subspan(first, count), own);
+}
+
+void ModuleBatch::EndSpan() {
+  for (int matrix = 0; const Table& table : tables_) {
+    const size_t fast = size_t{table.ids.frequent()} * job_.matrices(matrix).width();
+    std::ranges::copy(std::span(table.gradients).subspan(fast), values_[matrix++].data() + fast);
+  }
+}
+
+double ModuleBatch::Learn(const StepContext& /*step*/) {
+  const double loss = LearnRows(0, targets_.size());
+  EndSpan();
+  return loss;
 }
 
 std::optional<KeyedValues> ModuleBatch::NarrowedPush(MatrixId matrix) {
@@ -207,7 +230,7 @@ std::optional<KeyedValues> ModuleBatch::NarrowedPush(MatrixId matrix) {
 }
 
 std::span<const float> ModuleBatch::Score() {
-  Compute(nullptr);
+  Compute({0, targets_.size()}, /*learns=*/false);
   return margins_;
 }
 

@@ -4,7 +4,7 @@
 
 #include "base/status.h"
 #include "learn/models/batch.h"
-#include "learn/models/distinct.h"
+#include "learn/models/grouped_ids.h"
 #include "learn/models/targets.h"
 #include "learn/models/torch/lookup.h"
 
@@ -15,9 +15,9 @@ absl::Status CheckModuleFits(const pb::JobSpec& job);
 
 class ModuleBatch final : public Batch {
  public:
-  // Fills the batch's margins. If given a step, it also adds up the tables' gradients, and replaces
-  // the values of each tensor but the constants with what to push.
-  using Arithmetic = std::function<void(ModuleBatch&, const StepContext*)>;
+  // Fills the margins of the current rows. If it learns, it also adds to the tables' gradients, and
+  // replaces the values of each tensor but the constants with what to push.
+  using Arithmetic = std::function<void(ModuleBatch&, bool learns)>;
 
   // `job` must pass CheckModuleFits.
   ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic);
@@ -26,6 +26,8 @@ class ModuleBatch final : public Batch {
   void Add(const Rows& rows) override;
   std::vector<KeyedValues> Seal() override;
   double Learn(const StepContext& step) override;
+  double LearnRows(size_t first, size_t count) override;
+  void EndSpan() override;
   std::optional<KeyedValues> NarrowedPush(MatrixId matrix) override;
   std::span<const float> Score() override;
 
@@ -35,11 +37,12 @@ class ModuleBatch final : public Batch {
     size_t count;
   };
   const pb::JobSpec& job() const { return job_; }
+  RowRange current() const { return current_; }
   const Targets& targets() const { return targets_; }
   // By column of ModuleSpec.numbers, and then of its labels, which only training rows have.
   const std::vector<std::vector<double>>& numbers() const { return numbers_; }
   std::span<float> margins() { return margins_; }
-  std::span<float> values(MatrixId matrix) { return parts_.at(matrix).values; }
+  std::span<float> values(MatrixId matrix) { return values_.at(matrix); }
   std::span<float> gradients(uint32_t table) { return tables_.at(table).gradients; }
 
   const std::vector<uint32_t>& Lists(uint32_t table) const { return tables_.at(table).lists; }
@@ -56,7 +59,7 @@ class ModuleBatch final : public Batch {
   struct Column {
     uint32_t place;               // In Rows::columns.
     std::optional<uint16_t> tag;  // Of a list's items.
-    std::vector<uint32_t> ids = {};
+    PlainVector<uint32_t> ids = {};
     std::vector<size_t> starts = {0};  // Of a list: each row's first id, and then their number.
 
     std::span<const uint32_t> IdsOf(size_t row) const {
@@ -65,33 +68,30 @@ class ModuleBatch final : public Batch {
     }
   };
   struct Table {
+    GroupedIds ids;  // A group for each column.
     std::vector<Column> columns;
     std::vector<uint32_t> lists;  // Those columns that have tags.
     bool shared = false;
-    Distinct<Feature, uint32_t> distinct;
-    std::vector<uint32_t> counts;  // By id.
     std::vector<float> gradients;
   };
-  struct Part {
-    std::vector<Key> keys;
-    std::vector<float> values;
-  };
 
-  void AddColumn(const Rows& rows, Table& table, Column& column);
+  static void AddColumn(const Rows& rows, Table& table, size_t number);
+  void SealTable(MatrixId matrix, std::vector<KeyedValues>& parts);
   bool IsConstant(MatrixId matrix) const;
-  void Compute(const StepContext* step);
+  void Compute(RowRange rows, bool learns);
 
   const pb::JobSpec& job_;
   Arithmetic arithmetic_;
   std::vector<uint32_t> number_places_;  // Of `numbers_`, in Rows::numbers.
   std::vector<Table> tables_;
-  std::vector<Part> parts_;     // By matrix.
-  bool has_constants_ = false;  // They are pulled only once.
+  std::vector<Key> tensor_keys_;            // From 0 up, for the tensor with the most rows.
+  std::vector<PlainVector<float>> values_;  // By matrix.
+  bool has_constants_ = false;              // They are pulled only once.
 
   Targets targets_;
   std::vector<std::vector<double>> numbers_;
   std::vector<float> margins_;
-  std::vector<Feature> features_;  // Of the column that is being added.
+  RowRange current_{};
 };
 
 }  // namespace nightjar

@@ -1,0 +1,64 @@
+// Numbers and counts the distinct features of an embedding table, the frequent ones first.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "job/job.pb.h"
+#include "learn/models/distinct.h"
+#include "learn/models/plain_vector.h"
+#include "nightjar/rows.h"
+#include "nightjar/types.h"
+
+namespace nightjar {
+
+// How often an id must occur in a span of these rows to take the fast lane: see
+// journal/two-lanes.md. Each fast step counts the id anew, so it must be one that the span admits
+// anyway.
+uint32_t FastLaneCount(const pb::JobSpec& job, int matrix, size_t rows);
+
+// Each group, such as a column, is numbered apart, which keeps its table of distinct features in
+// cache. So groups that share a key each have an id of their own for it.
+class GroupedIds {
+ public:
+  explicit GroupedIds(size_t groups) : groups_(groups) {}
+
+  size_t size() const { return groups_.size(); }
+  std::vector<Feature>& features(size_t group) { return groups_[group].features; }  // To append to.
+  void MarkAsNumbers(size_t group) { groups_[group].of_numbers = true; }
+  void Clear();
+  // Writes the id of each of a group's features to `ids_of(group)`. An id is frequent if it occurs
+  // `often` times, which is at least twice. In a marked group, a number's bucket needs only
+  // `often_for_numbers`, since it learns together with its neighbours, and its count is then
+  // raised.
+  void Seal(uint32_t often, uint32_t often_for_numbers,
+            absl::FunctionRef<uint32_t*(size_t group)> ids_of);
+
+  std::span<const Key> keys() const { return keys_; }  // These two are by id.
+  std::span<const uint32_t> counts() const { return counts_; }
+  // The ids below these are frequent, and occur more than once.
+  uint32_t frequent() const { return frequent_; }
+  uint32_t repeated() const { return repeated_; }
+  std::span<const uint32_t> DistinctIds(size_t group) const {
+    return std::span(found_marks_).subspan(groups_[group].first_found, groups_[group].distinct);
+  }
+
+ private:
+  struct Group {
+    std::vector<Feature> features;
+    bool of_numbers = false;
+    size_t distinct = 0;  // These two are of the last Seal.
+    size_t first_found = 0;
+  };
+
+  std::vector<Group> groups_;
+  Distinct<Feature, uint32_t> distinct_;
+  PlainVector<Feature> found_;         // The groups' distinct features, end to end.
+  std::vector<uint32_t> found_marks_;  // For each of those: its count, and then its id.
+
+  PlainVector<Key> keys_;
+  PlainVector<uint32_t> counts_;
+  uint32_t frequent_ = 0;
+  uint32_t repeated_ = 0;
+};
+
+}  // namespace nightjar
