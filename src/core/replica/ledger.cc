@@ -211,7 +211,8 @@ pb::TaskMark Ledger::Mark(TaskIndex task) const {
   mark.set_attempt(lines_[task].attempt);
   mark.set_steps(lines_[task].steps);
   mark.set_retired(lines_[task].retired);
-  mark.set_splits(SplitsBegun(lines_[task].position()));
+  // Fast steps train rows of their span's splits before the cursor gets there.
+  mark.set_splits(SplitsBegun(std::max(lines_[task].position(), lines_[task].span.end)));
   return mark;
 }
 

@@ -16,5 +16,17 @@ TEST(LedgerTest, ASnapshotWithoutAFirstLossBeginsAtItsMean) {
   EXPECT_EQ(Ledger::Load(job, head).value().totals().counters.first_loss(), 2);
 }
 
+// A master whose store was restored from a backup would otherwise grant those splits again.
+TEST(LedgerTest, AMarkCountsTheSplitsOfAnOpenSpan) {
+  pb::JobShape job;
+  job.set_workers(1);
+  Ledger ledger(job);
+  Step fast;
+  fast.header = {.summary = {.rows = 5}};
+  fast.trailer.span_end = Position{2, 7};
+  ledger.Record(fast);
+  EXPECT_EQ(ledger.Mark(0).splits(), 3);
+}
+
 }  // namespace
 }  // namespace nightjar
