@@ -8,9 +8,12 @@ warm     The same, from a model that had another number of servers.
 redone   The worker is struck too. A redone step may read its own first half, so bits may differ.
          But under a steady gradient each step moves a weight of the network by Adam's rate, so the
          network must be within a part of one step of the calm job's.
-crowd    Several workers. Each id must have a row, trained once.
-replicas Several workers, on a local cluster. The export is made to fail, and the job is resumed
-         from each server's disk alone. All three must export the same bits.
+crowd    Several workers in one lane. Each id must have a row, trained once.
+lanes    Several workers in two lanes, with weights, damaged lines and zstd. The job is also
+         suspended. Each row must reach each lane once an epoch, and the totals must be exact.
+admitted Two lanes again. Exactly the ids that occur --min-count times must have a row.
+replicas The same on a local cluster, where a replica catches up by a delta. The export is made to
+         fail, and the job is resumed from each server's disk alone. All must export the same bits.
 loss     Prints the held-out loss of calm and of struck jobs on generated logs.
 """
 
@@ -18,7 +21,7 @@ import argparse
 import shutil
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -34,21 +37,25 @@ from endings import is_whole
 from faults import FAULTS, LOSE_DATA, NEED_MOUNTS, NEED_NETWORK, PROCESSES
 from harness import BUILD, Lab, Status, wait_until
 from history import by_job
+from lane_logs import LaneTracers, write_borderline, wrong_admissions
 from network import isolate
 from tracers import COLUMNS
 
-CHECKS = ["bits", "warm", "redone", "crowd", "replicas", "loss"]
+CHECKS = ["bits", "warm", "redone", "crowd", "lanes", "admitted", "replicas", "loss"]
 MACHINES = ["server"] * 4 + ["master,worker"] * 2
 SERVERS = 3  # So each has a replica of every shard.
 NETWORK = {"model": "deep", "width": 8, "layers": "32,16", "servers": SERVERS, "accept": "all"}
 CSV = {"format": "csv", "label": "click", "categorical": ",".join(COLUMNS), "snapshot_bytes": 20000}
-# Larger steps are cut short by the worker's speed. Shampoo's updates depend on how long the primary
-# has led, so only `replicas` can compare its bits.
-IN_TURN = {"workers": 1, "staleness": 0, "step_rows": 1, "optimizer": "adam"}
+# Larger steps and spans are cut short by the worker's speed. Shampoo's updates depend on how long
+# the primary has led, so only `replicas` can compare its bits.
+IN_TURN = {"workers": 1, "staleness": 0, "step_rows": 1, "span_steps": 1, "optimizer": "adam"}
+# Even a sixteenth of such a step is longer than a run of lane_logs.py.
+IN_LANES = {"step_rows": 96, "span_steps": 6}
 TRACER_RATE = 1e-5
 LAST_FAULT = 0.6  # As a share of the rows. A step there still has 0.4 of the full rate.
 MOST_NETWORK_GAP = 0.1  # In steps at the full rate.
 ROWS_FOR_A_ROUND = 500  # A job trains on while it recovers, for longer on a busy machine.
+WAITS_FOR_A_ROUND = 50  # The same for a job in lanes: each task waits so often at the bound.
 WRITE_SECONDS = 0.02  # Keeps a struck job from ending before its faults do.
 LONGEST_HOLD = 2
 SPARE_THE_WORKER = [
@@ -77,7 +84,34 @@ def halve_step(rig: Cluster, draw: Random):
     yield f"task {task['id']} and the primary of shard {shard['id']}"
 
 
-DEEP_FAULTS = FAULTS | {"halve-step": halve_step}
+def old_files(rig: "DeepJobs", draw: Random):
+    """As old-disk, on a local cluster. The files are so old that a delta is less than the log."""
+    server = draw.choice(rig.poller.latest["servers"])
+    folder, old = Path(server["state_dir"]), rig.lab.folder / f"old-{draw.getrandbits(32)}"
+    rig.signal(SIGSTOP, server["pid"])
+    with suppress(shutil.Error):  # A file may go before the server has stopped.
+        shutil.copytree(folder, old)
+    rig.signal(SIGCONT, server["pid"])
+    due = rig.poller.latest["rows_trained"] + 64 * IN_LANES["step_rows"]
+    yield f"server {server['id']}"
+    rig.wait(partial(is_whole, {"rows_trained": due}))
+    pid = rig.poller.latest["servers"][server["id"]]["pid"]
+    rig.signal(SIGSTOP, pid)
+    folder.rename(f"{old}.lost")
+    old.rename(folder)
+    rig.signal(SIGKILL, pid)
+
+
+def suspend(rig: "DeepJobs", draw: Random):
+    job = rig.poller.latest["job"]
+    deep_model.write_skewed(rig.lab.folder / "urgent.csv", 100, seed=1)
+    options = NETWORK | CSV | rig.etcd.options | {"workers": rig.options["workers"], "priority": 1}
+    rig.lab.train(**options, data="urgent.csv", out=f"urgent-{draw.getrandbits(32)}").finish()
+    yield "by a job of a higher priority"
+    rig.wait(lambda status: status["job"] == job)
+
+
+DEEP_FAULTS = FAULTS | {"halve-step": halve_step, "old-files": old_files, "suspend": suspend}
 
 
 class DeepJobs(Cluster):
@@ -115,6 +149,16 @@ class DeepJobs(Cluster):
         """So that a restarted replica must load Adam's state, and cannot compute it all again."""
         folders = [Path(server["state_dir"]) for server in self.poller.latest["servers"]]
         return all(len(list(folder.glob("*.snapshot"))) == SERVERS for folder in folders)
+
+    def times_logged(self, text: str) -> int:
+        return sum(log.read_text().count(text) for log in self.lab.folder.glob("*/logs/**/*.log"))
+
+    def strike_until_logged(self, text: str, names: list[str], draw: Random) -> None:
+        """For a path that a fault reaches only with luck. Fails if the job ends first."""
+        before = self.times_logged(text)
+        while self.times_logged(text) == before:
+            strike(self, names, LONGEST_HOLD, draw, DEEP_FAULTS)
+            self.recover()
 
     @contextmanager
     def struck(self, rounds: Rounds, draw: Random, rows: int, **options) -> Iterator[None]:
@@ -186,6 +230,7 @@ class DeepJobs(Cluster):
         keys = deep_model.write_tracers(self.lab.folder / "tracers.csv", self.rows)
         # L2 keeps embeddings near zero, so a redone step's gradient is that of its first attempt.
         options = IN_TURN | {"data": "tracers.csv", "learning_rate": TRACER_RATE, "l2": 1e6}
+        options["span_steps"] = 4  # The network's steps are the same, however spans are cut.
         calm = self.model([], draw, **options)
         rounds = [["halve-step", *names] for names in self.plan(draw, FAULTS, HALVE_STEPS)]
         struck = self.model(rounds, draw, **options)
@@ -199,18 +244,58 @@ class DeepJobs(Cluster):
         rows = self.rows * workers * (staleness + 1) * step_rows
         keys = deep_model.write_tracers(self.lab.folder / "crowd.csv", rows)
         options = {"data": "crowd.csv", "learning_rate": TRACER_RATE / 10, "workers": workers}
-        options |= {"staleness": staleness, "step_rows": step_rows, "rows": rows}
+        options |= {"staleness": staleness, "step_rows": step_rows, "span_steps": 1, "rows": rows}
         rounds = [["halve-step"], *self.plan(draw, FAULTS, HALVE_STEPS)]
         struck = self.model(rounds, draw, **options)
         print(f"{keys.size} ids")
         assert not (found := list(deep_model.wrong_tracers(struck, keys))), found
 
+    def in_lanes(self, workers: int, staleness: int) -> tuple[int, dict]:
+        """Enough rows for the planned rounds and three more, and the job's options."""
+        steps = (self.rounds + 3) * WAITS_FOR_A_ROUND * workers * (staleness + 1)
+        options = CSV | IN_LANES | {"workers": workers, "staleness": staleness}
+        return steps * IN_LANES["step_rows"], options
+
+    def lanes(self, draw: Random) -> None:
+        rows, options = self.in_lanes(draw.choice([2, 3]), draw.choice([1, 3]))
+        epochs, threads = draw.choice([1, 2]), draw.choice([2, 1])
+        log = LaneTracers(rows // epochs, epochs, draw.getrandbits(32))
+        log.write(data := self.lab.folder / f"lanes-{self.jobs}")
+        options |= {"data": data, "weight": "weight", "max_damaged": 0.1, "min_count": 1}
+        options |= {"epochs": epochs, "eval": data / "0.csv", "threads": threads}
+        options |= {"learning_rate": TRACER_RATE / 1000, "l2": 1e6}
+        rounds = [["suspend"], *self.plan(draw, FAULTS, ["halve-step", *HALVE_STEPS])]
+        with self.struck(rounds, draw, rows, **options):
+            self.strike_until_logged("rows for the slow lane", ["halve-step"], draw)
+        report = self.job.finish()
+        unit = report["model"]["job"]["series"]["weight_unit"]
+        model = deep_model.read_model(self.job.out)
+        print(f"{log.rows} rows, {epochs} epochs, {threads} threads")
+        print(f"{self.times_logged('rows for the slow lane')} resumptions inside a span so far")
+        assert not (found := [*log.wrong_totals(report), *log.wrong_rows(model, unit)]), found
+
+    def borderline(self, draw: Random) -> tuple[int, dict, np.ndarray]:
+        """A job's rows and options, and the rows' keys."""
+        rows, options = self.in_lanes(workers=3, staleness=1)
+        file, min_count = self.lab.folder / "borderline.csv", draw.choice([3, 2, 5])
+        keys = write_borderline(file, rows, min_count, draw.getrandbits(32))
+        print(f"{len(np.unique(keys))} ids in {rows} rows, --min-count {min_count}")
+        return rows, options | {"data": file, "min_count": min_count}, keys
+
+    def admitted(self, draw: Random) -> None:
+        rows, options, keys = self.borderline(draw)
+        rounds = [["halve-step"], *self.plan(draw, FAULTS, ["halve-step", *HALVE_STEPS])]
+        self.train(rounds, draw, rows, **options)
+        model = deep_model.read_model(self.job.out)
+        assert not (found := list(wrong_admissions(model, keys, options["min_count"]))), found
+
     def replicas(self, draw: Random) -> None:
-        rows, state = self.rows * 72, self.lab.folder / "state"
-        keys = deep_model.write_skewed(self.lab.folder / "log.csv", rows, draw.getrandbits(32))
-        options = CSV | {"data": "log.csv", "workers": 3, "staleness": 1, "step_rows": 12}
+        rows, options, keys = self.borderline(draw)
+        options |= {"layers": "128,64", "snapshot_bytes": 200_000}  # So that deltas pay.
+        state = self.lab.folder / "state"
         rounds = [["halve-step"], *self.plan(draw, PROCESSES, ["kill-server", "kill-task"])]
         with self.struck(rounds, draw, rows, **options):
+            self.strike_until_logged("sending a delta", ["old-files"], draw)
             (self.job.out / "parts").touch()  # No part can be written below a file.
         assert "could not be exported" in self.job.process.output, self.job.process.output
         (self.job.out / "parts").unlink()
@@ -228,7 +313,7 @@ class DeepJobs(Cluster):
             assert self.job.finish()["rows_trained"] == rows
             assert "Resuming" in self.job.process.output, self.job.process.output
             models.append(deep_model.read_model(self.job.out))
-        found = list(deep_model.wrong_ids(models[0], keys))
+        found = list(wrong_admissions(models[0], keys, options["min_count"]))
         found += [
             gap for other in models[1:] for gap in deep_model.different_bits(models[0], other)
         ]

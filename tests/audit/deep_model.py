@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 from tracers import COLUMNS, U64, mix
 
-WEIGHTS, SQUARES = 0, 3  # Planes.
+WEIGHTS, SQUARES, COUNTS = 0, 3, 4  # Planes.
 EMBEDDINGS, FIRST_DENSE_LAYER = 0, 2  # Matrices.
 BAND_ROWS = 64  # These lie on one shard.
 # Of a row's gradient, over the median one. Twice the least is well above the most.
@@ -26,6 +26,8 @@ def read_values(data: bytes, count: int, plane: int, spec: dict) -> np.ndarray:
     if plane == SQUARES:  # The linear weight's sum goes first, as the weight itself does.
         states = np.frombuffer(data, [("others", "<f4"), ("linear", "<f4"), ("age", "<u2")])
         return np.column_stack([states[name] for name in ("linear", "others", "age")])
+    if plane == COUNTS:
+        return np.frombuffer(data, np.uint8).reshape(count, -1)
     if spec["bfloat16"]:
         data = (np.frombuffer(data, "<u2").astype("<u4") << 16).tobytes()
     return np.frombuffer(data, "<f4").reshape(count, -1)
@@ -49,6 +51,8 @@ def read_blocks(file: Path, layout: dict, job: dict, shard: int, model: Model) -
         values = read_values(data[at : at + value_bytes], count, plane, job["matrices"][matrix])
         at += -(-value_bytes // 8) * 8
         rows = model.setdefault((plane, matrix), {})
+        if plane == COUNTS:  # Its keys are not ids, and may repeat.
+            keys = list(range(len(rows), len(rows) + count))
         assert rows.keys().isdisjoint(keys), f"{file.name} repeats a key"
         rows.update(zip(keys, values, strict=True))
 
@@ -63,13 +67,22 @@ def read_model(folder: Path) -> Model:
     return model
 
 
-def write_log(file: Path, labels: np.ndarray, ids: np.ndarray) -> np.ndarray:
-    """Spells each of ids[row, column] in eight letters, and returns their keys."""
+def spell(ids: np.ndarray) -> np.ndarray:
+    """Each of ids[row, column] in eight letters."""
     letters = np.stack([ids >> shift & 15 for shift in range(0, 32, 4)], axis=2) + ord("g")
-    words = letters.astype(np.uint8).view("S8")[:, :, 0]
+    return letters.astype(np.uint8).view("S8")[:, :, 0]
+
+
+def keys_of(words: np.ndarray) -> np.ndarray:
+    return mix(mix(np.array([ord(name) for name in COLUMNS], U64)) ^ words.view("<u8"))
+
+
+def write_log(file: Path, labels: np.ndarray, ids: np.ndarray) -> np.ndarray:
+    """Returns the keys of ids[row, column]."""
+    words = spell(ids)
     lines = (b"%d,%b\n" % (label, b",".join(row)) for label, row in zip(labels, words, strict=True))
     file.write_bytes(",".join(["click", *COLUMNS]).encode() + b"\n" + b"".join(lines))
-    return mix(mix(np.array([ord(name) for name in COLUMNS], U64)) ^ words.view("<u8"))
+    return keys_of(words)
 
 
 def write_skewed(file: Path, rows: int, seed: int) -> np.ndarray:

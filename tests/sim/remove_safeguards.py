@@ -50,6 +50,9 @@ SAFEGUARDS = {
             "std::ignore = stamps[place] == stamp;",
         )
     ],
+    "open span's rows": [
+        ("src/core/session/resume.cc", "point.span_rows = span->rows;", "point.span_rows = 0;")
+    ],
     "second disk": [
         ("src/core/master/safety/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")
     ],
