@@ -4,6 +4,7 @@
 Every machine is an agent on loopback, around a real etcd. The stall is seen from outside: the
 longest time in which a worker that the fault spared read no input, by /proc/PID/io. The steps'
 times are the workers' own, from the job's status, and are rounded up by as much as a fifth.
+Give `deep` the option `--span-steps 1`, or its workers read too seldom for a measurement to end.
 """
 
 import argparse

@@ -42,8 +42,10 @@ Leaving the second joiner out of the configuration would have thrown away what i
 | Code | Stalls, in seconds |
 | --- | --- |
 | fd7d2e81 | 9.0, 21.6, 12.3 |
-| With checkpoints, which a joiner restores as they arrive | 4.7, 5.1, 4.1 |
-| And one joiner first | 5.9, 3.8, 3.2 |
+| With checkpoints, which a joiner restores as they arrive | 4.7, 5.1, 4.1, 4.8, 4.6, 4.3, 5.4 |
+| And one joiner first | 5.9, 3.8, 3.2, 3.8, 3.4, 6.1, 3.6 |
+
+Most of the gain is the checkpoints'. One joiner first took the median from 4.7 to 3.8 s, but also has the two worst of those runs, which we did not explain. The load was 27 to 64.
 
 **So the target is missed whenever a large shard loses two replicas.** Three shards of 4 GB need 10 s of a 10 Gbit/s link, and a joiner that syncs 170 MB/s needs 47 s for two of them. These ways round that were weighed:
 
@@ -54,3 +56,22 @@ Leaving the second joiner out of the configuration would have thrown away what i
 | Train on, and acknowledge nothing until the copy is whole. | It keeps the promises. But the lost workers' successors need a committed fence on that shard, and the primary would apply what it may have to take back. Not built. |
 | `--domain`, for machines that are preempted together. | Works today: with three domains, losing one leaves no shard alone. |
 | `--replicas 4` or `5`. | Works today. With about 30 servers, a random fifth leaves some shard with fewer than two in 18% or 3% of draws, against 72%. |
+
+## Small jobs on real processes
+
+`bench/stalls.py --workers 4 --servers 6 --repeats 3 -- --step-rows 2048`, on a million rows of `generate ads` and four cores. Each cell is fd7d2e81, and then 3c8ae8d3 or just before it.
+The steps' times come in buckets, each a fifth wider than the last. The load was 53 to 79, but about 135 for the later `deep`. No spared process was replaced in any run.
+
+| Frozen | `count`: slowest 1% | Longest | `deep`: slowest 1% | Longest |
+| --- | --: | --: | --: | --: |
+| Nothing | 0.02, 0.01 | 0.11, 0.08 | 0.11, 0.11 | 0.22, 0.18 |
+| A server's machine | 0.05, 0.02 | 2.05, 2.05 | 0.22, 0.15 | 1.72, 2.05 |
+| A server's and a worker's | 0.03, 0.02 | 2.05, 2.05 | 0.22, 0.18 | 2.05, 2.44 |
+| Two of one shard | 0.05, 0.04 | 3.44, 3.44 | 3.44, 0.22 | 4.10, 4.10 |
+
+So ten machines gain nothing, and were already within the bound but for the last row. There, `count`'s median stall rose from 1.7 to 3.2 s, and was 3.4 s in a repeat, whose log shows 0.9 to 1.9 s for the copies.
+We take that for the price of [small rings](copysets.md#options): one survivor sends three shards.
+
+## Left
+
+A server whose machine pauses is replaced even if there is no other machine for it. Its successor then loads the shards from that disk, where the old process had them in memory.
