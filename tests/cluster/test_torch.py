@@ -199,3 +199,8 @@ def test_a_mended_module_does_not_resume_the_job_that_failed(lab):
     write_night(lab.folder / "night", 5_000, 1)
     failure(lab, "Root", data="night")
     assert start(lab, "Small", data="night").finish()["rows"] == 5_000
+
+
+def test_batch_norm_takes_a_last_step_of_one_row(lab):
+    write_night(lab.folder / "night", 5_001, 1)
+    assert start(lab, data="night", step_rows=250).finish()["rows"] == 5_001

@@ -25,7 +25,7 @@ def train(
     labels: str | Sequence[str] = (),
     loss: Loss | None = None,
     bfloat16: bool = False,
-    batch_rows: int = 4096,
+    batch_rows: int = 2048,
 ) -> None:
     """Trains the module that `make` returns, in a program that `nightjar run` starts.
 
@@ -95,6 +95,11 @@ class _Worker:
         self._bfloat16 = bfloat16
         self._batch_rows = batch_rows
         self._has_constants = False
+        self._norms = [
+            part
+            for part in model.module.modules()
+            if isinstance(part, nn.modules.batchnorm._BatchNorm) and part.training
+        ]
         self._names = self._tensor_names()
 
     def learn(self, step: _core.ModuleBatch) -> None:
@@ -106,8 +111,8 @@ class _Worker:
         weights = torch.from_numpy(step.weights) / self._job.weight_unit
         for batch in batches(step, self._batch_rows, self._bfloat16):
             # BatchNorm cannot take the statistics of one row, which may end a worker's input.
-            if model.module.training != (len(batch) > 1):
-                model.module.train(len(batch) > 1)
+            for norm in self._norms:
+                norm.training = len(batch) > 1
             with torch.autocast("cpu", torch.bfloat16, enabled=self._bfloat16):
                 outputs = self._forward(batch)
             losses = self._loss(outputs, labels[batch._rows])

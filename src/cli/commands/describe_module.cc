@@ -38,9 +38,14 @@ absl::StatusOr<std::string> AskProgram(const std::vector<std::string>& program,
   while (waitpid(pid, &status, 0) < 0 && errno == EINTR) {
   }
   NJ_ASSIGN_OR_RETURN(std::string answer, ReadBlob(path));
-  if (status == 0 && !answer.empty()) return answer;
-  return absl::InvalidArgumentError(absl::StrCat("the program ended with ", DescribeExit(status),
-                                                 ", and described no module: ", kNeedsTables));
+  if (status != 0) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("the program ended with ", DescribeExit(status),
+                     " when it was asked for its PyTorch module. Any other custom worker needs "
+                     "[[matrix]] tables in its job file"));
+  }
+  if (answer.empty()) return absl::InvalidArgumentError(kNeedsTables);
+  return answer;
 }
 
 }  // namespace

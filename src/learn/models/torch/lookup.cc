@@ -10,12 +10,15 @@ namespace {
 
 // Calls `move(place in the tensor, place in the rows)` for each value of each use. Runs of a fixed
 // length become single instructions, where a loop over a width of 16 would be mostly overhead.
-[[gnu::always_inline]] inline void ForEachUsedValue(const EmbeddingLookup& lookup, auto move) {
+[[gnu::always_inline]] inline void ForEachUsedValue(const EmbeddingLookup& lookup,
+                                                    const float* rows, auto move) {
   constexpr size_t kRun = 16;
+  constexpr size_t kUsesAhead = 48;
   const size_t width = lookup.width;
   const std::span<const uint32_t> ids = lookup.ids;
   const std::span<const uint32_t> slots = lookup.slots;
   for (size_t use = 0; use < ids.size(); ++use) {
+    __builtin_prefetch(rows + ids[std::min(use + kUsesAhead, ids.size() - 1)] * width);
     const size_t slot = (slots.empty() ? use : slots[use]) * width;
     const size_t row = ids[use] * width;
     size_t done = 0;
@@ -28,21 +31,23 @@ namespace {
 }
 
 NJ_VECTORIZED void SumIntoFloats(const EmbeddingLookup& lookup, const float* rows, float* tensor) {
-  ForEachUsedValue(lookup, [=](size_t to, size_t from) { tensor[to] += rows[from]; });
+  ForEachUsedValue(lookup, rows, [=](size_t to, size_t from) { tensor[to] += rows[from]; });
 }
 
 NJ_VECTORIZED void CopyAsHalves(const EmbeddingLookup& lookup, const float* rows,
                                 uint16_t* tensor) {
-  ForEachUsedValue(lookup, [=](size_t to, size_t from) { tensor[to] = ToBfloat16(rows[from]); });
+  ForEachUsedValue(lookup, rows,
+                   [=](size_t to, size_t from) { tensor[to] = ToBfloat16(rows[from]); });
 }
 
 NJ_VECTORIZED void SumFromFloats(const EmbeddingLookup& lookup, const float* tensor, float* rows) {
-  ForEachUsedValue(lookup, [=](size_t from, size_t to) { rows[to] += tensor[from]; });
+  ForEachUsedValue(lookup, rows, [=](size_t from, size_t to) { rows[to] += tensor[from]; });
 }
 
 NJ_VECTORIZED void SumFromHalves(const EmbeddingLookup& lookup, const uint16_t* tensor,
                                  float* rows) {
-  ForEachUsedValue(lookup, [=](size_t from, size_t to) { rows[to] += FromBfloat16(tensor[from]); });
+  ForEachUsedValue(lookup, rows,
+                   [=](size_t from, size_t to) { rows[to] += FromBfloat16(tensor[from]); });
 }
 
 }  // namespace

@@ -197,7 +197,7 @@ void ModuleBatch::Compute(RowRange rows, bool learns) {
 
 double ModuleBatch::LearnRows(size_t first, size_t count) {
   for (size_t table = 0; table < tables_.size(); ++table) {
-    tables_[table].gradients.resize(values_[table].size());
+    tables_[table].gradients.resize(values_[table].size(), 0.0F);
   }
   Compute({first, count}, /*learns=*/true);
   for (int matrix = 0; Table & table : tables_) {

@@ -72,7 +72,7 @@ class ModuleBatch final : public Batch {
     std::vector<Column> columns;
     std::vector<uint32_t> lists;  // Those columns that have tags.
     bool shared = false;
-    std::vector<float> gradients;
+    PlainVector<float> gradients;
   };
 
   static void AddColumn(const Rows& rows, Table& table, size_t number);
