@@ -34,10 +34,18 @@ bool IsRead(const HttpRequest& request) {
 
 std::atomic<bool> waits_for_known_hosts = false;
 
-// When the request's host last answered this process. It takes no lock, which a fork could copy.
-// Hosts that share a place only lend each other patience.
-std::atomic<Time>& LastAnswerTo(const HttpRequest& request) {
-  static constinit std::array<std::atomic<Time>, 256> times{};
+// When a host last answered this process.
+struct LastAnswers {
+  std::atomic<Time> any;
+  std::atomic<Time> slow;  // To a read, after more than kFirstReadStall.
+};
+
+bool IsRecent(Time then) { return then != Time() && Time::clock::now() - then < Backoff::kPatient; }
+
+// It takes no lock, which a fork could copy. Hosts that share a place only lend each other
+// patience.
+LastAnswers& LastAnswersTo(const HttpRequest& request) {
+  static constinit std::array<LastAnswers, 256> times{};
   const std::string_view name = request.name;
   const std::string_view host = name.substr(0, name.find('/', name.find("//") + 2));
   return times[std::hash<std::string_view>()(host) % times.size()];
@@ -289,7 +297,9 @@ uint64_t HttpTransfer::BytesMoved() const {
 
 // Only time spent here counts as a stall, as the caller may go long without reading.
 absl::Status HttpTransfer::WaitForBody() {
-  const Duration patience = IsRead(request_) ? request_.read_stall : kWriteStall;
+  std::atomic<Time>& answered_slowly = LastAnswersTo(request_).slow;
+  const Duration read_stall = IsRecent(answered_slowly) ? Backoff::kPatient : request_.read_stall;
+  const Duration patience = IsRead(request_) ? read_stall : kWriteStall;
   Time moved_at = std::chrono::steady_clock::now();
   uint64_t moved = BytesMoved();
   received_ = false;
@@ -302,8 +312,12 @@ absl::Status HttpTransfer::WaitForBody() {
       result_ = message->data.result;
     }
     if (code() / 100 == 2 && (received_ || done_)) NoteStorageProgress();
-    if (received_ || done_) break;
     const Time now = std::chrono::steady_clock::now();
+    if (received_ || done_) {
+      if (IsRead(request_) && code() != 0 && now - moved_at > kFirstReadStall)
+        answered_slowly = now;
+      break;
+    }
     if (BytesMoved() != moved) moved_at = now;
     moved = BytesMoved();
     if (now - moved_at > patience) {
@@ -439,9 +453,8 @@ void WaitForKnownHosts() { waits_for_known_hosts = true; }
 absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request,
                                    const std::function<absl::Status(const HttpResponse&)>& check) {
   // A server that has answered lately, if only with 503, is at the right address.
-  std::atomic<Time>& answered = LastAnswerTo(request);
-  bool patient = !IsRead(request) || (waits_for_known_hosts && answered.load() != Time() &&
-                                      Time::clock::now() - answered.load() < Backoff::kPatient);
+  std::atomic<Time>& answered = LastAnswersTo(request).any;
+  bool patient = !IsRead(request) || (waits_for_known_hosts && IsRecent(answered));
   for (Backoff backoff(/*counts_tries=*/IsRead(request));;) {
     absl::StatusOr<HttpResponse> response;
     {

@@ -18,7 +18,8 @@ namespace nightjar {
 
 struct HttpRequest;
 
-inline constexpr Duration kFirstReadStall = 10s;
+// No less than the master gives a worker that waits for input, as that gets no second try.
+inline constexpr Duration kFirstReadStall = 15s;
 
 // An S3 bucket, whose region may be learnt only from a refusal, and whose keys may expire.
 class RegionalHost {
@@ -119,11 +120,11 @@ class Backoff {
   bool Retry(const absl::Status& status, Duration patience, const std::stop_token& own_stop = {});
 
   // For the next try. A lost connection is best given up soon, but a slow server is as slow the
-  // next time. So this grows with each stall, to the minute that AWS's clients wait.
+  // next time. So this grows with each stall, to about the minute that AWS's clients wait.
   Duration read_stall() const { return kReadStalls[stalls_]; }
 
  private:
-  static constexpr std::array<Duration, 3> kReadStalls{kFirstReadStall, 20s, kPatient};
+  static constexpr std::array<Duration, 3> kReadStalls{kFirstReadStall, 20s, 55s};
 
   const bool counts_tries_;
   size_t stalls_ = 0;
