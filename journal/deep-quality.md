@@ -15,6 +15,16 @@ One run each, unless more are shown. *Jobs* are whole local jobs on five shared 
 
 The defaults were chosen on these.
 
+| Jobs with all of the changes below | Loss | Above the reference | Predicted over true clicks |
+| --- | --: | --: | --: |
+| Ads, 1 worker | 0.11249 | -0.34% | 1.019 |
+| Ads, 24 workers | 0.11249 | -0.33% | 0.985 |
+| 20 million rows, seed 78 (reference: 0.11813) | 0.11803 | -0.08% | 0.996 |
+| Edges | 0.13573 | -0.47% | 1.008 |
+| Shift | 0.13514 | -0.86% | 1.017 |
+| Shift, 8 workers | 0.13527 | -0.76% | 1.012 |
+| Shift, `fm`, by default and with 8 workers | 0.13539, 0.13558 | | 1.08 |
+
 ## Numbers
 
 With one bucket an octave, a generator like Edges had [cost 1.8%](deep-model.md#what-mattered-for-the-loss). The first bits of a number's fraction now join its bucket, at one vector instruction. More cuts would have cost one each.
@@ -92,6 +102,20 @@ The network takes a full step for each window, however little that holds. A rate
 | Reference | 1.027 | 0.990 | 0.969 | 1.004 | 0.972 | 0.996 | 0.980 |
 
 **The aim of 3% is missed on five of these nights,** on which the reference misses it too. Both keep the level of the last rows, which at 0.5% rests on a few hundred clicks, and 2,000 held-out clicks add 2% of chance.
+
+Those jobs' embeddings faded over the last 5% of the rows.
+
+## The fade
+
+A fade over the last quarter [steadies the level](dense-tables.md), but it left jobs on Shift at 0.13598 and 0.13604, behind `fm`. One lane gave the same.
+
+| Replays of Shift, fading over | 1/4 | 1/10 | 1/20 |
+| --- | --: | --: | --: |
+| The usual rate, 0.15 | 0.13625 | 0.13558 | 0.13541 |
+| Rates of 0.3, 0.25 and 0.2 | 0.13600 | 0.13544 | 0.13530 |
+
+Those higher rates cost Ads 0.1 to 0.5%. The level's chance should depend on the clicks in the fade, so **it covers 8,000 clicks,** within a twentieth and a quarter of the rows.
+Holding the network's rate for the first half gained Shift about 0.2%, and cost Ads nothing. It was not tried on larger or warm jobs, and is not used.
 
 ## Order
 

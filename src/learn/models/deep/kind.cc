@@ -62,6 +62,14 @@ float EmbeddingsInRow(const InputSurvey& input) {
   return std::max(1.0F, entries / static_cast<float>(input.sample.size() + 1));
 }
 
+// Rows for each click, or for each row without a click if those are rarer.
+double RowsForEachClick(const Rows& sample) {
+  const auto size = std::ssize(sample.labels);
+  const auto rarer = size - std::max(std::ranges::count(sample.labels, 0.0F),
+                                     std::ranges::count(sample.labels, 1.0F));
+  return static_cast<double>(size) / static_cast<double>(rarer + 1);
+}
+
 // The constants of these two functions are measured in journal/deep-model.md.
 //
 // Embeddings start as zeros, so a value that the model has never seen adds nothing to a row, and an
@@ -80,10 +88,13 @@ void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job
   const float share = std::min(1.0F, 64.0F / EmbeddingsInRow(request.input));
   matrix.set_bias_unit(0.018F * share * share);
   for (int column = 0; column < job.input().columns_size(); ++column) matrix.add_columns(column);
-  // At full rate, frequent values would keep the chance of the last few steps' clicks.
+  // At full rate, frequent values would keep the chance of the last few steps' clicks. But a longer
+  // fade than that takes would miss a late change of the traffic.
+  constexpr double kFadingClicks = 8000;
+  const auto fading = static_cast<uint64_t>(kFadingClicks * RowsForEachClick(request.input.sample));
   const uint64_t rows = request.input.estimated_rows * job.epochs();
   matrix.mutable_schedule()->set_job_rows(rows);
-  matrix.mutable_schedule()->set_falling_rows(rows / 4);
+  matrix.mutable_schedule()->set_falling_rows(std::clamp(fading, rows / 20, rows / 4));
   SetExpiry(request, matrix);
   PlanAdmission(request, request.input.sample, request.options.min_count, job);
 }
@@ -142,11 +153,7 @@ void PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
 double RowsWithEnoughClicks(const Rows& sample, double rows) {
   constexpr double kClicksInFlight = 64;
   constexpr double kFewestTrips = 64;
-  const auto size = std::ssize(sample.labels);
-  const auto rarer = size - std::max(std::ranges::count(sample.labels, 0.0F),
-                                     std::ranges::count(sample.labels, 1.0F));
-  return std::min(kClicksInFlight * static_cast<double>(size) / static_cast<double>(rarer + 1),
-                  rows / kFewestTrips);
+  return std::min(kClicksInFlight * RowsForEachClick(sample), rows / kFewestTrips);
 }
 
 class Deep : public ModelKind {
