@@ -103,7 +103,7 @@ The network takes a full step for each window, however little that holds. A rate
 
 **The aim of 3% is missed on five of these nights,** on which the reference misses it too. Both keep the level of the last rows, which at 0.5% rests on a few hundred clicks, and 2,000 held-out clicks add 2% of chance.
 
-Those jobs' embeddings faded over the last 5% of the rows.
+Those jobs' embeddings faded over the last 5% of the rows. With the fade below and `--expire-after 2`, the week at 0.5% gave +0.11, -0.30, -0.14, -0.31, -0.16, -0.23 and -0.09%, and calibrations of 0.94 to 1.08. Its ids peaked at 6.5 million and ended at 0.9.
 
 ## The fade
 

@@ -144,11 +144,13 @@ absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, bool with_dis
       with_disk ? Needs(ShapeOf(job)).server_disk : Needs(ShapeOf(job)).server_memory;
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the model is too large: with %d copies, each of %d servers needs %.1f GB of %s, and %s "
-      "%.1f GB, with room for %d. Lower --weights or --rank, or use more machines",
+      "%.1f GB, with room for %d. %s, or use more machines",
       job.replicas(), ShardMap(job).servers(), static_cast<double>(per_server) / 1e9,
       with_disk ? "disk" : "memory",
       offer.size() == 1 ? "this machine has" : "the machines together have",
-      static_cast<double>(room) / 1e9, servers_that_fit));
+      static_cast<double>(room) / 1e9, servers_that_fit,
+      job.model() == pb::JobSpec::DEEP ? "Lower --width, raise --min-count"
+                                       : "Lower --weights or --rank"));
 }
 
 // The master packs the servers in the same way if it must.
