@@ -67,7 +67,7 @@ SAFEGUARDS = {
         ("src/core/replica/read_service.cc", "return gate_.Allows(s);", "return s.count < ~0U;")
     ],
     "same records again": [
-        ("src/core/session/feed_state.cc", "redo_ = redo->summary;", "std::ignore = redo;")
+        ("src/core/session/feed_state.cc", "redo_ = session.InputToRedo(step_, position_);", "")
     ],
     "save before publish": [
         (

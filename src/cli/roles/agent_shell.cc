@@ -199,7 +199,7 @@ class AgentShell : public Node, public AgentHost {
     code_.SetDelegates(known_.delegates());
     RememberCluster(setup_.folder, known_);
     const std::string standing = !check_in.ready.ok() ? ""
-                                 : check_in.seated    ? "in the cluster, as a delegate"
+                                 : check_in.seated    ? "in the cluster, as a master candidate"
                                                       : "in the cluster";
     if (std::exchange(standing_, standing) != standing) {
       spdlog::info("{}", standing.empty() ? "lost touch with the cluster" : standing);

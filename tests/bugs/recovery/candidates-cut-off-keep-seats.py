@@ -17,7 +17,7 @@ first, others = cluster.boxes[:3], cluster.boxes[3:]
 for box in first:
     box.boot()
 rig.wait_for(
-    lambda: all("as a delegate" in (folder / f"{box.name}.out").read_text() for box in first),
+    lambda: all("candidate" in (folder / f"{box.name}.out").read_text() for box in first),
     20,
 ) or rig.give_up("no delegates")
 for box in others:
@@ -43,9 +43,7 @@ rig.signal_all([status["tasks"][0]["pid"]], signal.SIGKILL)
 time.sleep(1)
 took = rig.seconds_until_all_advance(cluster.status, 45, by=100)
 last = cluster.status() or rig.give_up("no status")
-seated = [
-    box.name for box in others[:3] if "as a delegate" in (folder / f"{box.name}.out").read_text()
-]
+seated = [box.name for box in others[:3] if "candidate" in (folder / f"{box.name}.out").read_text()]
 rig.conclude(
     took is None,
     f"the tasks {'stood still for 45 s' if took is None else f'had gone on by {took:.0f} s'}; new delegates: {seated}; "
