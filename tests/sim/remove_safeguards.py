@@ -46,8 +46,8 @@ SAFEGUARDS = {
     "stamps of changed rows": [
         (
             "src/core/table/tracked_rows.cc",
-            "stamps[place] = stamp;",
-            "std::ignore = stamps[place] == stamp;",
+            "stamp_ = StampOf(generation);",
+            "stamp_ = Stamp::kLongAgo;",
         )
     ],
     "open span's rows": [

@@ -35,10 +35,17 @@ NJ_VECTORIZED void KeyIndex::Guess(Search& search, size_t bytes, const Search& n
   const Homes homes = homes_;
   const size_t count = search.count;
   const uint64_t* const later = next.count == count ? next.hashes : search.hashes;
+  // In a loop of their own, these are vectorized.
+  uint64_t own_homes[Search::kMostKeys];
+  uint64_t later_homes[Search::kMostKeys];
+  for (size_t i = 0; i < count; ++i) {
+    own_homes[i] = homes.Of(search.hashes[i]);
+    later_homes[i] = homes.Of(later[i]);
+  }
   uint64_t absent = 0;
   for (size_t i = 0; i < count; ++i) {
-    PrefetchFar(first + homes.Of(later[i]));
-    const Bucket* bucket = first + homes.Of(search.hashes[i]);
+    PrefetchFar(first + later_homes[i]);
+    const Bucket* bucket = first + own_homes[i];
     const uint32_t matches = bucket->Matches(search.hashes[i]);
     const Place place = bucket->places[std::countr_zero(matches | 1U << (kSlots - 1))];
     const uint32_t full = (bucket->count + 16 - kSlots) / 16;
@@ -159,7 +166,7 @@ void KeyIndex::Rebuild(size_t rows) {
 // moved keys land where the others no longer are. All have moved once there are a 16th more keys.
 void KeyIndex::Grow() {
   constexpr size_t kBucketsAtOnce = 128;
-  constexpr size_t kMostRowsToRebuild = size_t{1} << 16;
+  constexpr size_t kMostRowsToRebuild = size_t{1} << 20;  // That is faster, and takes milliseconds.
   if (size_ > kMostIndexedRows) FailOutOfMemory();
   if (most_ < kMostRowsToRebuild) return Rebuild(size_);
   const bool starts = homes_.unmoved == 0;

@@ -53,7 +53,7 @@ class RowTable final : public Table {
         noisy_(slice.spec.init_scale() > 0),
         store_(slice, row_bytes_),
         batch_values_(store_.batch_rows() * width_),
-        tracked_(state_bytes(), /*stamped=*/store_.indexed() || width_ > 1) {
+        tracked_(state_bytes(), IsWorthStamps()) {
     if (has_memory()) tracked_.Grow(store_.size());
     if (slice.adagrad()) adagrad_.emplace(slice.spec);
   }
@@ -260,6 +260,8 @@ class RowTable final : public Table {
   }
 
  private:
+  // A stamp costs a push 4 ns, which is over a tenth of the work for narrower rows.
+  bool IsWorthStamps() const { return state_bytes() >= (windowed_ ? 16 : 256); }
   size_t state_bytes() const { return row_bytes_ - values_at_; }
   float* ValuesOf(char* row) const { return reinterpret_cast<float*>(row + values_at_); }
   char* SumsAt(size_t position) const { return window_.sums.data() + position * value_bytes_; }

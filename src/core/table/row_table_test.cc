@@ -31,9 +31,10 @@ TEST(KeyIndex, KeepsEveryRowWhileItGrowsBeyondTheHeap) {
 TEST(KeyIndex, FindsExactlyItsKeysAtEveryStageOfDoubling) {
   KeyIndex index(0);
   std::mt19937_64 random(1);
-  std::vector<Key> keys;
-  while (keys.size() < 150'000) {
-    std::vector<Key> added(random() % 3000 + 200);
+  std::vector<Key> keys(1'040'000);  // Smaller tables are rebuilt at once.
+  for (Key& key : keys) index.FindOrAdd(key = random());
+  while (keys.size() < 1'130'000) {
+    std::vector<Key> added(random() % 12'000 + 200);
     std::ranges::generate(added, std::ref(random));
     if (random() % 2 == 0) {
       index.Append(added);

@@ -18,6 +18,7 @@ void TrackedRows::BeforeChange(std::span<const uint32_t> places, char* const* ro
   if (!stamped_) return;
   auto* const stamps = stamps_.data<Stamp>();
   const Stamp stamp = stamp_;
+  for (const uint32_t place : places) __builtin_prefetch(stamps + place, 1);
   for (const uint32_t place : places) stamps[place] = stamp;
 }
 

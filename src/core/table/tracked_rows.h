@@ -22,8 +22,8 @@ struct RowArray {
 // which can put an unchanged row into a delta, but cannot leave a changed one out.
 class TrackedRows {
  public:
-  // Without stamps, a delta holds every row. That suits rows so narrow that a stamp would double
-  // the cost of a push.
+  // Without stamps, a delta holds every row. That suits rows whose pushes cost little more than
+  // a stamp would.
   explicit TrackedRows(size_t state_bytes, bool stamped = true)
       : state_bytes_(state_bytes), stamped_(stamped) {}
 

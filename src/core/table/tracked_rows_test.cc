@@ -88,7 +88,7 @@ TEST_F(DeltaTest, HoldsRowsThatWentBackToZero) {
 }
 
 TEST(Delta, SizeFollowsTheChangeWhileStampsAreReused) {
-  constexpr size_t kWidth = 16;
+  constexpr size_t kWidth = 64;
   constexpr size_t kRowBytes = kWidth * sizeof(float) + sizeof(Key);
   constexpr size_t kRowsInGeneration = 50;
   const pb::JobShape job = TestJob(1, {TestMatrix(pb::MatrixSpec::FLOAT_SUM, 0, kWidth)});
