@@ -240,11 +240,10 @@ void BackupLink::SendKeepThrough(LogIndex common, const pb::TermHistory& history
 
 void BackupLink::Poll(bool held) {
   const Duration passed = context_.now - std::exchange(polled_at_, context_.now);
-  if (held) {
-    progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
-  } else if (InSnapshot() || phase_ == Phase::kStreaming) {
-    copied_for_ += passed;
-  }
+  if (held) progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
+  // A held joiner still takes in what it was sent. Without that time it would seem ever faster.
+  const bool in_flight = snapshot_written_ < snapshot_sent_ || unsynced_bytes_ > 0;
+  if ((InSnapshot() || phase_ == Phase::kStreaming) && (!held || in_flight)) copied_for_ += passed;
   if (context_.now - sample_began_ > kNearTime) {
     sample_began_ = context_.now;
     sample_bytes_ = 0;
@@ -289,7 +288,7 @@ void BackupLink::SendCheckpoints() {
 
 void BackupLink::SendPieces(ByteView records, bool last) {
   do {
-    const ByteView data = records.substr(0, context_.setup.limits.snapshot_piece_bytes);
+    const ByteView data = records.substr(0, context_.setup.limits.PieceBytes());
     records.remove_prefix(data.size());
     pb::Replication message;
     pb::SnapshotPiece& piece = *message.mutable_snapshot();

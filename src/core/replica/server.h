@@ -37,6 +37,8 @@ struct ServerLimits {
   size_t disk_read_bytes = size_t{4} << 20;
   // A backup acknowledges whole pieces, so on a slow link large ones would look like no progress.
   size_t snapshot_piece_bytes = size_t{1} << 20;
+  // A piece larger than the window would be acknowledged less often than the window promises.
+  size_t PieceBytes() const { return std::min(snapshot_piece_bytes, unacknowledged_bytes); }
 };
 
 // A shard whose tasks have all retired.
