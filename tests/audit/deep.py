@@ -12,8 +12,9 @@ crowd    Several workers in one lane. Each id must have a row, trained once.
 lanes    Several workers in two lanes, with weights, damaged lines and zstd. The job is also
          suspended. Each row must reach each lane once an epoch, and the totals must be exact.
 admitted Two lanes again. Exactly the ids that occur --min-count times must have a row.
-replicas The same on a local cluster, where a replica catches up by a delta. The export is made to
-         fail, and the job is resumed from each server's disk alone. All must export the same bits.
+replicas Several workers in one lane, on a local cluster. The export is made to fail, and the job is
+         resumed from each server's disk alone. All three must export the same bits.
+deltas   The same for the job of `admitted`, in which a replica catches up by a delta.
 loss     Prints the held-out loss of calm and of struck jobs on generated logs.
 """
 
@@ -41,13 +42,13 @@ from lane_logs import LaneTracers, write_borderline, wrong_admissions
 from network import isolate
 from tracers import COLUMNS
 
-CHECKS = ["bits", "warm", "redone", "crowd", "lanes", "admitted", "replicas", "loss"]
+CHECKS = ["bits", "warm", "redone", "crowd", "lanes", "admitted", "replicas", "deltas", "loss"]
 MACHINES = ["server"] * 4 + ["master,worker"] * 2
 SERVERS = 3  # So each has a replica of every shard.
 NETWORK = {"model": "deep", "width": 8, "layers": "32,16", "servers": SERVERS, "accept": "all"}
 CSV = {"format": "csv", "label": "click", "categorical": ",".join(COLUMNS), "snapshot_bytes": 20000}
 # Larger steps and spans are cut short by the worker's speed. Shampoo's updates depend on how long
-# the primary has led, so only `replicas` can compare its bits.
+# the primary has led, so only `replicas` and `deltas` can compare its bits.
 IN_TURN = {"workers": 1, "staleness": 0, "step_rows": 1, "span_steps": 1, "optimizer": "adam"}
 # Even a sixteenth of such a step is longer than a run of lane_logs.py.
 IN_LANES = {"step_rows": 96, "span_steps": 6}
@@ -290,12 +291,26 @@ class DeepJobs(Cluster):
         assert not (found := list(wrong_admissions(model, keys, options["min_count"]))), found
 
     def replicas(self, draw: Random) -> None:
+        rows = self.rows * 72
+        keys = deep_model.write_skewed(self.lab.folder / "log.csv", rows, draw.getrandbits(32))
+        options = CSV | {"data": "log.csv", "workers": 3, "staleness": 1, "step_rows": 12}
+        model = self.model_of_every_disk(draw, rows, options | {"span_steps": 1}, by_delta=False)
+        assert not (found := list(deep_model.wrong_ids(model, keys))), found
+
+    def deltas(self, draw: Random) -> None:
         rows, options, keys = self.borderline(draw)
         options |= {"layers": "128,64", "snapshot_bytes": 200_000}  # So that deltas pay.
+        model = self.model_of_every_disk(draw, rows, options, by_delta=True)
+        assert not (found := list(wrong_admissions(model, keys, options["min_count"]))), found
+
+    def model_of_every_disk(
+        self, draw: Random, rows: int, options: dict, by_delta: bool
+    ) -> deep_model.Model:
         state = self.lab.folder / "state"
         rounds = [["halve-step"], *self.plan(draw, PROCESSES, ["kill-server", "kill-task"])]
         with self.struck(rounds, draw, rows, **options):
-            self.strike_until_logged("sending a delta", ["old-files"], draw)
+            if by_delta:
+                self.strike_until_logged("sending a delta", ["old-files"], draw)
             (self.job.out / "parts").touch()  # No part can be written below a file.
         assert "could not be exported" in self.job.process.output, self.job.process.output
         (self.job.out / "parts").unlink()
@@ -313,11 +328,9 @@ class DeepJobs(Cluster):
             assert self.job.finish()["rows_trained"] == rows
             assert "Resuming" in self.job.process.output, self.job.process.output
             models.append(deep_model.read_model(self.job.out))
-        found = list(wrong_admissions(models[0], keys, options["min_count"]))
-        found += [
-            gap for other in models[1:] for gap in deep_model.different_bits(models[0], other)
-        ]
+        found = [gap for other in models[1:] for gap in deep_model.different_bits(models[0], other)]
         assert not found, found
+        return models[0]
 
     def loss(self, draw: Random) -> None:
         rows = 1_000_000
@@ -346,9 +359,9 @@ def main() -> None:
     on_agents.own_disks = bool(NEED_MOUNTS & set(options.faults))
     on_agents.namespaces = bool(NEED_NETWORK & set(options.faults))
     on_agents.etcd_members = 3 if any("etcd" in name for name in options.faults) else 1
-    local = "replicas" in options.checks
+    local = {"replicas", "deltas"} & set(options.checks)
     if local and len(options.checks) > 1:
-        parser.error("replicas needs a run of its own")
+        parser.error("replicas and deltas each need a run of their own")
     with laboratory(options.folder) as lab:
         jobs = DeepJobs(lab, Shape() if local else on_agents, options.faults, options.rounds)
         try:

@@ -21,7 +21,7 @@ LAYER = WEIGHTS, FIRST_DENSE_LAYER
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer's runtime must be loaded before bad_disk")
-@pytest.mark.parametrize("check", ["bits", "redone", "crowd", "lanes", "replicas"])
+@pytest.mark.parametrize("check", ["bits", "redone", "crowd", "lanes", "replicas", "deltas"])
 def test_faults_leave_no_trace(check, tmp_path):
     words = [check, "--seed=1", "--rounds=2", "--faults", "kill-server", "empty-disk"]
     run("deep.py", words, tmp_path, needs_root=False)

@@ -374,6 +374,17 @@ TEST(Progress, ALoadThatShowsProgressMayTakeAnyTime) {
   EXPECT_EQ(cluster.Replaced(), 1);
 }
 
+TEST(Progress, LongScoringIsCutOffThreeTimesHoweverManyTasksCouldTryIt) {
+  FakeCluster cluster({.workers = 8, .machines = 20, .splits = 100, .eval_splits = 1});
+  cluster.StartMaster();
+  cluster.edit = [&](pb::Control& message) {
+    if (message.has_eval_result()) message.Clear();
+    if (message.worker_report().done()) message.mutable_worker_report()->set_unaided_ms(3'600'000);
+  };
+  cluster.Run(100s);
+  EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), 3);
+}
+
 TEST(Progress, ScoringThatTimesOutFailsTheJobHoweverManyTasksCouldTryIt) {
   FakeCluster cluster({.workers = 8, .machines = 20, .splits = 100, .eval_splits = 1});
   cluster.setup.job.set_custom_worker(true);

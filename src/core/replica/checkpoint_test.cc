@@ -111,7 +111,7 @@ TEST_F(LargeShardTest, SnapshotOnASlowDiskKeepsFewOldRows) {
   }
   EXPECT_EQ(Saved(worker), kSteps);
   constexpr uint64_t kRowBytes = kWidth * sizeof(int64_t) + 2;
-  EXPECT_GT(most, kRows / 6 * kRowBytes * 3 / 4);
+  EXPECT_GT(most, kRows / 4 * kRowBytes * 3 / 4);
   EXPECT_LE(most, kRows / 4 * kRowBytes);
 }
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A job's web server goes down as it publishes, and the command is killed. `--fresh` with a local --out waits for
-that server, so that the old job cannot publish later, and must say so. --control: the server comes back first."""
+that server, so that the old job cannot publish later. It must say so, and succeed once the server is back.
+--control: the server comes back first."""
 
 import signal
 import threading
@@ -31,11 +32,9 @@ def case():
         proxy.hook = lambda request, serve: serve()
     job = rig.start(*rig.counted(0, "local", "--state", "state", "--fresh"))
     began = time.time()
-    if CONTROL:
-        holds = job.wait() == 0
-    else:
-        holds = rig.wait_for(lambda: f"was publishing. Waiting for {out}" in job.text, 35)
-    return not holds, (
+    said_why = CONTROL or rig.wait_for(lambda: f"was publishing. Waiting for {out}" in job.text, 35)
+    proxy.hook = lambda request, serve: serve()
+    return not said_why or job.wait() != 0, (
         f"after {time.time() - began:.0f} s, the exit code is {job.poll()}: {job.text[-200:]!r}"
     )
 

@@ -135,6 +135,16 @@ TEST(Stalls, ExportsThatHangInEveryServerCostOneVerdict) {
   }
 }
 
+TEST(Stalls, AHangAfterOneLongStepEndsWithinThePromise) {
+  StalledJob job({});
+  job.Submit();
+  job.TimeUntilAllSave(20);
+  job.LongStep(0, 19s);
+  job.TimeUntilAllSave(50);
+  job.Victim("worker1.").hangs = 1;
+  EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
+}
+
 TEST(Stalls, EveryAttemptMayStartSlowlyAndALaterHangEndsWithinThePromise) {
   StalledJob job({});
   job.Submit();
