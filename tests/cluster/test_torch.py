@@ -151,7 +151,7 @@ def test_nights_are_judged_against_each_other_and_roll_back(lab):
 def test_the_input_the_weights_and_constant_buffers_arrive_whole(lab):
     labels, _ = write_night(lab.folder / "night", 30_000, 1)
     began = time.time_ns()
-    start(lab, "Echo", data="night", weight="weight", learning_rate=0.03).finish()
+    start(lab, "Echo", data="night", weight="weight", learning_rate=0.03, param="width=4").finish()
     ended = time.time_ns()
     (lab.folder / "few").write_text(
         "item,history,interests,price\n"
@@ -171,6 +171,7 @@ def test_the_input_the_weights_and_constant_buffers_arrive_whole(lab):
     rate = labels[:, 0].mean()
     assert abs(scores["files"][0][0] - 4 * rate / (1 + 3 * rate)) < 0.15  # Unweighted: 0.3 lower.
     assert began < scores["made_at"] < ended
+    assert scores["unregistered"] == scores["made_at"] and scores["view"] == scores["out.bias"]
     assert scores["mask"] == [[-math.inf] * 500] * 3
     assert scores["frozen"] == [float(np.float32(0.1))] * 2
     assert scores["unused"] == np.arange(390).reshape(130, 3).tolist()
@@ -185,6 +186,7 @@ def test_the_input_the_weights_and_constant_buffers_arrive_whole(lab):
         ("Root", "The gradient is not finite in 'zero'"),
         ("unborn", "'out.bias' starts with a NaN"),
         ("Counter", "the module changed 'seen' in training"),
+        ("Clamped", "the module changed its parameter 'out.weight'"),
         ("leaking", "which is one of its labels"),
     ],
     ids=lambda value: value if value.isalpha() else "",

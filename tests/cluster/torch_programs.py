@@ -41,12 +41,14 @@ class Small(nn.Module):
 class Echo(Small):
     """Has buffers that no other process could make again, and shows what the input gave it."""
 
-    def __init__(self):
-        super().__init__()
+    def __init__(self, width: int | None = None):
+        super().__init__(width)
         self.items = nt.Embedding(["history", "item"], 3, shared=True)
         self.bag = nt.EmbeddingBag("interests", 3, mode="sum")
         self.price = nt.Numbers("price")
         self.register_buffer("made_at", torch.tensor(time.time_ns()))
+        self.unregistered = self.made_at.clone()
+        self.view = self.out.bias.detach()
         self.register_buffer("mask", torch.full((3, 500), -torch.inf), persistent=False)
         self.frozen = nn.Parameter(torch.full((2,), 0.1), requires_grad=False)
         self.unused = nn.Parameter(torch.arange(130.0 * 3).view(130, 3))
@@ -85,6 +87,12 @@ class Counter(Small):
         return super().forward(batch)
 
 
+class Clamped(Small):
+    def forward(self, batch):
+        self.out.weight.data.clamp_(min=1)
+        return super().forward(batch)
+
+
 class OneOutput(Small):
     def forward(self, batch):
         return super().forward(batch)[:, 0]
@@ -115,6 +123,7 @@ def print_scores(make, model, path):
     results = {"version": scorer.version, "files": scorer.predict(path).tolist()}
     if make is Echo:
         results["echo"] = scorer.apply(scorer.module.echo, path).tolist()
+        results |= {name: vars(scorer.module)[name].tolist() for name in ("unregistered", "view")}
     else:
         with open(path) as file:
             rows = list(csv.DictReader(file))

@@ -25,6 +25,12 @@ def _flag(text: str) -> bool:
 _PARSERS: dict[str, Callable[[str], Any]] = {"int": int, "float": float, "bool": _flag}
 
 
+def _name_of(kind: object) -> str:
+    """Of a type or its annotation as text. A --param is never None, so `int | None` is "int"."""
+    text = kind if isinstance(kind, str) else inspect.formatannotation(kind)
+    return text.removesuffix(" | None").removeprefix("Optional[").removesuffix("]")
+
+
 def _arguments(make: Maker, params: dict[str, str]) -> dict[str, Any]:
     """Each --param, as the type of its argument's annotation or default."""
     known = inspect.signature(make).parameters
@@ -37,7 +43,7 @@ def _arguments(make: Maker, params: dict[str, str]) -> dict[str, Any]:
             raise _core.Error(f"--param {name}: the module's constructor takes {list(known)}")
         each = known[name]
         kind = type(each.default) if each.annotation is each.empty else each.annotation
-        kind_name = getattr(kind, "__name__", str(kind))
+        kind_name = _name_of(kind)
         try:
             arguments[name] = _PARSERS.get(kind_name, str)(text)
         except ValueError:

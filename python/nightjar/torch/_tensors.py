@@ -2,6 +2,7 @@
 
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 
@@ -52,11 +53,11 @@ class Trained(Stored):
     def load(self, values: Tensor) -> None:
         super().load(values)
         self.tensor.grad = None
-        self._version = self.tensor._version
 
     def push(self, values: Tensor, share: float) -> None:
         tensor = self.tensor
-        if tensor._version != self._version:
+        # The tensor's version counter would miss a change through `.data`.
+        if not np.array_equal(self.encode(), values.to(tensor.dtype).float()):
             raise _core.Error(
                 f"the module changed its parameter '{self.name}', which only the servers' "
                 "optimizer can do"
@@ -92,7 +93,7 @@ class RunningCount(RunningMean):
 
 
 class Constant(Stored):
-    """A frozen parameter, or any other buffer. No rule says how workers' changes would combine."""
+    """A frozen parameter, or any other tensor. No rule says how workers' changes would combine."""
 
     role = "CONSTANT"
 
@@ -132,19 +133,39 @@ def plain_name(name: str) -> str:
     return ".".join(word for word in name.split(".") if word != "_orig_mod")
 
 
+def _named_tensors(module: nn.Module) -> list[tuple[str, Tensor]]:
+    """Parameters and buffers, and tensors in plain attributes, which each process might otherwise
+    make differently. One that views or is computed from a trained parameter follows that."""
+    found = [*module.named_parameters(), *module.named_buffers()]
+    for name, tensor in found:
+        _check(name, tensor)
+    storages = {tensor.untyped_storage().data_ptr() for _, tensor in found if tensor.requires_grad}
+    for path, part in module.named_modules():
+        for attribute, value in vars(part).items():
+            if isinstance(value, Tensor) and value.grad_fn is None:
+                name = f"{path}.{attribute}".removeprefix(".")
+                _check(name, value)
+                if value.untyped_storage().data_ptr() not in storages:
+                    found.append((name, value))
+    return found
+
+
+def _check(name: str, tensor: Tensor) -> None:
+    if nn.parameter.is_lazy(tensor):
+        raise _core.Error(f"'{name}' has no shape yet: give its lazy module its sizes")
+    if tensor.is_complex() or tensor.layout != torch.strided or not tensor.is_cpu:
+        raise _core.Error(f"'{name}' must be a dense, real tensor on the CPU")
+
+
 def find_tensors(module: nn.Module) -> list[Stored]:
     """In the order of their names."""
     for name, part in module.named_modules():
         if type(part).get_extra_state is not nn.Module.get_extra_state:
             raise _core.Error(f"'{name}' has extra state, which cannot be kept: make it a buffer")
     found = []
-    for name, tensor in [*module.named_parameters(), *module.named_buffers()]:
+    for name, tensor in _named_tensors(module):
         path, _, attribute = name.rpartition(".")
         owner = module.get_submodule(path)
-        if nn.parameter.is_lazy(tensor):
-            raise _core.Error(f"'{name}' has no shape yet: give its lazy module its sizes")
-        if tensor.is_complex() or tensor.layout != torch.strided or not tensor.is_cpu:
-            raise _core.Error(f"'{name}' must be a dense, real tensor on the CPU")
         kind: type[Stored] = Constant
         if isinstance(tensor, nn.Parameter) and tensor.requires_grad:
             kind = Trained
