@@ -1,5 +1,7 @@
 #include "job/shape.h"
 
+#include <algorithm>
+
 namespace nightjar {
 namespace {
 
@@ -11,8 +13,11 @@ bool RunsProgram(const pb::JobSpec& job) {
 uint64_t WorkerBytes(const pb::JobSpec& job) {
   constexpr uint64_t kWithoutRows = uint64_t{34} << 20;
   constexpr uint64_t kPerCriteoRow = 358;
+  constexpr uint64_t kPerDeepRow = 4200;  // With seven threads: see journal/two-lanes.md.
   const bool is_known = !RunsProgram(job) && job.input().format() == pb::InputSpec::CRITEO;
-  return is_known ? kWithoutRows + kPerCriteoRow * job.step_rows() : 0;
+  if (!is_known) return 0;
+  const uint64_t rows = uint64_t{job.step_rows()} * std::max(job.span_steps(), 1U);
+  return kWithoutRows + (job.model() == pb::JobSpec::DEEP ? kPerDeepRow : kPerCriteoRow) * rows;
 }
 
 }  // namespace
