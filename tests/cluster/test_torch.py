@@ -4,6 +4,7 @@ import json
 import math
 import os
 import random
+import re
 import signal
 import subprocess
 import time
@@ -146,6 +147,17 @@ def test_nights_are_judged_against_each_other_and_roll_back(lab):
         python(lab, PROGRAMS, "wider", "model", "test")
     refused = lab.run("predict", "model", "--data", "test", check=False)
     assert "nightjar.torch.load" in refused.stderr
+
+
+def test_no_worse_holds_another_param_to_the_previous_reports_loss(lab):
+    write_night(lab.folder / "night", 5_000, 1)
+    write_night(lab.folder / "test", 5_000, 2)
+    night = {"data": "night", "eval": "test"}
+    before = start(lab, "Shifted", **night, accept="all").finish()["eval"]["logloss"]
+    # The shift spoils the previous weights' scores even more than tonight's.
+    refusal = failure(lab, "Shifted", **night, param="shift=9", no_worse=True)
+    limit = re.search(r"worse: .* the previous model's (\d\.\d+)", refusal)
+    assert limit and math.isclose(float(limit[1]), before, rel_tol=1e-3), refusal
 
 
 def test_the_input_the_weights_and_constant_buffers_arrive_whole(lab):

@@ -93,6 +93,15 @@ class Clamped(Small):
         return super().forward(batch)
 
 
+class Shifted(Small):
+    def __init__(self, shift=0.0):
+        super().__init__()
+        self.shift = shift
+
+    def forward(self, batch):
+        return super().forward(batch) + self.shift
+
+
 class OneOutput(Small):
     def forward(self, batch):
         return super().forward(batch)[:, 0]

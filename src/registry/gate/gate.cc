@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "job/label_totals.h"
@@ -242,6 +243,14 @@ nlohmann::ordered_json ToJson(const pb::GateRecord& record) {
   return nlohmann::ordered_json::parse(text);
 }
 
+// The same source files may make another module, from other params or arguments.
+bool ComputeAlike(const pb::ModuleSpec& old, const pb::ModuleSpec& now) {
+  const auto params = [](const pb::ModuleSpec& module) {
+    return std::map<std::string, std::string>(module.params().begin(), module.params().end());
+  };
+  return old.program() == now.program() && params(old) == params(now) && !ModuleChange(old, now);
+}
+
 }  // namespace
 
 absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const InputSurvey& eval,
@@ -254,8 +263,8 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
   // A custom worker scores only held-out rows, and only with its own job's weights.
   const bool custom = job.model() == pb::JobSpec::CUSTOM;
   // A fault in a module's new code would spoil the previous model's scores too.
-  const bool other_code = in_out && in_out->job().has_module() &&
-                          in_out->job().module().program() != job.module().program();
+  const bool other_code =
+      in_out && in_out->job().has_module() && !ComputeAlike(in_out->job().module(), job.module());
   if ((custom || other_code) && job.no_worse() && in_out && in_out->loss) {
     plan.set_recorded_loss(*in_out->loss);
   }
