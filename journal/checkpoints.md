@@ -28,22 +28,52 @@ The plan would be needed for a cut that all *shards* share, as a job that publis
 
 ## The rules
 
-`storage_budget.h` has the amounts. With S for a snapshot's size, in a large shard:
+`storage_budget.h` has the amounts. S is a snapshot's size, and M the shard's memory, which includes its index. In a large shard:
 
-- **A checkpoint is due** when deltas and log reach S/2. It is a delta if all deltas then stay under S/4, and else a snapshot. Shards under about 600 MB keep the old rule, 1.5 to 1.75 S.
-- **It is written** at three bytes for each byte of log, on a thread of its own. The disk then peaks at 2 + 1/2 + 1/3 + 1/16 of S.
-- **Old rows** are kept in pages of one size. From S/12 the checkpoint hurries, and from S/6 the log waits, for 2 s at a time.
-- **While a replica is missing,** the others keep the last 5/6 S of log, whatever checkpoints cover it. The disk has that room anyway.
+- **A checkpoint is due** when deltas and log reach 3 M − 2.5 S: from S/2 without an index to about S with one. It is a delta if all deltas then stay under half of that, and else a snapshot. Shards under about 600 MB keep the old rule, 1.5 to 1.75 S.
+- **It is written** at three bytes for each byte of log, on a thread of its own. Two snapshots and the log that came meanwhile take the other 2.5 S. A third thread reads for joiners.
+- **Old rows** are kept in pages of one size. From M/8 the checkpoint hurries, and from M/6 the log waits, for 2 s at a time.
+- **While a replica is missing,** the others keep as much log as they would hold at their fullest, whatever checkpoints cover it.
 - **A returning replica** gets the log, unless that is gone or over twice the delta. For a delta it first cuts its log to what the primary has, and makes a checkpoint of the rest.
   Only then does it take the delta, so its disk is a valid chain at every moment. `CHECKPOINT_BEFORE_CUT` and `DELTA_BEYOND_CHECKPOINT` break these two rules in the Spin model.
 - **A joiner restores each piece as it arrives,** and never reads it back. A shard with one replica in sync sends the files that it has, at once.
 - **A damaged delta** costs only what follows the checkpoint before it.
 
 The weights of `lr` have no stamps: a push touches one cache line, and a stamp would be a second. A delta holds them all, so such shards use snapshots and the kept log.
+Nor have summed rows under 256 bytes, or AdaGrad rows of one value. We first stamped them, expecting the store to be free. In `row_tables_bench`, applying a key three times went from 22 to 55 ns at width 1. At width 16 it went from 49 to 60, even with prefetching.
+
+A row that no step has changed since its import has a stamp of its own, so a warm start could publish only the others. Files do not hold stamps yet: a replica that has loaded a checkpoint cannot tell.
 
 ## The index
 
-The hash table doubles in place, from its last bucket down: bucket i becomes 2i and 2i + 1, where no unmoved key lies any more. Each new key moves sixteen old ones. A search pays one comparison to learn which half of the move its hash is in.
+Up to a million keys the hash table is rebuilt at once, which takes milliseconds; moving them made numbering a quarter slower. A larger one doubles in place, from its last bucket down: bucket i becomes 2i and 2i + 1, where no unmoved key lies any more. Each new key moves sixteen old ones. A search pays one comparison to learn which half of the move its hash is in.
 We considered building a second table beside the first. It would hold 24 bytes a key at its peak, and its first thousand random writes would fault in all of its pages at once.
 
 Two more stalls hid there. Cancelling a former primary's few reserved rows cleared the whole table, and now removes only those keys. And a backup indexed 8 million rows at a time; once its table is that large, it now indexes rows as they come.
+
+## Measured
+
+`bench/checkpoints.py`: one shard of 16-wide AdaGrad rows, with Zipf keys whose busy rows are scattered, at full speed. Three servers and three workers shared three cores and one disk, on a host at a load of 27 to 300.
+Each line is one run, so trust the bytes and not the speeds. The disk had no room for 4 GB; `--snapshot-bytes` was scaled with the shard.
+
+| Code | Shard | Zipf | Peak memory | Peak disk | Speed while any replica writes | Shards moved after a reboot of 10 s |
+| --- | --: | --: | --: | --: | --: | --: |
+| Before (fd7d2e81) | 1.2 GB | 1 | 1.42 | 3.69 | 51% | 1.76 |
+| 9ec1a1c9 | 1.2 GB | 1 | 1.15 | 2.63 | 66% | 1.86 |
+| The first version, due at S/2 | 2.6 GB | 1 | 1.11 | 2.37 | 46% | 1.85 |
+| Due at 3 M − 2.5 S, with fewer copies | 2.6 GB | 1 | 1.10 | 2.61 | 71% | 1.43 |
+| The same | 2.6 GB | 1.2 | 1.04 | 2.49 | 92% | 0.77 |
+
+While an empty replica was rebuilt, the fourth kept 76% of its speed without a checkpoint, and 94% of its mean speed. `server_load`, which is `lr`, took 1.5% more server time for a step, within the noise of three alternate runs.
+Its slowest 1% of reads were slower in all three, by 30 to 130%, under a rising load. Its log never waited for a checkpoint. We did not find the cause.
+
+**Two aims were missed.**
+
+- *A fifth of the shard after 10 s away.* The master replaces a server that is silent for so long, even a paused one, so its successor first loads the disk. By then it lacks 25 to 55 s of log at 50 MB/s, and the figure also counts all that is logged until it is level.
+  In no run was a delta under half of that log: a row is four times its gradient, and the tail is long. Deltas pay where few rows are busy; a unit test moves under an eighth of a shard after two shards of log. A replaced server that kept its memory would lack only 500 MB.
+- *85% of the speed,* on cores that are all busy.
+
+**The disk's bound has a price.** Where nearly all rows keep changing, a large shard writes 1 to 2 bytes of snapshot for a byte of log, and wrote 0.6 before. A `--snapshot-bytes` of half the shard restores the old pace, and the old use of disk.
+
+Two smaller findings. The reader of files read every record over a megabyte twice, since it dropped what it had read ahead.
+And holding old rows to 70 MB in a shard of 1.1 GB lowered its peak only from 1.37 to 1.27 GB under even keys. We kept M/6, since less makes checkpoints hurry sooner.

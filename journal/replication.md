@@ -63,8 +63,8 @@ disks all take the same path.
 - An entry gathers steps while the one before is on its way, or for up to 0.4 s if nobody waits for it. The primary adds up its pushes to each key within one window, and a backup applies many windows at a time.
 - The log names a sparse row by its number, so only the primary looks keys up.
 - Among spread replicas, the primary itself sends a forwarded entry that is not acknowledged in 0.3 s. A backup is dropped only if it also took twice as long as the others.
-- After a snapshot a replica drops the log before it, except what a replica that is catching up needs. One that makes no progress for 10 s loses that claim, and one that has written nothing for 5 s slows nobody.
-- Rows that change ahead of the snapshot keep their old values in memory. Beyond a quarter of the snapshot and 64 MiB the log waits, so a slow disk costs time and not memory.
+- After a [checkpoint](checkpoints.md) a replica drops the log before it, except what a replica that is catching up needs. One that makes no progress for 10 s loses that claim, and one that has written nothing for 5 s slows nobody.
+- Rows that change ahead of the snapshot keep their old values in memory. Beyond a sixth of the shard and 64 MiB the log waits, so a slow disk costs time and not memory.
 - After a failed write or sync, a file refuses all further writes. A server locks its folder, and its successor waits for that lock.
 
 ## The finer rules
