@@ -961,6 +961,60 @@ The struck mean is 0.03% higher, with a standard error of 0.06%. Calm jobs devia
 
 Not covered for `deep`: expiry, the level and weekdays under faults, spread replicas, and the bound of its own reads, which only the recorder's jobs show. With several workers, a step that all replicas doubled for the network alone would go unseen.
 
+## Two lanes, admission and deltas
+
+In two lanes a row is saved twice, in a fast step and in its span's slow step, and a worker can die between them. Loss cannot see a mistake there, and the totals count only fast steps.
+
+### What checks each promise
+
+| Promise | Check | A sabotaged build that it caught |
+| --- | --- | --- |
+| A record reaches each lane once, in the same span, on every shard | The simulator, in a quarter of its seeds. It has the real ledger, session and feed, and its own copy of the trader's loop. | A new attempt forgets the open span's rows: 3 of 100 seeds fail. |
+| The same with the real trainer. Rows, damaged lines and weighted clicks are exact, with zstd, epochs, threads and a suspension. | `deep.py lanes` | That one, which fails the job. Relearning leaves out one row: 10 ids are named. A resumed fast step is shifted by one row: 24 ids. |
+| An id has a row once it has occurred `--min-count` times | `deep.py admitted` and `replicas` | Changed counts are not tracked: 6,683 ids lack a row. |
+| Replicas agree to the bit in weights, sums of squares and counts, also after one caught up by a delta | `deep.py replicas` | That one. Changes to every 16th embedding are not tracked: 54 rows differ. |
+
+`lanes` trains a model that barely learns, so a row's label and weight fix its gradient. In each column, runs of 1, 2 or 4 rows share an id. An id of one row takes the slow lane, and the others mostly the fast one.
+An id's sum of squares must be what one of the ways to cut its run into steps gives. `test_deep_audit.py` forges a lost row, a doubled row, a doubled step, each total, and one count.
+`lanes` strikes until a worker has resumed inside a span, and `replicas` until a delta was sent, so neither passes without its path.
+
+### Runs
+
+The real jobs ran at c5db0e0a, on 6 cores of a machine with a load of about 100 to 140. Faults were drawn from all of `faults.py`, or for `replicas` from those of processes.
+
+| Check | Seeds | Faults | Result | Longest stall |
+| --- | --- | --- | --- | --- |
+| `lanes` | 9200001, 9200003; 1 with `--step-rows 512` | 49 | 1,067,200 rows, each once an epoch in each lane | 5.1 s |
+| `admitted` | 9200002 | 22 | 302,681 ids judged. With `lanes`, 29 resumptions inside a span. | 2.3 s |
+| `replicas` | 9200011 | 17 | Three equal exports; 263,102 ids judged | 1.6 s |
+| The simulator: 4,000 seeds, 700 with `--spread`; and at 08a846e6, 12,000 with `--weather beyond` | From 9300000, 9310000, 9100000 | | None failed. 1,380 resumed inside a span, and in 177 the steps to redo crossed a span's end. | 22.4 s |
+
+On 4 million rows of `generate ads --seed 77`, with two workers of two threads, twelve calm and twelve struck jobs ran by turns, a pair for each `--seed`. In each struck job two workers, a server and the master were killed, and a worker and a server paused for 2 s.
+The held-out loss was 0.11251 to 0.11272 when calm, and 0.11249 to 0.11273 when struck. The struck mean is 0.008% higher, with a standard error of 0.018%, against a target of 0.05%.
+Single pairs differ by -0.09% to +0.12%, and calm jobs deviate by 0.06%, so one pair proves nothing: the first three were all worse.
+
+### What it found
+
+- **A ledger's mark left out the splits of an open span.** The mark is one of the ways in which a master learns that its store is outdated. This was found by reading, and no seed showed harm. It is mended, with a unit test.
+- An id that shares its count can get its row late as well as early: of 179,584 ids, 16 lacked one and 18 had one too soon. That is within the design's 1 in 1,000, and the manual now says so. The check is exact for every id whose first 24 bits of code are its own.
+- One job waited for a disk until it was stopped. A server was killed, and before it had caught up, another machine lost its disk and name, and then everything was killed. That is the documented limit of two replicas, so the new checks strike at most two faults at once.
+
+### Wrong guesses
+
+- A tolerance of 2% on a sum of squares named 125 honest ids. Their gradients nearly cancel, which magnifies the rounding of the prediction. The bound is now on the root, and follows from bfloat16.
+- Pausing a server for 2 s never made its primary send a delta, and files older than the log got snapshots. A delta pays only where the log outgrows the changed rows, which took a larger network.
+- The first sabotage of deltas went unseen, because it broke the batched `BeforeChange`, which no table of `deep` calls.
+
+### Tests changed with the lanes
+
+`bits`, `redone` and `crowd` were written for one lane, and the new default gave them spans of up to 32 steps. `redone` then failed, as would its calm job: a slow step comes later in the fade, so more weights are faint.
+`bits` and `crowd` now name one lane, and `redone` spans of 4, with the same limits. `replicas` has a larger log, admission and a delta, and compares counts too.
+
+### Not covered with the lanes
+
+With several workers, the network is seen only through the frequent ids that travel in its steps; `redone` sees it directly, for one worker. Adam's and Shampoo's moments are not exported, so they are compared only through the weights.
+No real job was judged with the default staleness of 16 and spans of 32, other than by its loss and row count. Nor were expiry under faults, the bound on reads of embedding and dense tables, or saturated servers.
+
 ## Open, and not covered
 
 - **With 7% of the trials in one row, three epochs sometimes publish a level 10% low,** and the authors saw 13%.

@@ -51,7 +51,7 @@ CSV = {"format": "csv", "label": "click", "categorical": ",".join(COLUMNS), "sna
 # the primary has led, so only `replicas` and `deltas` can compare its bits.
 IN_TURN = {"workers": 1, "staleness": 0, "step_rows": 1, "span_steps": 1, "optimizer": "adam"}
 # Even a sixteenth of such a step is longer than a run of lane_logs.py.
-IN_LANES = {"step_rows": 96, "span_steps": 6}
+LANE_STEP_ROWS = 96
 TRACER_RATE = 1e-5
 LAST_FAULT = 0.6  # As a share of the rows. A step there still has 0.4 of the full rate.
 MOST_NETWORK_GAP = 0.1  # In steps at the full rate.
@@ -93,7 +93,7 @@ def old_files(rig: "DeepJobs", draw: Random):
     with suppress(shutil.Error):  # A file may go before the server has stopped.
         shutil.copytree(folder, old)
     rig.signal(SIGCONT, server["pid"])
-    due = rig.poller.latest["rows_trained"] + 64 * IN_LANES["step_rows"]
+    due = rig.poller.latest["rows_trained"] + 64 * rig.step_rows
     yield f"server {server['id']}"
     rig.wait(partial(is_whole, {"rows_trained": due}))
     pid = rig.poller.latest["servers"][server["id"]]["pid"]
@@ -118,9 +118,12 @@ DEEP_FAULTS = FAULTS | {"halve-step": halve_step, "old-files": old_files, "suspe
 class DeepJobs(Cluster):
     """On agents, unless `shape` has no machines."""
 
-    def __init__(self, lab: Lab, shape: Shape, names: list[str], rounds: int) -> None:
+    def __init__(
+        self, lab: Lab, shape: Shape, names: list[str], rounds: int, step_rows: int
+    ) -> None:
         super().__init__(lab, shape, recorder=[])
         self.names, self.rounds, self.jobs = names, rounds, 0
+        self.step_rows = step_rows  # Of jobs in lanes.
         self.rows = ROWS_FOR_A_ROUND * rounds
         self.requests = [machine.requests for machine in self.machines] or [lab.folder]
         if not self.machines:
@@ -254,8 +257,8 @@ class DeepJobs(Cluster):
     def in_lanes(self, workers: int, staleness: int) -> tuple[int, dict]:
         """Enough rows for the planned rounds and three more, and the job's options."""
         steps = (self.rounds + 3) * WAITS_FOR_A_ROUND * workers * (staleness + 1)
-        options = CSV | IN_LANES | {"workers": workers, "staleness": staleness}
-        return steps * IN_LANES["step_rows"], options
+        options = CSV | {"workers": workers, "staleness": staleness, "span_steps": 6}
+        return steps * self.step_rows, options | {"step_rows": self.step_rows}
 
     def lanes(self, draw: Random) -> None:
         rows, options = self.in_lanes(draw.choice([2, 3]), draw.choice([1, 3]))
@@ -351,6 +354,12 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), metavar="NAME")
     parser.add_argument("--seed", type=int, default=time.time_ns() % 10**6, help="(a new one)")
     parser.add_argument("--rounds", type=int, default=8, help="of faults, in a job (8)")
+    parser.add_argument(
+        "--step-rows",
+        type=int,
+        default=LANE_STEP_ROWS,
+        help="in lanes (96). From 512, threads share a step, and pairs take the slow lane",
+    )
     add_folder_option(parser)
     options = parser.parse_args()
     if (NEED_MOUNTS | NEED_NETWORK) & set(options.faults):
@@ -363,7 +372,8 @@ def main() -> None:
     if local and len(options.checks) > 1:
         parser.error("replicas and deltas each need a run of their own")
     with laboratory(options.folder) as lab:
-        jobs = DeepJobs(lab, Shape() if local else on_agents, options.faults, options.rounds)
+        shape = Shape() if local else on_agents
+        jobs = DeepJobs(lab, shape, options.faults, options.rounds, options.step_rows)
         try:
             for seed, check in enumerate(options.checks, options.seed):
                 print(f"Seed {seed}: {check}", flush=True)

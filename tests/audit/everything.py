@@ -29,7 +29,7 @@ SEEDED = {
     "week-parquet": "week.py --model count --rows 4000000 --parquet",
     "thinned": "week.py --thinned --web",
     "endings": "endings.py",
-    "deep": "deep.py bits warm redone crowd",
+    "deep": "deep.py bits warm redone crowd lanes admitted",
     "deep-replicas": "deep.py replicas",
     "guarded": "drive.py --guarded --faults machines delegates kill-master kill-everything",
 }
