@@ -25,6 +25,9 @@ class Clicks(nn.Module):
             nn.ReLU(inplace=True),
             nn.Linear(128, 1),
         )
+        # Embeddings start small, and learn at first in proportion to these weights.
+        for parameter in self.network.parameters():
+            parameter.data *= 2
 
     def forward(self, batch: nt.Batch) -> Tensor:
         """The log odds of a click in each row."""
