@@ -122,3 +122,9 @@ def pytest_runtest_protocol(item):
         if table := os.environ.get("NIGHTJAR_RECORD_COSTS"):
             held.enter_context(recording(name_of(item), table))
         yield
+
+
+def pytest_runtest_logreport(report):
+    """Names a failure at once, since the summary may be twenty minutes away."""
+    if report.failed:
+        print(f"\nFailed: {report.nodeid}\n{report.longreprtext[-1500:]}", flush=True)

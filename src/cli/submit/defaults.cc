@@ -48,6 +48,9 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   if (options.optimizer && !kind.traits().has_network) {
     return absl::InvalidArgumentError("--optimizer is for --model deep");
   }
+  if (options.span_steps && !kind.traits().has_network) {
+    return absl::InvalidArgumentError("--span-steps is for --model deep");
+  }
   if (options.epochs > 1 && kind.traits().has_network && options.eval.empty()) {
     return absl::InvalidArgumentError(
         "--epochs needs --eval with --model deep: a second pass learns rare values by heart, which "

@@ -50,7 +50,7 @@ std::vector<Value> Sum(std::span<const uint32_t> ids, size_t distinct,
 std::optional<DistinctKeys> MergeRepeats(std::span<const Key> keys) {
   if (keys.empty() || AreMostlyDistinct(keys)) return std::nullopt;
   std::optional<DistinctKeys> distinct = MergeAllRepeats(keys);
-  if (distinct && 2 * distinct->keys.size() > keys.size()) distinct.reset();
+  if (!distinct || 2 * distinct->keys.size() > keys.size()) return std::nullopt;
   return distinct;
 }
 

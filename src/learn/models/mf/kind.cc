@@ -40,7 +40,7 @@ uint64_t IdsInSample(const InputSurvey& input, size_t column) {
   if (column >= input.sample.columns.size()) return 0;
   std::vector<Feature> ids = input.sample.columns[column];
   std::ranges::sort(ids);
-  return ids.size() - std::ranges::unique(ids).size();
+  return std::unique(ids.begin(), ids.end()) - ids.begin();
 }
 
 std::optional<uint32_t> RankOfMf(const pb::JobSpec* job) {
