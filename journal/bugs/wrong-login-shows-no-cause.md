@@ -9,3 +9,6 @@
 **Cost.** One more field in the current record. An agent that has itself lost the store cannot write it.
 
 **Tests.** `tests/bugs/reporting/wrong-login-shows-no-cause.py`.
+
+**It needs an etcd that gets a processor.** The script failed once at a load of 160, and held in 18 runs afterwards. With etcd stopped for nine tenths of the time it fails alike in most runs: a slow etcd is seldom asked to check a password,
+so masters take far longer than their usual 20 s to end with the refusal. A stalled disk under etcd, our first guess, does not do it. Ending a master 8 s after any refusal gained nothing that five runs could show, and was not kept.
