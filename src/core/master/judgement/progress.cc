@@ -256,7 +256,8 @@ bool Progress::IsIdleTooLong(Slot slot, const Watch& watch) const {
 std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
   const Watch& watch = watches_[IndexOf(slot)];
   if (watch.stall && IsUsersWork(cluster_.job, slot, watch.stall->activity)) {
-    return JudgeByTimeout(cluster_, slot.id, watch.stall->activity, watch.witnessed);
+    return JudgeByTimeout(cluster_, slot.id, watch.stall->activity, watch.witnessed,
+                          IsPastDeadline(slot));
   }
   if (watch.witnessed < kStallLimit) return std::nullopt;
   const Stall::Activity activity = watch.stall->activity;

@@ -35,8 +35,16 @@ bool IsUsersWork(const pb::JobShape& job, Slot slot, Stall::Activity activity) {
 }
 
 std::optional<Verdict> JudgeByTimeout(const Cluster& cluster, TaskIndex task,
-                                      Stall::Activity activity, Duration witnessed) {
-  if (witnessed < TimeoutOf(cluster, task, activity)) return std::nullopt;
+                                      Stall::Activity activity, Duration witnessed,
+                                      bool past_deadline) {
+  Duration timeout = TimeoutOf(cluster, task, activity);
+  // A hang that begins as another fault ends would break the promise, though each alone fits it. So
+  // one attempt gets less time. Its successor gets all of it, in case the step was merely long.
+  if (past_deadline && timeout <= kDefaultStepTimeout &&
+      !cluster.task(task).attempt().follows_timeout()) {
+    timeout = std::min(timeout, kUnprovenStallLimit);
+  }
+  if (witnessed < timeout) return std::nullopt;
   return Verdict{
       .cause = pb::Replacement::HUNG,
       .detail = absl::StrFormat("%s after %.1f s", Describe(activity), Seconds(witnessed)),

@@ -13,7 +13,9 @@ constexpr uint32_t kTimeoutsInARow = 5;
 bool IsUsersWork(const pb::JobShape& job, Slot slot, Stall::Activity activity);
 
 // For a user's work. `witnessed` leaves out the time in which the worker's reports were late.
+// `past_deadline` says that other faults may already have used up part of the promise.
 std::optional<Verdict> JudgeByTimeout(const Cluster& cluster, TaskIndex task,
-                                      Stall::Activity activity, Duration witnessed);
+                                      Stall::Activity activity, Duration witnessed,
+                                      bool past_deadline);
 
 }  // namespace nightjar
