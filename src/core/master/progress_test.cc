@@ -306,6 +306,39 @@ TEST(Progress, TwoHungDisksGoTogether) {
   EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::DISK_FAILED), 2);
 }
 
+constexpr FakeShape kNoSpareMachine{.machines = 4, .cores = 2};
+
+TEST(Progress, TwoNeededDisksGetOneFaultForTheirFirstSlowWrite) {
+  StallingCluster cluster(kNoSpareMachine);
+  cluster.HangDisk(0);
+  cluster.HangDisk(1);
+  cluster.Run(9s);
+  EXPECT_EQ(cluster.Replaced(), 0);
+  EXPECT_LT(cluster.TimeToReplace(2), 3s);
+}
+
+TEST(Progress, TwoNeededServersThatHangOnWorkingDisksGetNoMoreTime) {
+  StallingCluster cluster(kNoSpareMachine);
+  cluster.disks_answer = true;
+  cluster.HangDisk(0);
+  cluster.HangDisk(1);
+  EXPECT_LT(cluster.TimeToReplace(2), 7s);
+}
+
+TEST(Progress, ASlowDiskThatHasBeenIdleCannotStandInForAnother) {
+  StallingCluster cluster(kNoSpareMachine);
+  cluster.edit = [stall = cluster.edit](pb::Control& message) {
+    stall(message);
+    if (message.has_server_report() && message.server_report().member().server() < 2)
+      message.mutable_server_report()->set_since_slow_write_ms(20'000);
+  };
+  cluster.disks_answer = true;  // To a trial that began during an earlier write.
+  cluster.HangDisk(0);
+  cluster.Run(9s);
+  EXPECT_EQ(cluster.Replaced(), 0);
+  EXPECT_LT(cluster.TimeToReplace(1), 3s);
+}
+
 TEST(Progress, WhenAllWritesHangOnDisksThatAnswerEvenTheLastReplicasGo) {
   StallingCluster cluster;
   cluster.disks_answer = true;

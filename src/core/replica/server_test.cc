@@ -142,6 +142,23 @@ TEST_F(ServerTest, NothingIsAcknowledgedOrReadUntilEveryInSyncReplicaHasIt) {
   EXPECT_EQ(Saved(worker), 1);
 }
 
+TEST_F(ServerTest, AHelloGetsHeartbeatsOnlyWhileSlowCommitsGoOn) {
+  Puppet& first = Join(0);
+  processes_[1]->extra_work_delay = 18s;
+  Fence(0, 1);
+  Puppet& second = Join(1);
+  processes_[1]->extra_work_delay = 100s;
+  world_.RunFor(10s);
+  EXPECT_TRUE(second.replies.empty());
+  world_.RunFor(40s);
+  EXPECT_FALSE(second.replies.empty());
+  second.replies.clear();
+  world_.RunFor(20s);
+  EXPECT_TRUE(second.replies.empty());
+  EXPECT_FALSE(second.last.has_welcome());
+  EXPECT_TRUE(first.replies.empty());
+}
+
 TEST_F(ServerTest, OneReplicaAloneCommitsNothing) {
   Puppet& worker = Join(0);
   Place(0, {0});

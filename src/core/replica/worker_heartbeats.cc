@@ -18,8 +18,12 @@ void WorkerHeartbeats::Poll(LogIndex applied) {
     patience_ = std::min(2 * waited, kSlowestCommit);
     committed_at_ = context_.now;
   }
-  const bool committing = committed || (patience_ > kOrdinaryPatience && waited < patience_);
+  const bool commits_slowly = patience_ > kOrdinaryPatience && (committed || waited < patience_);
+  const bool committing = committed || commits_slowly;
   for (auto& [connection, session] : sessions_) {
+    // A Hello waits for up to two commits. A worker that dialled again would lose its place.
+    if (!session.welcomed && commits_slowly && context_.network.UnsentBytes(connection) == 0)
+      reads_.SendBareReply(session);
     if (!session.welcomed || quiet_.QuietFor(session.task) < kHeartbeatInterval) continue;
     const size_t partial = context_.network.PartialFrameBytes(connection);
     const bool arriving = partial > std::exchange(session.partial_frame_bytes, partial);

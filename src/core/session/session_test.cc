@@ -390,6 +390,19 @@ TEST_F(SessionTest, RedialsOnlyAMuteServer) {
   EXPECT_TRUE(reports_.back().waiting());
 }
 
+TEST_F(SessionTest, AHelloThatGetsHeartbeatsKeepsItsPlace) {
+  session_->SetAgent(Connect("master"));
+  Sent();
+  Appoint(0, 0, 1);
+  Appoint(1, 1, 1);
+  for (int round = 0; round < 4; ++round) {
+    Sent(10s);
+    Reply(1, 0);
+  }
+  EXPECT_EQ(std::ranges::count(dialled_, "s0"), 2);
+  EXPECT_EQ(std::ranges::count(dialled_, "s1"), 1);
+}
+
 TEST_F(SessionTest, GivesALargeStepTimeToArrive) {
   Join();
   std::vector<Key> keys(1 << 20);

@@ -85,7 +85,10 @@ absl::Status ShardLink::OnWelcome(Time now, const pb::Welcome& welcome) {
 }
 
 bool ShardLink::OnReply(Time now, const ReplyHeader& header, ByteView values) {
-  if (!welcomed_) return true;  // Left over from before the last Hello.
+  if (!welcomed_) {  // A heartbeat: the primary still commits, so the Welcome will come.
+    unanswered_probes_ = 0;
+    return true;
+  }
   if (header.saved_steps > std::max(saved_steps_, outbox_.next_step())) return false;
   if (const auto open = outbox_.reads.find(header.read); open != outbox_.reads.end()) {
     Read& read = open->second.read;

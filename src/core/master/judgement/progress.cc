@@ -45,17 +45,30 @@ bool ComesInPieces(Stall::Activity activity) {
   return activity == Stall::kLoading || activity == Stall::kExport;
 }
 
-// The server's disk is slow, but finishes one write after another. Replacing the server would not
-// help: its successor would get the same disk, and one of its shards lacks the two quick replicas
-// that could commit meanwhile.
+// A slow disk may be idle, and so finish nothing, for as long as its shards wait for another.
+bool WasSlow(const ServerView& server) { return WritesSlowly(server, kPromise); }
+
+bool HasQuickDisk(const ServerView& server) {
+  return !WasSlow(server) && Millis(server.report.disk_wait_ms()) < kOverdueWrite;
+}
+
+// Until a disk's first slow write ends, it looks like a hang. That write gets as long as the later
+// ones do, unless the agent's trial has shown that the disk is quick.
+bool MayBeOnlySlow(const ServerView& server, const Stall& stall) {
+  if (stall.activity != Stall::kSync && stall.activity != Stall::kLoading) return false;
+  if (WritesSlowly(server)) return stall.lasted < kPromise;
+  return stall.activity == Stall::kSync && stall.lasted < kOneFault &&
+         (WasSlow(server) || !HangsOnWorkingDisk(server));
+}
+
+// The server's disk may be slow, and not hung. Replacing the server would not help: its successor
+// would get the same disk, and one of its shards lacks the two quick replicas that could commit
+// meanwhile.
 bool IsSlowButNeeded(const Cluster& cluster, ServerId id, const Stall& stall) {
-  if ((stall.activity != Stall::kSync && stall.activity != Stall::kLoading) ||
-      !WritesSlowly(cluster.servers[id]) || stall.lasted >= kPromise) {
-    return false;
-  }
+  if (!MayBeOnlySlow(cluster.servers[id], stall)) return false;
   const auto needs_it = [&](ShardId shard) {
     const auto stands_in = [&](const pb::Member& member) {
-      return cluster.Usable(shard, member) && !WritesSlowly(cluster.servers[member.server()]);
+      return cluster.Usable(shard, member) && HasQuickDisk(cluster.servers[member.server()]);
     };
     return std::ranges::count_if(cluster.config(shard).in_sync(), stands_in) < 2;
   };

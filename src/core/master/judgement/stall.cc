@@ -113,9 +113,9 @@ std::optional<Stall> StallOf(const Cluster& cluster, Slot slot) {
   return slot.is_server() ? ServerStall(cluster, slot.id) : WorkerStall(cluster, slot.id);
 }
 
-bool WritesSlowly(const ServerView& server) {
+bool WritesSlowly(const ServerView& server, Duration lately) {
   return server.report.has_since_slow_write_ms() &&
-         Millis(server.report.since_slow_write_ms()) < kOneFault;
+         Millis(server.report.since_slow_write_ms()) < lately;
 }
 
 bool OutlastsCutExport(const Cluster& cluster, ServerId server) {

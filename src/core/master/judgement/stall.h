@@ -31,7 +31,7 @@ Moment StartCountsFrom(const Cluster& cluster, TaskIndex id);
 std::optional<Stall> StallOf(const Cluster& cluster, Slot slot);
 
 // Its disk has lately finished a write, though slowly.
-bool WritesSlowly(const ServerView& server);
+bool WritesSlowly(const ServerView& server, Duration lately = kOneFault);
 
 // The server's export had already stalled when another was last cut off as hung, and still does.
 bool OutlastsCutExport(const Cluster& cluster, ServerId server);
