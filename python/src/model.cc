@@ -15,6 +15,7 @@
 #include "scored_files.h"
 #include "serving/predict/live_model.h"
 #include "serving/predict/score_files.h"
+#include "serving/predict/storage_call.h"
 
 namespace nightjar::python {
 namespace {
@@ -154,6 +155,8 @@ Array<float> PredictPaths(LoadedModel& loaded, const ScoredFiles& files) {
   std::vector<float> predictions;
   {
     const WithoutGil gil;
+    ThrowIfError(StorageCall::CheckIsSafe());  // ScoreFiles checks too, but on the new thread.
+    const StorageCall call;
     std::stop_source interrupt;
     const auto score = [&](const Model& model) {
       const StoppableStorage stoppable(interrupt.get_token());

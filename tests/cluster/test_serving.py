@@ -327,6 +327,39 @@ def test_files_get_the_newest_version_whose_columns_they_have(lab):
         model.predict(lab.folder / "short")
 
 
+# The child is forked while a web server keeps a call waiting. No stack can be as large as its
+# default, so an attempt to start a thread there raises another error than the refusal.
+FORK_DURING_A_CALL = """
+import ctypes, os, socket, threading
+import nightjar, pytest
+
+model = nightjar.load("model", poll_seconds=1000)
+server = socket.create_server(("127.0.0.1", 0))
+url = f"http://127.0.0.1:{server.getsockname()[1]}/rows.csv"
+threading.Thread(target=model.predict, args=[url], daemon=True).start()
+connection = server.accept()
+if os.fork() != 0:
+    os._exit(os.wait()[1] != 0)
+assert len(os.listdir("/proc/self/task")) == 1
+libc, attributes = ctypes.CDLL(None), ctypes.create_string_buffer(256)
+assert libc.pthread_attr_init(attributes) == 0
+assert libc.pthread_attr_setstacksize(attributes, ctypes.c_size_t(2**60)) == 0
+assert libc.pthread_setattr_default_np(attributes) == 0
+for call in model.check, model.refresh, lambda: model.predict(url), lambda: nightjar.load("model"):
+    with pytest.raises(nightjar.Error, match="spawn"):
+        call()
+os._exit(0)
+"""
+
+
+@in_process
+def test_a_child_forked_while_files_are_scored_starts_no_thread(lab):
+    write_log(lab.folder / "monday", 3000, 1)
+    train(lab, data="monday", **CSV)
+    env = lab.env | {"PYTHONPATH": str(BUILD / "python")}
+    subprocess.run([sys.executable, "-c", FORK_DURING_A_CALL], cwd=lab.folder, env=env, check=True)
+
+
 # Prints the versions that it sees, for each line of input. With so short a poll, some forks meet a
 # refresh. One of the models is on a web server, to which the parent keeps a connection open.
 FORKING_SERVICE = """

@@ -10,34 +10,13 @@
 #include "io/blob/blob.h"
 #include "registry/model_io/manifest.h"
 #include "serving/predict/key_filter.h"
+#include "serving/predict/storage_call.h"
 
 namespace nightjar {
 namespace {
 
 constexpr Duration kLongestRest = 300s;
 constexpr Duration kForksPatience = 5s;
-
-// Lives while its thread opens a model or scores files. The libraries that do so have locks of
-// their own, which a child that is forked meanwhile may inherit held.
-class StorageCall {
- public:
-  StorageCall() { ++running_; }
-  StorageCall(const StorageCall&) = delete;
-  StorageCall& operator=(const StorageCall&) = delete;
-  ~StorageCall() { --running_; }
-
-  static void NoteForkInChild() { forked_during_one_ |= running_ > 0; }
-  static absl::Status CheckIsSafe() {
-    if (!forked_during_one_) return absl::OkStatus();
-    return absl::FailedPreconditionError(
-        "this process was forked while another thread opened a model or scored files, so it cannot "
-        "read files or new versions. Fork before such threads start, or use Python's `spawn`");
-  }
-
- private:
-  static inline std::atomic<int> running_ = 0;
-  static inline bool forked_during_one_ = false;
-};
 
 // Values such as 1 and `true` are clicks anyway, so naming only those is like naming none.
 std::set<std::string> SpecialPositives(const pb::InputSpec& input) {
@@ -192,6 +171,8 @@ void LiveModel::EndFork() { ForkHandlers::Get().Withdraw(); }
 
 void LiveModel::StartPolling() {
   if (poll_seconds_ == 0) return;
+  status_ = StorageCall::CheckIsSafe();  // No other thread uses this model yet.
+  if (!status_.ok()) return;
   poller_ = std::make_unique<std::jthread>([this](const std::stop_token& stop) { Poll(stop); });
 }
 
