@@ -30,10 +30,11 @@ The plan would be needed for a cut that all *shards* share, as a job that publis
 
 `storage_budget.h` has the amounts. S is a snapshot's size, and M the shard's memory, which includes its index. In a large shard:
 
-- **A checkpoint is due** when deltas and log reach 3 M − 2.5 S: from S/2 without an index to about S with one. It is a delta if all deltas then stay under half of that, and else a snapshot. Shards under about 600 MB keep the old rule, 1.5 to 1.75 S.
+- **A checkpoint is due** when deltas and log reach 3 M − 2.5 S − 64 MiB: from S/2 without an index to about S with one. It is a delta if all deltas then stay under half of that, and else a snapshot. Shards under about 600 MB keep the old rule, 1.5 to 1.75 S.
 - **It is written** at three bytes for each byte of log, on a thread of its own. Two snapshots and the log that came meanwhile take the other 2.5 S. A third thread reads for joiners.
+  One that begins late, as after a restart, first makes up for the log that is already there.
 - **Old rows** are kept in pages of one size. From M/8 the checkpoint hurries, and from M/6 the log waits, for 2 s at a time.
-- **While a replica is missing,** the others keep as much log as they would hold at their fullest, whatever checkpoints cover it.
+- **While a replica is missing or loads its disk,** the others keep as much log as makes a checkpoint due, whatever checkpoints cover it.
 - **A returning replica** gets the log, unless that is gone or over twice the delta. For a delta it first cuts its log to what the primary has, and makes a checkpoint of the rest.
   Only then does it take the delta, so its disk is a valid chain at every moment. `CHECKPOINT_BEFORE_CUT` and `DELTA_BEYOND_CHECKPOINT` break these two rules in the Spin model.
 - **A joiner restores each piece as it arrives,** and never reads it back. A shard with one replica in sync sends the files that it has, at once.
@@ -74,6 +75,18 @@ Its slowest 1% of reads were slower in all three, by 30 to 130%, under a rising 
 - *85% of the speed,* on cores that are all busy.
 
 **The disk's bound has a price.** Where nearly all rows keep changing, a large shard writes 1 to 2 bytes of snapshot for a byte of log, and wrote 0.6 before. A `--snapshot-bytes` of half the shard restores the old pace, and the old use of disk.
+
+**A reboot broke the bound.** Under load, `test_large_shard.py` saw 928 MB for a shard of 300. We suspected the log that the primary keeps for the joiner, but the fullest disk was the rebooted backup's: two snapshots and 371 MB of log.
+A snapshot that began late was still allowed S/3 of new log, and a joiner writes batches of 16 MiB that count only once applied. At a load of 160 to 230:
+
+| | Peak disk of each run, MB |
+| --- | --- |
+| Before | 907, 900 |
+| A late snapshot makes up for it | 874, 851, 875 |
+| And 64 MiB are set aside | 812, 820, 799, 806, 815, 802 |
+
+Setting S/4 aside would have cost large shards a third more snapshots. By the same sums a primary could pass the bound too, so the last two rows also keep S/3 less log for a missing replica, and no more for one that is loading. Such a replica needs a snapshot sooner.
+A checkpoint that stalls while the log's writes succeed can still pass the bound, since the log waits only 2 s at a time.
 
 Two smaller findings. The reader of files read every record over a megabyte twice, since it dropped what it had read ahead.
 And holding old rows to 70 MB in a shard of 1.1 GB lowered its peak only from 1.37 to 1.27 GB under even keys. We kept M/6, since less makes checkpoints hurry sooner.

@@ -53,6 +53,9 @@ auto BackupLink::WhileOpen(Handler handler) {
 }
 
 std::optional<LogIndex> BackupLink::NeedsAfter() const {
+  // Training does not yield to a backup that is loading its disk, so log kept for it would have no
+  // bound. It counts as missing until it says what it has.
+  if (phase_ == Phase::kProbing && !follows_checkpoints_) return std::nullopt;
   const bool hung =
       context_.now - progressed_at_ >= log_kept_for_ && sent_ < storage_.state().applied();
   return phase_ == Phase::kDisconnected || hung ? std::nullopt : std::optional(sent_);

@@ -28,7 +28,8 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   LogIndex synced() const { return synced_; }
   // True if the backup is so close behind that commits can afford to wait for it.
   bool IsNear() const;
-  // The backup still needs the log after this entry. Nothing if it is disconnected or seems hung.
+  // The backup still needs the log after this entry. Nothing if it is disconnected, has not said
+  // what it has, or seems hung.
   std::optional<LogIndex> NeedsAfter() const;
   // Until it has caught up, at its speed so far. Unknown until it has written a full window.
   std::optional<double> SecondsLeft() const;

@@ -211,6 +211,15 @@ TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhateverChanges) {
   EXPECT_LT(peak_disk_, 3 * kShardBytes);
 }
 
+TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAJoinerLoads) {
+  LoseBackup();
+  Start(2);
+  processes_[2]->Pause();  // Like one that loads its disk, it does not say what it has.
+  Place(0, {0, 1}, {2});
+  Train(2 * kStepsInShard, kRows);
+  EXPECT_LT(peak_disk_, 3 * kShardBytes);
+}
+
 TEST_F(FullShardTest, WhileFewRowsChangeSnapshotsAreRare) {
   world_.RunFor(5s);  // Any snapshot that has begun ends.
   std::string snapshot = disks_[1].Image()["shard-0.snapshot"];

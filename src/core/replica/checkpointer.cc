@@ -59,7 +59,7 @@ bool Checkpointer::IsDue() const {
   const double due = context_.checkpoint_underway
                          ? static_cast<double>(limits.OverdueBacklog())
                          : static_cast<double>(limits.Backlog()) * stagger_;
-  return NewLogBytes() > 0 && static_cast<double>(state_.StoredDeltaBytes() + NewLogBytes()) > due;
+  return NewLogBytes() > 0 && static_cast<double>(BacklogBytes()) > due;
 }
 
 std::optional<uint64_t> Checkpointer::DeltaBytes(LogIndex from) const {
@@ -87,15 +87,15 @@ bool Checkpointer::PieceIsDue() const {
     return false;
   }
   return hurried_ || context_.now >= underway_->next_piece_at ||
-         underway_->pieces * kPieceBytes / StorageBudget::kPace < NewLogBytes() ||
+         underway_->pieces * kPieceBytes / StorageBudget::kPace < PacedLogBytes() ||
          state_.weights->UndoBytes() > budget().OldRows() * 3 / 4;
 }
 
 // A step that changes a row before the checkpoint has reached it leaves the old row in memory.
 bool Checkpointer::IsBehind() const {
   return underway_ && (state_.weights->UndoBytes() > budget().OldRows() ||
-                       NewLogBytes() > underway_->pieces * kPieceBytes / StorageBudget::kPace +
-                                           budget().LogLead());
+                       PacedLogBytes() > underway_->pieces * kPieceBytes / StorageBudget::kPace +
+                                             budget().LogLead());
 }
 
 // A gradient may be an eighth of its row, and all that one write holds is applied together.
@@ -114,7 +114,8 @@ void Checkpointer::Begin() {
     state_.weights->BeginSnapshot();
   }
   state_.StartGeneration();  // For the next delta.
-  underway_ = Underway{.name = name, .index = state_.applied()};
+  const uint64_t late_bytes = BacklogBytes() - std::min(BacklogBytes(), budget().OverdueBacklog());
+  underway_ = Underway{.name = name, .index = state_.applied(), .late_bytes = late_bytes};
   applied_bytes_at_start_ = state_.applied_bytes;
   hurried_ = demanded_;
   demanded_ = snapshot_demanded_ = false;

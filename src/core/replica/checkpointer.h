@@ -51,6 +51,7 @@ class Checkpointer {
   struct Underway {
     CheckpointName name;
     LogIndex index = 0;
+    uint64_t late_bytes = 0;  // The log beyond the budget when it began, as after a restart.
     uint64_t pieces = 0;
     uint64_t unwritten_pieces = 0;
     uint64_t bytes = 0;
@@ -59,6 +60,9 @@ class Checkpointer {
   };
 
   uint64_t NewLogBytes() const { return state_.applied_bytes - applied_bytes_at_start_; }
+  uint64_t BacklogBytes() const { return state_.StoredDeltaBytes() + NewLogBytes(); }
+  // The log with which the checkpoint under way must keep pace.
+  uint64_t PacedLogBytes() const { return underway_->late_bytes + NewLogBytes(); }
   bool IsDue() const;
   bool DeltaPays() const;
   bool PieceIsDue() const;

@@ -30,12 +30,14 @@ class StorageBudget {
   // come up to an eighth sooner. A small shard's disk matters less than the work of writing it
   // often.
   uint64_t Backlog() const {
-    return std::max(SmallBacklog(), std::min(3 * memory_ - snapshot_ * 5 / 2, snapshot_ * 7 / 4));
+    const uint64_t room = 3 * memory_ - snapshot_ * 5 / 2 - std::min(snapshot_ / 4, kUncountedLog);
+    return std::max(SmallBacklog(), std::clamp(room, snapshot_ / 2, snapshot_ * 7 / 4));
   }
   // The same, while another of the server's replicas is taking a checkpoint.
   uint64_t OverdueBacklog() const { return std::max(SmallBacklog() * 3 / 2, Backlog()); }
-  // The deltas and log that the disk has room for in any case.
-  uint64_t History() const { return Backlog() + snapshot_ / kPace; }
+  // The deltas and log that are kept for a missing replica. If it returns and needs them all, the
+  // disk must still have room for the JoinerAllowance.
+  uint64_t History() const { return Backlog(); }
   // With more deltas than this, so little log would fit after them that a snapshot costs less.
   uint64_t Deltas() const { return std::min(Backlog(), snapshot_) / 2; }
   // How far the log may outrun the checkpoint under way.
@@ -48,6 +50,10 @@ class StorageBudget {
   uint64_t JoinerAllowance() const { return std::max(snapshot_ / 4, ShortLog()); }
 
  private:
+  // The budget counts applied entries, but the log is written in batches and dropped in segments.
+  // A joiner's batches are of 16 MiB, and a few lie beyond the two ends of what is counted.
+  static constexpr uint64_t kUncountedLog = uint64_t{64} << 20;
+
   uint64_t SmallBacklog() const {
     return std::clamp(snapshot_ * 7 / 4, least_ * 8 / 7, 4 * least_);
   }
