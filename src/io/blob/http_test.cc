@@ -331,10 +331,15 @@ TEST_F(HttpTest, RepeatsOnlyThoseRefusalsOfS3ThatMayPass) {
 
 TEST_F(HttpTest, WaitsLongerForAServerThatIsAlwaysSlowToAnswer) {
   server_.Get("/file", [&](const Request&, Response& response) {
-    std::this_thread::sleep_for(kFirstReadStall + 1500ms);
+    if (requests_ > 0) std::this_thread::sleep_for(kFirstReadStall + 1500ms);
     response.set_content("x", "text/plain");
   });
-  EXPECT_EQ(StatBlob(Start().url).status(), absl::OkStatus());
+  // One quick reply first fills httplib's static tables, whose guards ThreadSanitizer cannot see.
+  server_.set_logger([&](const Request&, const Response&) { ++requests_; });
+  const std::string url = Start().url;
+  ASSERT_TRUE(httplib::Client(url.substr(0, url.rfind('/'))).Head("/file"));
+  while (requests_ == 0) std::this_thread::yield();
+  EXPECT_EQ(StatBlob(url).status(), absl::OkStatus());
 }
 
 }  // namespace
