@@ -75,3 +75,8 @@ We take that for the price of [small rings](copysets.md#options): one survivor s
 ## Left
 
 A server whose machine pauses is replaced even if there is no other machine for it. Its successor then loads the shards from that disk, where the old process had them in memory.
+
+## The head count must leave out the master's machine
+
+Seed 3155 of 12fc4740 replaced healthy workers. The link to the master carried 3,000 bytes a second, and other machines' reports were 19 s behind. The head count also asked the master's own agent, which has a line of its own.
+Its quick answer passed for proof that nothing was queued. `ChooseControl` already avoided that machine for this reason.

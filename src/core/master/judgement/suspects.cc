@@ -146,6 +146,8 @@ std::vector<MachineId> Suspects::ChooseForHeadCount() {
   std::vector<MachineId> chosen;
   for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
     const MachineView& machine = cluster_.machines[id];
+    // The master's own agent skips the queue, so its answer would make queued reports seem missing.
+    if (machine.hosts_master) continue;
     // Those that report seldom are too many to ask at once, and are left to Choose.
     if (machine.load() > 0 && cluster_.Responsive(machine) &&
         machine.slack < cluster_.clock.report_interval()) {
