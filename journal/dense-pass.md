@@ -47,3 +47,20 @@ Numbering the ids stays on the thread that parses the next step, at 500 ns a row
 ## Cross layers
 
 They have rank 64. A full 624 × 624 layer would cost twice the rest of the network. The second half is stored transposed, so that a warm start with a new column moves only rows.
+
+## Whole jobs
+
+On 32 AMD cores without AVX-512, alternately, three runs each. The input is 4 million rows of `generate clicks --interactions 1 --tail 0.1 --click-rate 0.034 --seed 912`. This compares all changes together.
+
+| | c8c337fb | 12fc4740 |
+| --- | --: | --: |
+| Seconds | 29 (27-35) | 10.7 (10.2-10.9) |
+| CPU-seconds | 125 (119-135) | 97 (93-98) |
+| Held-out loss | 0.1314-0.1318 | 0.1306-0.1312 |
+| `predict` of 500,000 rows, seconds | 1.3 | 0.44 |
+
+There the products are float32, as before, and take most of the time. `lr`, `fm`, `count` and `mf` each took 2 to 4% longer at 0cdace60 than at b86985e, in four alternate runs.
+
+The peers' speed depends on the neighbours too. One PyTorch process did 98,000 rows a CPU-second on the busy Xeon, and 203,000 when it was alone there. Our job keeps several cores busy by itself, so that comparison may favour the single process. We did not test that.
+
+The PyTorch example, with 16 workers of which three were killed, and a server, did 98,700 rows a CPU-second on the quiet Xeon (20 million rows, seed 905, 36ee300c, one run). Its loss was 0.11496, and the reference's 0.11500.
