@@ -48,6 +48,7 @@ def watch_checkpoints(shard: LargeShard, seconds: float) -> None:
 
 
 def bytes_received(pid: int) -> int:
+    """On its open connections. A primary dials a returning server anew."""
     sockets = subprocess.check_output(["ss", "-tinpOH"], text=True)
     return sum(map(int, re.findall(rf"pid={pid},.*bytes_received:(\d+)", sockets)))
 
@@ -84,7 +85,7 @@ def main() -> None:
                 keeps_disk = {"reboot": True, "empty": False}[name]
                 lost = shard.reboot_backup(args.away * keeps_disk, keeps_disk)
             back = time.monotonic()
-            successor = shard.await_whole(lost)["servers"][lost["id"]]
+            successor = shard.await_whole(None if name == "pause" else lost)["servers"][lost["id"]]
             moved = bytes_received(successor["pid"]) / size
             print(f"{name}: moved {moved:.2f} shards;", describe(shard, [(back, time.monotonic())]))
             print_peaks()

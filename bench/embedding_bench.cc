@@ -6,6 +6,7 @@
 #include <array>
 #include <ctime>
 
+#include "core/replica/storage_budget.h"
 #include "core/session/read.h"
 #include "core/session/step_builder.h"
 #include "core/table/testing.h"
@@ -60,15 +61,46 @@ class EmbeddingBench {
       for (Key& key : keys) key = id_of(done++);
       Step(keys, counts);
     }
+    Print(name, done);
+  }
+
+  // Writes every shard's snapshot while such steps go on, at a server's usual pace.
+  void RunSnapshot(const std::function<Key(size_t)>& id_of) {
+    nanos_.fill(0);
+    std::vector<Key> keys(settings_.step_ids);
+    const std::vector<uint32_t> counts(keys.size(), 1);
+    for (const auto& shard : shards_) shard->BeginSnapshot();
+    size_t done = 0;
+    uint64_t bytes = pushed_bytes_ = 0;
+    double nanos = 0;
+    for (bool more = true; std::exchange(more, false);) {
+      while (pushed_bytes_ * StorageBudget::kPace <= bytes) {
+        for (Key& key : keys) key = id_of(done++);
+        Step(keys, counts);
+      }
+      nanos -= ThreadNanos();
+      for (const auto& shard : shards_) {
+        const std::optional<Bytes> chunk = shard->NextSnapshotChunk();
+        more |= chunk.has_value();
+        bytes += chunk ? chunk->size() : 0;
+      }
+      nanos += ThreadNanos();
+    }
+    Print("in a snapshot", done);
+    absl::PrintF("The snapshot: %d MB in %.0f ms, during %d ids\n", bytes / 1'000'000, nanos / 1e6,
+                 done);
+  }
+
+ private:
+  enum Stage { kRoute, kRead, kGet, kPush, kCheck, kApply, kStages };
+
+  void Print(const char* name, size_t done) const {
     absl::PrintF("%-14s", name);
     for (const double nanos : nanos_) absl::PrintF("%7.1f", nanos / static_cast<double>(done));
     const TableUsage usage = shards_[0]->Usage()[0];
     absl::PrintF("%11d%7d\n", usage.rows * shards_.size(),
                  usage.bytes * shards_.size() / 1'000'000);
   }
-
- private:
-  enum Stage { kRoute, kRead, kGet, kPush, kCheck, kApply, kStages };
 
   void Charge(Stage stage) {
     const double now = ThreadNanos();
@@ -101,6 +133,7 @@ class EmbeddingBench {
       const ByteView frame = frames[shard].view().substr(sizeof(StepHeader));
       NJ_CHECK(ParseSections(job_, SectionKind::kStep, frame, sections).ok());
       NJ_CHECK(shards_[shard]->Check(sections).ok());
+      pushed_bytes_ += frame.size();
       Charge(kCheck);
       shards_[shard]->Apply(sections, 1);
       Charge(kApply);
@@ -114,6 +147,7 @@ class EmbeddingBench {
   std::vector<float> values_;
   std::vector<float> gradients_;
   uint64_t steps_ = 0;
+  uint64_t pushed_bytes_ = 0;
   std::array<double, kStages> nanos_{};
   double since_ = 0;
 };
@@ -139,4 +173,8 @@ int main(int argc, char** argv) {
   bench.Run("with a row", 1, [rows](size_t i) { return nightjar::Mix64(i) % rows; });
   bench.Run("first seen", 3, [rows](size_t i) { return rows + i; });
   bench.Run("seen again", 1, [rows](size_t i) { return rows + i; });
+  size_t unseen = 2 * rows;
+  const auto mixed = [&](size_t i) { return i % 2 == 0 ? nightjar::Mix64(i) % rows : unseen++; };
+  bench.Run("half of each", 1, mixed);
+  bench.RunSnapshot(mixed);
 }

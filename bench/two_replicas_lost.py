@@ -15,16 +15,21 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
 from harness import BUILD, Etcd, wait_until  # noqa: E402
 from machines import machines_of, send, temporary_lab  # noqa: E402
 
-JOB = '[[matrix]]\nname = "wide"\nwidth = 250\nrule = "adagrad"\n'
 STEP_MEGABYTES = 10
+SHAPES = {
+    "adagrad": (5000, 250),
+    "rowwise-adagrad": (100_000, 16),
+}  # A step's rows, and their width.
 WORKER = """
 import sys, time, numpy, nightjar
-task, filling = nightjar.join(), int(sys.argv[1])
-values = numpy.random.default_rng(1).random((5000, 250), numpy.float32)
+task, filling, rounds = nightjar.join(), int(sys.argv[1]), int(sys.argv[3])
+many, width = map(int, sys.argv[4:])
+values = numpy.random.default_rng(1).random((many, width), numpy.float32)
 with open(sys.argv[2], "a", buffering=1) as times:
     while True:
-        began, rows = time.monotonic(), 5000 if task.step < filling else 30
-        task.push(task.route(0, numpy.arange(rows) + task.step % filling * 5000), values[:rows])
+        began, rows = time.monotonic(), many if task.step < filling * rounds else 30
+        keys = task.route(0, numpy.arange(rows) + task.step % filling * many)
+        task.push(keys, values[:rows], int8=width == 16)
         ends = [nightjar.Position(0, task.step + i) for i in (0, 1)]
         task.wait_until_saved(task.commit(nightjar.StepSummary(*ends, rows=1)))
         if rows == 30:
@@ -33,15 +38,16 @@ with open(sys.argv[2], "a", buffering=1) as times:
 """
 
 
-def measure(megabytes: int) -> float:
+def measure(megabytes: int, rounds: int, rule: str) -> float:
     with temporary_lab() as lab:
         lab.env["PYTHONPATH"] = str(BUILD / "python")
-        (lab.folder / "job.toml").write_text(JOB)
+        matrix = f'[[matrix]]\nname = "rows"\nwidth = {SHAPES[rule][1]}\nrule = "{rule}"\n'
+        (lab.folder / "job.toml").write_text(matrix)
         times = lab.folder / "times"
         times.touch()
         store = Etcd(lab).url
-        program = [sys.executable, "-c", WORKER, megabytes // STEP_MEGABYTES, times]
-        lab.agent(store, "seat", *program, roles="master,worker")
+        program = [sys.executable, "-c", WORKER, megabytes // STEP_MEGABYTES, times, rounds]
+        lab.agent(store, "seat", *program, *SHAPES[rule], roles="master,worker")
         for index in range(5):
             lab.agent(store, f"machine-{index}", roles="server")
         job = lab.train(
@@ -62,8 +68,11 @@ def measure(megabytes: int) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--megabytes", type=int, default=1200, help="on each server")
+    parser.add_argument("--rounds", type=int, default=1, help="pushes to each row, which add log")
+    parser.add_argument("--rule", choices=SHAPES, default="adagrad")
     options = parser.parse_args()
-    print(f"stall: {measure(options.megabytes):.2f} s, at a load of {os.getloadavg()[0]:.0f}")
+    stall = measure(options.megabytes, options.rounds, options.rule)
+    print(f"stall: {stall:.2f} s, at a load of {os.getloadavg()[0]:.0f}")
 
 
 if __name__ == "__main__":

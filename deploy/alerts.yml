@@ -29,6 +29,11 @@ groups:
         expr: abs(ln(nightjar_model_calibration_ratio)) > 0.223  # A factor of 1.25.
         annotations:
           summary: "The clicks that {{ $labels.model }} predicts are off by over a quarter."
+      - alert: NightjarServiceIsBehind
+        expr: nightjar_serve_behind == 1
+        for: 15m
+        annotations:
+          summary: "{{ $labels.instance }} cannot take up the current version of {{ $labels.model }}. See its log."
       - alert: NightjarMetricsAreMissing
         expr: absent(nightjar_model_readable)
         for: 1h

@@ -29,7 +29,7 @@ def write_files(args: argparse.Namespace, files: range, *where: str) -> None:
         "--test-rows": args.test_rows if args.self == args.hosts[0] else 0,
         "--click-rate": args.click_rate or (0.03 if args.ads else 0.17),
         "--seed": args.seed,
-    } | ({} if args.ads else {"--tail": args.tail})
+    } | ({"--night": args.night} if args.ads else {"--tail": args.tail})
     words = [str(word) for option in options.items() for word in option]
     subprocess.run(
         ["nightjar", "generate", "ads" if args.ads else "clicks", *where, *words], check=True
@@ -81,6 +81,7 @@ def main() -> None:
     kind.add_argument("--tail", type=float, default=0.01)
     writer.add_argument("--click-rate", type=float, help="default: 0.17, or 0.03 with --ads")
     writer.add_argument("--seed", type=int, default=1)
+    writer.add_argument("--night", type=int, default=1, help="with --ads: the seed's Nth night")
     writer.set_defaults(run=generate)
     commands.add_parser("job", parents=[shared], help="print the job file").set_defaults(run=job)
     args = parser.parse_args()

@@ -57,4 +57,4 @@ When two ids share an entry, one is admitted early, and the other starts again f
 
 ## Left undone
 
-Steps change the lines at random, so a delta checkpoint holds nearly all of them. An export takes 4.6 bytes for each counted id, which on a long tail can match the rows' size. Shorter fingerprints in files would save about a quarter.
+Steps change the lines at random, so a delta checkpoint holds nearly all of them. An export took 4.6 bytes for each counted id, which on a long tail can match the rows' size. It has [another form](deltas.md#counts-of-ids) now.

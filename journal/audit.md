@@ -1028,3 +1028,23 @@ No real job was judged with the default staleness of 16 and spans of 32, other t
 
 `endings.py` removes its parent's stored level, because a small night is calibrated to a blend of that and its own, and so missed the audit's bound without any fault.
 A failover that lost the parent's level, or blended it twice, would therefore go unseen there. A comparison with a calm twin would show it, and is not built.
+
+## Standing turns and very large steps
+
+These ran on four cores of a busy machine, with a build from before edf738f8, so step sizes were given as options.
+
+`deep.py lanes admitted --staleness 3 --rounds 4 --seed 7101` passed, with steps of 96 rows and spans of 6. In `lanes`, no time went to awaiting turns. Each of 403,200 rows reached each lane once in each of two epochs, through 8 faults and a resumption inside a span. In `admitted`, the rows of 990,764 ids agreed with a count of the input, through 6 faults. The longest stall was 5.0 s.
+
+**A long span can pass the limit of 128 MiB for a shard,** since the slow lane is pulled in one read. Each job had one worker, and a list of ids drawn evenly from 2^24.
+
+| Rows | Ids in a list | Width | Servers | Step rows | Span steps | Outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 million | 6 | 64 | 3 | 65,536 | 4 | No crash |
+| 8 million | 6 | 64 | 3 | 262,144 | 4 | The worker crashed once: `a read may take 128 MiB from each server` |
+| 1.6 million | 100 | 16 | 2 | 262,144 | The default | The same crash, once |
+
+All three ended with every row counted. Their models were not checked, nor why the second attempt got through. Since 2212b36d, a default span has over 262,144 rows only if its read would fit with every id distinct.
+
+An exact check with steps of 131,072 rows gave no verdict. To keep so few steps from ending before the faults, each write was delayed by 0.5 s. The job advanced at least every 6.4 s, but the audit gave up after 120 s without the first snapshots, before any fault.
+
+Not covered: exactness with such steps, or with spans of 4 and 32; replicas' bits with standing turns; the bound in embedding and dense tables; faults during an import `from` Parquet; and `export` under faults.

@@ -172,3 +172,4 @@ The manual states the rules that a user needs. These complete them.
 
 - A worker waits for a joiner at most 12 s, and nobody waits while a task has sent no step for 18 s.
 - Among spread replicas, the lead moves only off a machine that leads two shards.
+- The primary sends a new replica the log from where the two logs differ, or only the rows that changed if that is under half as much. When little is left, commits wait for the new replica too, and the master adds it to the in-sync set. In a ring, the server takes its lead back once it has caught up on all its shards.

@@ -37,7 +37,7 @@ The plan would be needed for a cut that all *shards* share, as a job that publis
 - **While a replica is missing or loads its disk,** the others keep as much log as makes a checkpoint due, whatever checkpoints cover it.
 - **A returning replica** gets the log, unless that is gone or over twice the delta. For a delta it first cuts its log to what the primary has, and makes a checkpoint of the rest.
   Only then does it take the delta, so its disk is a valid chain at every moment. `CHECKPOINT_BEFORE_CUT` and `DELTA_BEYOND_CHECKPOINT` break these two rules in the Spin model.
-- **A joiner restores each piece as it arrives,** and never reads it back. A shard with one replica in sync sends the files that it has, at once.
+- **A joiner restores each piece as it arrives,** and never reads it back. A snapshot is [sent while it is written](mass-preemption.md#a-snapshot-is-sent-while-it-is-written).
 - **A damaged delta** costs only what follows the checkpoint before it.
 
 The weights of `lr` have no stamps: a push touches one cache line, and a stamp would be a second. A delta holds them all, so such shards use snapshots and the kept log.
@@ -86,7 +86,57 @@ A snapshot that began late was still allowed S/3 of new log, and a joiner writes
 | And 64 MiB are set aside | 812, 820, 799, 806, 815, 802 |
 
 Setting S/4 aside would have cost large shards a third more snapshots. By the same sums a primary could pass the bound too, so the last two rows also keep S/3 less log for a missing replica, and no more for one that is loading. Such a replica needs a snapshot sooner.
-A checkpoint that stalls while the log's writes succeed can still pass the bound, since the log waits only 2 s at a time.
+A checkpoint that stalled while the log's writes succeeded also passed the bound, since the log waited only 2 s at a time. It now also waits for the checkpoint's next piece.
+
+**So did one that only crawled,** since each write to the log took all that had queued up. In a unit test with 3 s for a write, the disk held 3.17 shards. We had left that, for fear of [stopping commits](bugs/snapshot-holds-commits.md).
+
+| Option | Verdict |
+| --- | --- |
+| The log waits until the checkpoint has caught up. | Not built. One that began late would stop commits for most of its length. |
+| **A log that is ahead gets no further ahead.** | Taken: 2.74 shards, with twice as many steps queued. A write takes only what the pieces since the last have earned, but at least one entry. The next waits until the checkpoint has written three times as much. |
+
+A backup may now wait for many pieces, none of which is slow, and the master would take it for hung. So a wait of over 2 s is reported as a slow write.
+Two excesses remain on a slow disk, since ending them takes the first option. A checkpoint that begins late, after a restart, does not make up for that. And old rows can pass M/6, since they go only when the scan reaches them.
 
 Two smaller findings. The reader of files read every record over a megabyte twice, since it dropped what it had read ahead.
 And holding old rows to 70 MB in a shard of 1.1 GB lowered its peak only from 1.37 to 1.27 GB under even keys. We kept M/6, since less makes checkpoints hurry sooner.
+
+## Cheaper snapshots of embeddings
+
+We set out to shrink the deep night's checkpoints, and found that much of what we had taken for them was [the log and its zeros](disk.md#the-zeros-were-a-third-of-a-deep-jobs-writes). Three changes remained.
+
+- **Counts are stored without their free entries,** which are a third of a page on average. A smaller snapshot also leaves a large shard room for more log, so it takes fewer.
+- **Rows go straight into their chunk,** in one copy for a block. They were copied one by one, and then again.
+- **Keeping an old row missed the cache twice,** for its bit and for its place in a page. Both are now fetched ahead.
+
+`embedding_bench`, with 20 million rows and 30 million counts, half of the ids in each, one run of each build in turn:
+
+| | Before | After |
+| --- | --: | --: |
+| The snapshot | 1,155 MB | 1,029 MB |
+| CPU time to make its chunks | 556 ms | 368 ms |
+| Applying an id without a snapshot, and during one | 78, 96 ns | 80, 84 ns |
+
+The first change gives the bytes, the second the time for chunks, and the third the last row. In the first eighth's shards, counts were about half of the bytes, where here they are a fifth.
+
+We considered letting the log grow with a shard's memory, and not with its snapshot. A large `lr` table with few weights in use would then replay gigabytes after a restart.
+
+`bench/checkpoints.py --gigabytes 2.7` at 11a0d337, one run on three cores at a load of 74. There was again no room for 4 GB.
+
+| | Measured | Aim |
+| --- | --: | --: |
+| Peak memory; peak disk | 1.13; 2.73 | 1.25; 3 |
+| Speed while any replica writes a checkpoint | 74% | 85% |
+| While an empty replica is rebuilt | 78% | 85% |
+| Shards moved after a [pause](set-aside.md) of 10 s; after a reboot | 0.38; 1.26 | 0.2 |
+
+The speeds say little on such a host: the code before these changes kept 91% in a run with 1.2 GB.
+
+Under even keys, a shard of 1.08 GB of wide rows peaks at 1.37 GB, and at 1.16 without checkpoints. Staying within the rows and 128 MiB, as the manual of 0.3.0 said, would by calculation take three times the pace.
+The manual now allows such a shard 1.49 GB.
+
+## No deadline for a rebuild
+
+The known issues said that nothing bounds the time to rebuild or reload a large shard. That is now a limit. The time is the shard's bytes over the speed of a disk or link, and a deadline could only start the same work again.
+What can be bounded is: a load or a joiner that stands still is replaced, and training yields so that [a joiner gains on the log](catch-up.md).
+`Progress.ALoadThatShowsProgressMayTakeAnyTime`, `Progress.AServerThatHangsWhileItLoadsGoesWithinThePromise` and `Progress.AJoinerThatGetsNowhereIsNamedAndThenReplaced` hold the master to that.

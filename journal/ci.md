@@ -155,3 +155,26 @@ probes as plain processes, against an etcd with TLS and passwords. The night tra
 refuses a second eviction. The unit passes `systemd-analyze verify`, and its command line starts an agent.
 
 The Slurm script has no test. It was tried with Debian's slurm-wlm 22.05, as three nodes on one machine.
+
+## A failure that reruns did not find
+
+At 3fc37628, `test_a_crowd_asks_little_of_a_starved_etcd_and_then_leaves_it_alone` failed once at a load above 100: 30 s after etcd had recovered, more agents than the delegates were still connected to it.
+Another 42 runs passed, most of them ten at once on four cores. Reading the code found [five ways to keep a connection](bugs/agents-stay-connected-to-etcd.md), and four could be forced. The test was right, and is unchanged.
+
+That run took 1,855 s, on a machine that lost up to an eighth of its time. The simulator runs at idle priority, and took 990 s of its limit of 1,800; beside other work it took 1,400.
+Its limit is now 4,500 s.
+
+## A resumed job that failed now and then
+
+One run kept only `assert 1 == 0` from `test_an_open_page_follows_a_cancelled_job_to_its_publication`. We guessed at a port or a lock that the cancelled job still held, wrongly.
+With 24 copies at once on eight cores, 14 of 150 failed, all with `task 0 finished without redoing step N`.
+
+The cancel had left a step on only some shards. The test's worker found its flag on resuming and finished at once, although the manual has it ask `redo` first.
+So the product was right. With `redo` in its loop, 120 of 120 passed. Four bug scripts have such a loop, but none replaces its worker.
+
+The summary of `.ci/run` now has `CLUE` lines for each failed test: the failing line, and the end of what its last two jobs and the test itself printed.
+
+Reading the other tests showed two more races, neither of which we saw fail:
+
+- `test_watch.py` chose an agent's range of ports by its process id modulo 90, so two builds' runs could share one. The range is now claimed, as single ports were.
+- In `test_web_sync.py`, a job of 4,500 short steps could end before its cancel. Its server now refuses the parts until then.

@@ -44,3 +44,16 @@ A ring of four needs two servers outside the largest domain, which `tight-layout
 
 **The price.** Two lost machines of one ring leave three shards on one survivor, which must send them all. In one large ring, two lost neighbours leave two shards on two survivors.
 So such a stall is rarer in small clusters, and longer. We took that for less than half the chance of losing the night.
+
+## Whole rings
+
+A ring of four has four copysets, so the first eighth's 11 servers had nine, and 12 have four. A job that gets a server for each worker now gets one or two more, if that makes whole rings and there are machines for them.
+Losing 3 of 12 machines then ends it in 1.8% of draws, and not 4.1%. With 91 servers on 100 machines, 33 copysets become 31, which changes little: **a random fifth still ends about one such job in five.**
+
+That is the least for three replicas on so many machines. Packing the same servers onto a third of them would give 7.6%, but triple those machines' traffic, their writes, and what a lone survivor must send. We did not try it.
+One ring of five has fewer copysets than two of four, but needs five machines where they need four.
+
+Where each machine takes two or three servers, dealing them out in turn shifts the rings on each round, unless the machines are a multiple of three. By calculation, 20 machines then have up to 20 copysets.
+The first layout now stacks rings on the same machines, which gives 9 with three servers each. It does so only within one domain, and later replacements do not keep the stacks.
+
+`test_lost_ring.py` follows a lost ring on real processes. If its machines come back without the replicas, the job fails at once. An agent that has lost its whole folder is a new machine, so then the job first waits its five minutes, and status says so. Neither publishes anything.

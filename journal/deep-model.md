@@ -141,6 +141,23 @@ Without `--eval`, the gate published the last, so more than one epoch now needs 
 
 **Whole hours** from 0 to 23 did not count as a time of day, so some hours scored a quarter off. They now count, by the rule that the planner already had, and score within 5%.
 
+## On public samples
+
+`bench/public_samples.py FOLDER` at 965e26b4, with default settings. The models took turns on three Xeon cores of a machine at load 70. Each entry is one run's held-out log loss, and its seconds from launch to exit.
+Jobs this small say nothing about the speed of training.
+
+| Sample; rows trained, held out | Tuned logistic regression | `lr` | `fm` | `deep` |
+| --- | --: | --- | --- | --- |
+| Criteo; 8,000, 2,000 | 0.4701 | 0.4694 (1.24), 0.4695 (1.25), 0.4695 (1.23) | 0.4705 (1.32), 0.4705 (1.38), 0.4711 (1.39) | 0.4705 (1.13), 0.4695 (1.14), 0.4701 (1.22) |
+| Avazu; 8,000, 1,999 | 0.4063 | 0.4090 (1.06), 0.4095 (1.07), 0.4092 (1.05) | 0.4092 (1.17), 0.4091 (1.07), 0.4096 (1.24) | 0.4122 (1.01), 0.4118 (0.94), 0.4121 (0.95) |
+| a9a; 32,561, 16,281 | 0.3238 | 0.3237 (1.05), 0.3238 (0.99), 0.3237 (1.05) | 0.3220 (1.05), 0.3218 (1.06), 0.3216 (1.14) | 0.3246 (1.41), 0.3245 (1.05), 0.3246 (1.17) |
+
+`deep` is behind `lr` by 0.1%, 0.7% and 0.3%, and ahead of `fm` only on Criteo's sample. On Avazu's it is 0.4% worse than in [the first trials](#first-trials); we did not look for the cause.
+We have no real log of millions of rows, so its gain is shown only on generated ones.
+
+The clicks were logged by Criteo Labs, for its 2014 Display Advertising Challenge, and by Avazu, for its 2014 click-through contest. Both samples are split in order. a9a is UCI's Adult (Becker and Kohavi), as John Platt binarised it.
+The tuned learner is scikit-learn's, with its penalty chosen by cross-validation. None of the data is part of the project.
+
 ## On input that it was not tuned to
 
 `generate ads` was written after the defaults were fixed. These are whole jobs at 66edcb15, with default settings and 1 million held-out rows.

@@ -5,6 +5,8 @@
 Figures are ns a row from `bench/deep_bench`: 39 columns, steps of 8,192 rows with 8.5 distinct ids a row, the default network. The machine is a 2.1 GHz Xeon (Emerald Rapids) virtual machine at a load of 15 to 40. Its neighbours matter: a loop of nothing but
 AMX loads and products took between 9 and 35 ns a product within three minutes.
 
+[Folded columns](folded-columns.md) and [a profile of the whole job](deep-speed.md) have since changed the packing and the sizes of groups.
+
 ## The products
 
 | Learning | ns a row |
@@ -64,3 +66,9 @@ There the products are float32, as before, and take most of the time. `lr`, `fm`
 The peers' speed depends on the neighbours too. One PyTorch process did 98,000 rows a CPU-second on the busy Xeon, and 203,000 when it was alone there. Our job keeps several cores busy by itself, so that comparison may favour the single process. We did not test that.
 
 The PyTorch example, with 16 workers of which three were killed, and a server, did 98,700 rows a CPU-second on the quiet Xeon (20 million rows, seed 905, 36ee300c, one run). Its loss was 0.11496, and the reference's 0.11500.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- AMX passes slopes back in 8 bits.

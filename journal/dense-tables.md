@@ -84,3 +84,10 @@ A third of the rate was too little: the gate refused a small weekend night for i
 
 A light trip is nearly all disk. A full window used to wait for the entry before it to commit, and now travels meanwhile; that was not measured by itself.
 Two waits remain that only real machines will show: a turn takes a network trip before its read, and a step above 256 KiB takes one to announce itself.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- `adam`: a window that a commit cuts short takes a smaller step.
+- `shampoo`: a new primary estimates its blocks' statistics afresh.

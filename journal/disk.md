@@ -43,3 +43,22 @@ The partly filled last block is written again by the next append. The log no lon
 behind (see `assumptions.md`).
 The commit "Implement the event loop, the disk, the agent channel and both stores" has plain direct
 writes; the benchmark keeps the buffered and preallocated forms.
+
+## The zeros were a third of a deep job's writes
+
+[The first eighth of a deep night](deep-night.md) wrote 150 bytes a row in each replica, and we blamed checkpoints for two thirds of that. **That was a wrong guess.**
+Under `strace`, 20 million rows on 11 servers, in steps of 32,768 and spans of up to 8, wrote 121 bytes a row without a single checkpoint. The log's files held 78.
+Most entries were just under 256 KiB, and a slow step's large entry overwrote a megabyte of zeros that a fast step's small one had laid ahead.
+
+The table above counts only CPU time. These are microseconds for an append and its sync, the three ways in turn, 400 times: the mean, and the slowest 3%, of two runs at a load of 29.
+
+| Append | Growing the file | Zeros ahead | Into a used file |
+| --: | --- | --- | --- |
+| 8 KiB | 122-152; 196-262 | 83-94; 130-161 | 65-79; 127-165 |
+| 32 KiB | 118-365; 194-1,281 | 107-241; 1,040-1,385 | 77-169; 149-467 |
+| 64 KiB | 308-445; 794-2,006 | 256-469; 1,510-3,237 | 150-281; 377-1,365 |
+| 148 KiB | 342-415; 602-1,012 | 407-435; 1,396-1,612 | 241-279; 505-883 |
+| 240 KiB | 485-506; 896-923 | 579-595; 1,606-1,662 | 338-340; 646-712 |
+
+So zeros are now written only while a file's appends *average* under 64 KiB. That job then wrote 78 bytes a row, and took 107 CPU-seconds for 113, in one run each.
+Reusing dropped segments would be the best of the three. We did not build it: recovery would have to tell old entries from damage, for about 0.15 ms of a round trip of 150.

@@ -212,3 +212,4 @@ The manual states the rules that a user needs. These complete them.
 - If clicks weigh under 1, and 16 times more or less than in the parent's night, then beta, the optimizer's state and inherited penalties follow. A weighted model from before 0.3.0 records no unit.
 - Input counts as sorted by the chance of a click, and is mixed, if the features and the click rate change together along it by more than a daily cycle or a time column explains.
 - A warm start also weighs in its parent's level, and on under 200 rows is not shifted. Each row of the level sample is scored without its own updates.
+- The servers keep a *level sample* of the rows. After training, the bias is shifted by it so that the mean prediction is the night's click rate.

@@ -133,3 +133,10 @@ The manual states the rules that a user can see. These complete them.
   A program that cannot be started (no log file, no `fork`, exit code 126 or 127) counts against its machine, which is then used last. So does a worker that ends before its first report, on a machine where none has reported while others have. It counts as a crash only when no other machine is left to try.
   An input file that is missing or forbidden is a crash, since another machine may have it.
   A full or failing disk ends the job only if a shard cannot commit without it for five minutes, or for seconds before training.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- When most processes stall alike, as in an outage of storage, one is replaced as a trial, and the rest only if that helps.
+- A hung process is replaced. Each successor that sticks at the same point gets longer, and the third gets 2 minutes, so work that really takes long gets through after a few restarts.

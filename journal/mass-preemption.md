@@ -29,6 +29,27 @@ It spares each shard's last replica, and **its shards are tiny, so it leaves the
 We did not shorten the second, or replace the allowances for late reports and crowding by one limit. They are what keeps healthy processes on an overloaded machine, and on a punctual cluster they add nothing.
 So the 3 s do not hold while reports come late, nor when the master goes too, since nothing is decided during an election.
 
+## A hundred servers
+
+[The whole deep night](deep-night.md#the-whole-night) stalled for 4.7 s, although no shard lost two replicas. The trial above comes close with `--servers 99 --step-ms 300`: a fifth of the machines cost 2.8 to 5.1 s in seeds 1 to 12.
+With 12 servers and those steps, three seeds took 2.8 to 2.9 s. These runs miss the trial's own targets, since a step takes up to 2 s without a fault.
+
+**So the first guess was right after all: successors were placed on dead machines.** Here a machine reports once a second, so the first verdicts come while other lost machines still look alive.
+A worker that is sent to one never starts, and no server misses it. Its machine then had 4.6 s, as one that nobody waits for, although its server had been given up after 2.0.
+
+Such a worker now goes as soon as those that ran there. A wrong verdict costs one fence, since no launch was confirmed.
+
+| Seconds | Seed 3 | The three worst seeds before |
+| --- | --: | --: |
+| Before | 5.1 | 4.9 to 5.1 |
+| The other losses corroborate its machine's silence | 4.8 | 4.8 to 5.1 |
+| And no new patience begins at its launch | 3.4 | 3.2 to 4.0 |
+
+The first half passed its unit test and gained almost nothing, which only the trial showed. Preferring machines that have just reported was not tried: it would outrank their load, and still be a guess.
+
+The other nine seeds stayed at 2.8 to 4.4 s, so **3 s are still missed.** In the seeds that we traced, the last verdict came after 1.6 to 1.7 s, and the fences took 0.35 to 0.6 s more, probably because their rounds are 0.33 s apart with 99 shards.
+The rest passes before every task has saved a step. We did not trace the 4.4 s. Nor was the real night repeated, so that it had this cause is an inference.
+
 ## The copy
 
 With a fifth of 100 machines gone, some shard usually has one replica left ([the odds](copysets.md#the-odds)). It commits nothing until another is whole.
@@ -72,9 +93,24 @@ The steps' times come in buckets, each a fifth wider than the last. The load was
 So ten machines gain nothing, and were already within the bound but for the last row. There, `count`'s median stall rose from 1.7 to 3.2 s, and was 3.4 s in a repeat, whose log shows 0.9 to 1.9 s for the copies.
 We take that for the price of [small rings](copysets.md#options): one survivor sends three shards.
 
-## Left
+## A snapshot is sent while it is written
 
-A server whose machine pauses is replaced even if there is no other machine for it. Its successor then loads the shards from that disk, where the old process had them in memory.
+A lone primary sent its old snapshot and up to 1.75 times as much log, since writing a new snapshot first would have delayed the copy. Any other primary made its joiner wait for the whole file.
+A joiner now follows the unfinished file, which is written at that joiner's pace. Handing it the pieces from memory would save a read, but a second or slower joiner needs the file anyway. What is sent is the same, so the Spin model is unchanged.
+
+**A wrong rule.** At first a lone primary wrote a snapshot once its log was half that size, as others do. But a young shard's whole log is smaller than its rows, and the stall rose from 2.7 and 2.8 s to 4.3 and 4.9.
+It now does so only if its files are half as large again as a new snapshot.
+
+Copying took 40% of the CPU time around such a stall. Two passes over the bytes are gone, and a joiner syncs every 4 MiB, where it synced every piece. These were not measured apart.
+
+| `two_replicas_lost.py`, on three cores and one disk, at a load of 28 to 61 | Before | After |
+| --- | --- | --- |
+| Defaults. Only log is sent, by both builds. | 2.4, 2.4, 2.9, 2.9 | 3.0, 4.2, 2.9, 3.3, 2.9 |
+| `--rounds 4` | 4.5, 4.4, 4.8 | 4.3, 4.7, 4.0 |
+| `--rounds 7 --rule rowwise-adagrad` | 6.0, 5.4 | 5.1, 4.7 |
+
+So it gains a little where replaying is dear, and **3 s are still missed**. We did not explain the first row. The verdict takes 1.1 to 1.9 s of each stall, by when the machines last reported.
+Here the primary's extra write also competes with the joiners', which it would not on separate machines.
 
 ## The head count must leave out the master's machine
 

@@ -124,3 +124,4 @@ The manual states the rules that a user needs. These complete them.
 - A restored store shows if a process or a disk knows of a decision that the store does not, or if a live master finds, after a save, that its save before is gone.
 - It also shows if an agent knows of more saves than the store holds. Twice a second, one of the agents of shard 0's servers is told the count, and keeps it on its disk. A status waits until all of them have its save's count there, or for 0.5 s. A new master gives no status until one of them has reported, or 2 s have passed.
 - A new master adopts the running processes, and changes nothing until it has heard from every shard.
+- After five crashes of the master in a row on one machine, that agent leaves the master to another. The job fails when no untried agent is left, or eight have tried.

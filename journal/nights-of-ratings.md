@@ -87,3 +87,13 @@ Thirty nights of 4,000 ratings by 3,000 users ended 20% above one job: the gradi
 
 The last is in use, with [a lower threshold above rank 8](bugs/mf-small-nights-spoil-high-rank.md); the tables above are from before it. It takes the month from 20% and 18% to 9% on two seeds, and ml-latest-small by time from 0.8768 to 0.8706.
 The other real runs of the last section, and a history at rank 32, moved by at most 0.0005. No rule that we tried brought the month under 6%: its first nights' ratings meet factors that are noise, and are never seen again.
+
+## A taste that the first night missed
+
+The rule above looks at each factor by itself, and a missing taste lies along no factor's axis. So one series in 16 ended over 2% above one job, until [the weakest direction was restrained less](bugs/mf-series-misses-a-taste.md).
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- `mf`'s gradients fade over a job's second half.

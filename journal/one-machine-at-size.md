@@ -1,4 +1,4 @@
-# The brief's size on one machine
+# The full night's size on one machine
 
 A model acting as an independent tester ran 99f2ece on 8 cores, with a rig and a checker of its own. State was on a tmpfs and all links on loopback, so no sync or partition was tested.
 

@@ -145,3 +145,7 @@ The manual states the rules that a user needs. These complete them.
   The agent exits once its servers' shards have all their replicas elsewhere. Until then, a shard that loses its other replicas can recover from its disk. It also copies its replicas of suspended jobs, and of failed or cancelled ones that can be resumed, to other agents.
 - When a job's disk is judged, replicas that it makes spent, such as those of a cancelled job for the same `--out`, count as free.
 - A server needs memory for its replicas and a quarter more, and four times that of disk. No server moves just to reach another domain.
+- A server moves back to its disk no sooner than 60 s after that disk last failed.
+- Where it can, a spread shard keeps one replica on a machine without the `worker` role, so that losing the workers' machines never costs it all three.
+- A server holds backups of the shards before it in its ring.
+- Workers prefer a free core for each thread, away from servers. Workers and servers avoid machines that lately had trouble.

@@ -75,3 +75,4 @@ The manual states the rules that a user needs. These complete them.
 - A server writes one snapshot at a time, unless another log is half as long again. While a snapshot lags behind the log, or keeps many old rows in memory, the log is written only every 2 s.
 - The master saves each change of a shard's primary or in-sync replicas before anyone hears of it. A new primary commits an entry of its own term before it serves.
 - Even a refusal waits for a commit, so a replaced primary gives none.
+- A step is one frame to each shard, with its task, attempt and number, its input rows and its updates. A primary logs the task's next step, and acknowledges a repeated one without applying it. It refuses an older attempt, a gap, a cursor that does not begin where the last ended, other rows under a known number, a foreign key and a value that is not finite. Shard 0 hands out [turns](../docs/reference/learning.md#steps-and-turns).

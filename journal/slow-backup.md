@@ -38,3 +38,5 @@ A backup that was to forward a large entry takes 0.3 s more. The price is that t
 - **Once in 30 s.** The master measures slowness only while nobody is joining. A backup that was dropped again and again would never be found slow, and never moved.
 - **A joiner is near only if it has just made progress.** With small entries a stalled backup is always near in bytes, and commits would have waited for it again at once.
 - **Its allowance starts again.** It had earned credit for every byte that it wrote while in sync, and could have fallen behind for minutes.
+
+The table's figures include the time until the next step, in which no commit waits. That alone made 10 of 300 runs miss the trial's target of 1 s. The trial now counts from the primary's first entry after the fault, and allows 0.5 s: 36 seeds took at most 0.4 s.

@@ -34,3 +34,9 @@ One run each, with default settings, on a shared machine under load. A small net
 A hang in a short step costs 20 s, where it cost 5. A first hang during a start costs 10 minutes, where it cost 15 s at most. Steps of over 20 s need the option.
 
 Built-in workers keep the ladder, and with it the session's measure of idle time. The plan was to delete that, but it is what keeps their fourth hang within the promise while a long Parquet page still gets through.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- A custom worker has `--step-timeout` and `--start-timeout`. Once other faults have held its task up, a limit of 15 to 20 s is 15 s for one attempt. Scoring, and a start after a timeout, get twice the job's longest start, within those two.

@@ -73,3 +73,4 @@ The manual states the rules that a user needs. These complete them.
   That holds too where several columns or crosses of a row are unseen at once, though an effect that over 256 of them share is corrected only in part. A warm start on fewer rows than usual moves the averages only by its share.
   An empty value that training has seen keeps the average until its own weight is as far from 0, or fits its rows clearly better over all nights, or until it fills 1% of a usual night's rows. A night of over 16,384 rows is judged by a sample, which may not show the fit, so about 100 such rows in it are enough too.
   Once L1 has left a column's value at 0, its new values score as 0 too.
+- An unseen value scores as its column's average. The exceptions are a new value that shares its hashed weight with a known one, or lies among many rare ids. Once L1 has left one of a column's values at 0, its new values score as 0 too.

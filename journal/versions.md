@@ -48,3 +48,4 @@ The manual states the rules that a user needs. These complete them.
 - Under `--no-publish`, a night that the model holds leaves no candidate. It exits 2 if a bare `promote` would then publish a refused version.
 - Under `--accept overlap`, a column that the model has dropped stays out, unless the job that dropped it had that option too.
 - Copying `versions/N.json` to `report.json` counts as a rollback to N, but checks no part.
+- Each server reads its new part back, and the master checks that no file has changed since.

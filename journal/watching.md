@@ -52,3 +52,9 @@ The agent kills the master as soon as the store says that the job has ended, so 
 
 Its successor took another port, or with `--ports` had no page. Killing the old one would free the port, but a master that wakes and finds itself fenced is a case that the tests
 should go on meeting. `SO_REUSEPORT` would give the paused one half the connections. Now the agent opens the socket and hands it to each of its masters, and whichever is awake accepts.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- On the page, the slowest task has the fewest rows a second, not counting its waits. Time left goes by as many past rows as are left.

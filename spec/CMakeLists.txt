@@ -35,3 +35,16 @@ check_model(two_lanes holds)
 foreach(flaw FORGET_SPAN_END FORGET_SPAN_ROWS ROWS_OF_LONGEST END_OF_SHORTEST CUT_ANEW)
   check_model(${flaw} fails -D${flaw})
 endforeach()
+
+set(model join)
+check_model(task_joins holds)
+foreach(flaw NO_HOLD HOLD_AT_ZERO ALIGN_TO_LOWEST ALIGN_ON_ONE_ANSWER GREET_EARLY
+        RETIRE_WITHOUT_COUNT NUMBER_AFTER_THE_END NOBODY_LEFT_TOO_SOON)
+  check_model(${flaw} fails -D${flaw})
+endforeach()
+
+set(model leave)
+check_model(task_leaves holds)
+foreach(flaw BEFORE_THE_FENCE ON_ONE_ANSWER BY_THE_CURSOR WITHOUT_SUCCESSOR)
+  check_model(${flaw} fails -D${flaw})
+endforeach()

@@ -9,6 +9,8 @@
  * Pacing and back-pressure only delay actions, so they are not modelled. Commits may start to wait
  * for a joiner at any moment, which covers every rule for when it is near enough. Likewise the master
  * may make a joiner of a live backup at any moment, which covers every rule for when it has stalled.
+ * A silent server that is set aside is such a joiner too, or a primary that is removed alive, to which
+ * nothing is sent for a while.
  *
  * A holder that is given up may also run on, as one does that is withdrawn ahead of its move. It
  * may then lead without a second disk.

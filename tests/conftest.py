@@ -7,11 +7,13 @@ NIGHTJAR_RECORD_COSTS=FILE appends new lines for that table to FILE.
 
 import contextlib
 import fcntl
+import itertools
 import os
 import re
 import statistics
 import threading
 import time
+import traceback
 from pathlib import Path
 from typing import NamedTuple
 
@@ -122,6 +124,40 @@ def pytest_runtest_protocol(item):
         if table := os.environ.get("NIGHTJAR_RECORD_COSTS"):
             held.enter_context(recording(name_of(item), table))
         yield
+
+
+def last_words(text):
+    """The end of the text, as one line."""
+    lines = [line.strip() for line, _ in itertools.groupby(text.splitlines()) if line.strip(" ^~")]
+    return " | ".join(lines[-5:])[-500:]
+
+
+def find_clues(item, failure, stderr):
+    """The failing line, the lines that led to it, and what the test's last jobs printed."""
+    frames = traceback.extract_tb(failure.tb)
+    if ours := [frame for frame in frames if HERE in Path(frame.filename).parents]:
+        places = " > ".join(f"{Path(frame.filename).name}:{frame.lineno}" for frame in ours)
+        yield f"at {places}: {ours[-1].line}"
+    if lab := item.funcargs.get("lab"):
+        for number, process in list(enumerate(lab.trainings, 1))[-2:]:
+            with contextlib.suppress(OSError):  # The test may have removed its folder.
+                yield f"train {number}: {last_words(process.output)}"
+    if stderr:
+        yield f"stderr: {last_words(stderr)}"
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    report = (yield).get_result()
+    if report.failed and call.excinfo:
+        report.clues = list(find_clues(item, call.excinfo, report.capstderr))
+
+
+def pytest_terminal_summary(terminalreporter):
+    """.ci/run repeats these lines at its end, which may be all that is kept of a run."""
+    for report in terminalreporter.getreports("failed") + terminalreporter.getreports("error"):
+        for clue in getattr(report, "clues", []):
+            terminalreporter.line(f"CLUE {report.head_line} {clue}")
 
 
 def pytest_runtest_logreport(report):

@@ -1,2 +1,8 @@
 add_executable(score_latency score_latency.cc)
 target_link_libraries(score_latency PRIVATE model absl::strings Threads::Threads)
+add_executable(http_load http_load.cc)
+target_link_libraries(http_load PRIVATE nightjar_os)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  add_library(only_avx2 MODULE only_avx2.cc)
+  set_target_properties(only_avx2 PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+endif()

@@ -7,6 +7,7 @@
 #include <nightjar/model.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <cstdio>
 #include <fstream>
@@ -24,6 +25,14 @@ double MicrosecondsSince(Clock::time_point start) {
   return std::chrono::duration<double, std::micro>(Clock::now() - start).count();
 }
 
+double ThreadMicroseconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) * 1e6 + static_cast<double>(time.tv_nsec) / 1e3;
+}
+
+std::atomic<double> cpu_microseconds = 0;  // Of all timed calls.
+
 // A service has just parsed its request, so the values are split outside of the timed call.
 void TimeCalls(nightjar_model* model, std::span<const std::string> lines, size_t rows,
                std::span<double> times) {
@@ -38,9 +47,11 @@ void TimeCalls(nightjar_model* model, std::span<const std::string> lines, size_t
       }
     }
     if (scorer == nullptr || values.size() != rows * kColumns) std::abort();
+    const double cpu_start = ThreadMicroseconds();
     const Clock::time_point start = Clock::now();
     if (nightjar_score(scorer, values.data(), rows, predictions.data()) != 0) std::abort();
     times[call] = MicrosecondsSince(start) / static_cast<double>(rows);
+    cpu_microseconds += ThreadMicroseconds() - cpu_start;
   }
   nightjar_scorer_destroy(scorer);
 }
@@ -74,9 +85,10 @@ int main(int count, char** words) {
   const auto at = [&](size_t permille) { return times[times.size() * permille / 1000]; };
   std::printf(
       "%zu a call, %zu threads: us a row mean %.2f, median %.2f, 99%% %.2f, 99.9%% %.2f, "
-      "most %.0f; load %.2f s; version %u to %u\n",
+      "most %.0f, CPU %.2f; load %.2f s; version %u to %u\n",
       rows, threads, std::reduce(times.begin(), times.end()) / static_cast<double>(times.size()),
-      at(500), at(990), at(999), times.back(), load_seconds, first_version,
+      at(500), at(990), at(999), times.back(),
+      cpu_microseconds / static_cast<double>(times.size() * rows), load_seconds, first_version,
       nightjar_model_version(model));
   nightjar_model_close(model);
 }

@@ -43,6 +43,7 @@ struct MatrixInfo {
 };
 
 struct JobInfo {
+  // With --workers MIN..MAX, the most at once. Task ids are then never reused, and may exceed it.
   uint32_t workers = 0;
   uint32_t servers = 0;
   uint32_t staleness = 0;
@@ -110,7 +111,9 @@ struct Pace {
   uint32_t others_parked = 0;           // The most reads waiting at the bound on any one server.
   std::chrono::microseconds parked{0};  // How long this task's read waited there.
   uint64_t job_rows = 0;                // In all tasks' saved steps.
-  StepNumber mean_steps = 0;            // Of the tasks that have not retired.
+  // Of the tasks that have not retired, less the steps that they took before this one joined.
+  StepNumber mean_steps = 0;
+  uint32_t workers = 0;  // How many the job has now.
 };
 
 // A step that an earlier attempt left on only some servers. It must be committed again over the

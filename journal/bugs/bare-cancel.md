@@ -1,6 +1,6 @@
 # A bare `cancel` ended another owner's job
 
-**Found by** an earlier issue.
+**Found by** earlier testing.
 
 **Cause.** It took whichever job was running.
 

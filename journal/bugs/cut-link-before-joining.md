@@ -1,6 +1,6 @@
 # One cut link stalled a job for good
 
-**Found by** an earlier issue. A worker could not reach a shard that had not welcomed it, and nobody was replaced in 150 s.
+**Found by** earlier testing. A worker could not reach a shard that had not welcomed it, and nobody was replaced in 150 s.
 
 **Cause.** The worker redialled the master every 8 s, which reset the time from which its links were judged.
 

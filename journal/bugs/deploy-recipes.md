@@ -1,6 +1,6 @@
 # The recipes for systemd and Kubernetes failed on ordinary nights
 
-**Found by** an earlier issue. Agents could not write an `--out` that root's probe had made. The chart never retried exit codes 1 and 130, and had no `serviceAccountName`.
+**Found by** earlier testing. Agents could not write an `--out` that root's probe had made. The chart never retried exit codes 1 and 130, and had no `serviceAccountName`.
 
 **Cause.** The probe made the folder with the submitter's owner, and the chart took every failure as final.
 

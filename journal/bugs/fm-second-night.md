@@ -1,6 +1,6 @@
 # `fm` failed when its table grew
 
-**Found by** an earlier issue. The second night ended with an error.
+**Found by** earlier testing. The second night ended with an error.
 
 **Cause.** That of [grow-one-matrix](grow-one-matrix.md), in the sparse matrices.
 

@@ -1,11 +1,11 @@
 # Wrong guesses about ordinary input
 
-**Found by** issue 23, which collected inputs that 71d9c1c trained or scored wrongly with exit code 0, refused for no reason, or explained badly.
+**Found by** collecting inputs that 71d9c1c trained or scored wrongly with exit code 0, refused for no reason, or explained badly.
 
 **Cause.** Types, order and layout were guessed from a sample or a name, and never checked. Python spelt values in its own way, and the gate saw only totals.
 
 **Fix.** Already fixed by the work for 0.3.0: see [the schema](../schema.md), [one encoder](../one-encoder.md), [the level](../level.md), [managed folders](../managed-folders.md) and [slices](../gate.md#slices).
-A model acting as an independent tester ran the issue's own inputs at 9f74fe1, and each gave the right result.
+A model acting as an independent tester ran those inputs at 9f74fe1, and each gave the right result.
 
 **Cost.** Some input that gave a wrong model is now refused. The changelog lists it.
 

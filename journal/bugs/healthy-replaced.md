@@ -1,6 +1,6 @@
 # Healthy processes were replaced
 
-**Found by** an earlier issue. Successors that caught up were taken for `unreachable`, and workers behind slow storage for `hung`. Four seeds of the simulator showed more.
+**Found by** earlier testing. Successors that caught up were taken for `unreachable`, and workers behind slow storage for `hung`. Four seeds of the simulator showed more.
 
 **Cause.** The master guessed what a process could have told it, counted complaints from a stale term, and held time at the staleness bound against a server.
 

@@ -1,6 +1,6 @@
 # A master whose write to `--out` hung was never replaced
 
-**Found by** an earlier issue. Status explained nothing.
+**Found by** earlier testing. Status explained nothing.
 
 **Cause.** The master went on beating, and nobody judged its own work.
 

@@ -1,6 +1,6 @@
 # Work moved to a worse place, and never back
 
-**Found by** an earlier issue. A one-core machine that joined three took every worker. A machine that once lost a link never got its workers back.
+**Found by** earlier testing. A one-core machine that joined three took every worker. A machine that once lost a link never got its workers back.
 
 **Cause.** Workers preferred any machine without a server, and the mark of a lost link never expired.
 

@@ -1,6 +1,6 @@
 # An outage of storage was learnt as usual work
 
-**Found by** an earlier issue. After one of 26 s, a hung read cost 50 s and a dead disk 52 s.
+**Found by** earlier testing. After one of 26 s, a hung read cost 50 s and a dead disk 52 s.
 
 **Cause.** The limit on hangs was twice the longest recent wait, with no cap.
 

@@ -1,6 +1,6 @@
 # The page hid how a job ended
 
-**Found by** an earlier issue. It showed "88% running" after the end, showed checks that had not run as passed, and died when a paused master kept the port. After a local job, `status` said that there was none.
+**Found by** earlier testing. It showed "88% running" after the end, showed checks that had not run as passed, and died when a paused master kept the port. After a local job, `status` said that there was none.
 
 **Cause.** The page lived only as long as one master, and knew only the checks that had failed.
 

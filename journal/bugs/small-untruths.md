@@ -1,6 +1,6 @@
 # Three small statements were false
 
-**Found by** an earlier issue. `--version` printed 0.1.0, a job's CPU time left out the Parquet reader, and `cancel --discard` said "Discarded" of a job that had published.
+**Found by** earlier testing. `--version` printed 0.1.0, a job's CPU time left out the Parquet reader, and `cancel --discard` said "Discarded" of a job that had published.
 
 **Cause.** The version was not raised, the reader's time was not collected, and `--discard` did not look at the outcome.
 

@@ -74,6 +74,7 @@ class Pace:
     others_parked: int
     parked: timedelta
     mean_steps: int
+    workers: int
 
 class Rows:
     """Parsed input. libsvm and lists fill `row_ends`, `features` and `values`; others `columns`."""

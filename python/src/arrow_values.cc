@@ -25,8 +25,10 @@ class Buffers {
   uint64_t word(size_t row) const {
     return reinterpret_cast<const uint64_t*>(addresses_[1])[first_ + row];
   }
+  template <typename Offset = uint64_t>
   std::string_view text(size_t row) const {
-    return {addresses_[2] + word(row), addresses_[2] + word(row + 1)};
+    const Offset* const offsets = reinterpret_cast<const Offset*>(addresses_[1]) + first_ + row;
+    return {addresses_[2] + offsets[0], addresses_[2] + offsets[1]};
   }
 
  private:
@@ -36,8 +38,10 @@ class Buffers {
 };
 
 // Calls `add(buffers, row)` for each row that is not null, once the array is cast to `type`.
-void AddRows(const py::object& array, const auto& type, TextColumn& column, auto add) {
-  const Buffers buffers(array.attr("cast")(type));
+void AddRows(const py::object& array, const char* type, TextColumn& column, auto add) {
+  // Even a cast that changes nothing takes as long as a few hundred values.
+  const bool has_type = std::string(py::str(array.attr("type"))) == type;
+  const Buffers buffers(has_type ? array : array.attr("cast")(type));
   for (size_t row = 0, rows = py::len(array); row < rows; ++row) {
     if (buffers.is_null(row)) {
       column.AddText("");
@@ -102,8 +106,12 @@ bool AddArrowArray(const py::object& array, TextColumn& column) {
   if (is("binary", "large_binary", "fixed_size_binary")) {
     AddRows(array, "large_binary", column,
             [&](const Buffers& buffers, size_t row) { column.AddBytes(buffers.text(row)); });
+  } else if (type == "string") {
+    AddRows(array, "string", column, [&](const Buffers& buffers, size_t row) {
+      column.AddText(buffers.text<uint32_t>(row));
+    });
   } else if (is("string", "large_string")) {
-    AddRows(array, "large_binary", column,
+    AddRows(array, "large_string", column,
             [&](const Buffers& buffers, size_t row) { column.AddText(buffers.text(row)); });
   } else if (is("int8", "int16", "int32", "int64", "bool")) {
     AddWords(array, "int64", {is("bool") ? kBoolean : kSigned}, column);

@@ -110,7 +110,7 @@ auto WithValues(LoadedModel& loaded, const py::object& data, auto use) {
   const NamedValues values(*loaded.live, data);
   loaded.WarnIfStale();
   const WithoutGil gil;
-  return use(*ValueOrThrow(ValueScorer::Create(values.model(), values.names())), values,
+  return use(*ValueOrThrow(ValueScorer::AtPlaces(values.model(), values.places())), values,
              values.rows());
 }
 
@@ -221,7 +221,7 @@ py::array Lookup(LoadedModel& loaded, const std::variant<MatrixId, std::string>&
   py::array values = ExactEncoding(spec) == Encoding::kInt64 ? py::array(NewArray<int64_t>(shape))
                                                              : py::array(NewArray<float>(shape));
   const std::span out(static_cast<float*>(values.mutable_data()), values.nbytes() / sizeof(float));
-  model.matrix(matrix).Copy(View(keys), out);
+  ThrowIfError(model.Read([&] { model.matrix(matrix).Copy(View(keys), out); }));
   return values;
 }
 

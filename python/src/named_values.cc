@@ -1,21 +1,9 @@
 #include "named_values.h"
 
-#include "data/input/encode/learnt_spelling.h"
-#include "data/input/encode/values.h"
 #include "learn/client/throwing.h"
+#include "serving/predict/given_values.h"
 
 namespace nightjar::python {
-namespace {
-
-// Each value decides by itself, so that rows score together as they do one by one.
-void CheckIdsAreWhole(const TextColumn& column, const pb::ColumnEncoding& encoding) {
-  if (!HoldsIntegers(encoding) || !encoding.reads_literals() || encoding.passing()) return;
-  for (size_t row = 0; row < column.size(); ++row) {
-    if (IsRounded(column[row])) throw Error(RoundedIdsFault(encoding.source(), column[row]));
-  }
-}
-
-}  // namespace
 
 bool NamedValues::Takes(const py::object& data) {
   return TypeHas(data, "keys") || TypeHas(data, "column_names") ||
@@ -34,15 +22,17 @@ NamedValues::NamedValues(LiveModel& live, py::object table) {
   if (spec.columns().empty()) {
     throw Error("this model's input has no columns: give it files or a sparse matrix");
   }
+  columns_.reserve(names_.size());
   while (columns_.size() < names_.size()) columns_.emplace_back(spec.encodings(0));
   std::optional<size_t> count;
-  const Places places = ValueOrThrow(FindPlaces(spec, names_));
+  places_ = ValueOrThrow(FindPlaces(spec, names_));
   for (int i = 0; i < spec.columns_size(); ++i) {
-    const std::optional<uint32_t> place = places[i];
+    const std::optional<uint32_t> place = places_[i];
     if (!place || columns_[*place].size() > 0) continue;
     TextColumn& column = columns_[*place] = TextColumn(spec.encodings(i));
+    column.Reserve(count.value_or(0));
     AddValues(table[keys[*place]], column);
-    CheckIdsAreWhole(column, spec.encodings(i));
+    ThrowIfError(CheckIdsAreWhole(column, spec.encodings(i)));
     if (count.value_or(column.size()) != column.size()) throw Error("the columns differ in length");
     count = column.size();
   }

@@ -18,11 +18,13 @@ class NamedValues {
   const Model& model() const { return *model_; }  // The version that is to score them.
   const std::shared_ptr<const Model>& version() const { return model_; }
   const Names& names() const { return names_; }
+  const Places& places() const { return places_; }
   size_t rows() const { return rows_; }
   std::string_view operator()(size_t row, size_t place) const { return columns_[place][row]; }
 
  private:
   Names names_;
+  Places places_;
   std::shared_ptr<const Model> model_;
   std::vector<TextColumn> columns_;  // By name. Those that are not read stay empty.
   size_t rows_ = 0;

@@ -1,6 +1,8 @@
 // Reads the values of Python objects, NumPy arrays and pandas Series.
 #include <absl/time/civil_time.h>
 
+#include <charconv>
+
 #include "text_column.h"
 // After Python.h.
 #include <datetime.h>
@@ -115,6 +117,17 @@ void AddRareObject(const py::object& value, TextColumn& column) {
   column.AddList(items, 0, items.size());
 }
 
+// It may have any length, and a subclass may have a spelling of its own.
+void AddInteger(py::handle value, TextColumn& column) {
+  int overflow = 0;
+  const int64_t number = PyLong_AsLongLongAndOverflow(value.ptr(), &overflow);
+  if (overflow != 0 || !PyLong_CheckExact(value.ptr())) {
+    return column.AddWholeNumber(std::string(py::str(value)));
+  }
+  char digits[24];
+  column.AddWholeNumber({digits, std::to_chars(digits, std::end(digits), number).ptr});
+}
+
 void AddObject(py::handle value, TextColumn& column) {
   PyObject* const object = value.ptr();
   if (PyUnicode_Check(object)) {
@@ -126,8 +139,8 @@ void AddObject(py::handle value, TextColumn& column) {
     column.AddText("");
   } else if (PyBool_Check(object)) {
     column.AddWord(object == Py_True ? 1 : 0, {ValueKind::kBoolean});
-  } else if (PyLong_Check(object)) {  // It may have any length.
-    column.AddWholeNumber(std::string(py::str(value)));
+  } else if (PyLong_Check(object)) {
+    AddInteger(value, column);
   } else if (PyFloat_Check(object)) {
     column.AddWord(std::bit_cast<uint64_t>(PyFloat_AsDouble(object)), {ValueKind::kDouble});
   } else if (PyBytes_Check(object) || PyByteArray_Check(object)) {

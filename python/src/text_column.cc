@@ -9,6 +9,7 @@
 #include "data/input/encode/learnt_spelling.h"
 #include "data/input/encode/values.h"
 #include "learn/client/throwing.h"
+#include "serving/predict/given_values.h"
 
 namespace nightjar::python {
 
@@ -41,12 +42,7 @@ void TextColumn::CheckHalves() const { ThrowIfError(CheckHalf(*encoding_)); }
 
 void TextColumn::AddWord(uint64_t word, const FieldType& type) {
   SpellingBuffer buffer;  // NOLINT(*-member-init)
-  const bool is_item =
-      encoding_->type() == Encoding::LIST && encoding_->form() != Encoding::UNNOTED;
-  if (encoding_->type() != Encoding::CATEGORY && !is_item) {
-    return AddText(SpellWord(word, type, buffer));
-  }
-  AddText(ValueOrThrow(SpellAsLearnt(word, type, *encoding_, buffer)));
+  AddText(ValueOrThrow(SpellGivenWord(word, type, *encoding_, buffer)));
 }
 
 void TextColumn::AddWholeNumber(std::string_view digits) {
@@ -60,9 +56,7 @@ void TextColumn::AddDuration(double seconds) {
 }
 
 void TextColumn::AddList(const TextColumn& items, size_t begin, size_t end) {
-  if (encoding_->type() != Encoding::LIST && !encoding_->untyped()) {
-    Refuse("takes one value for each row");
-  }
+  ThrowIfError(CheckTakesLists(*encoding_));
   std::string list;
   for (size_t item = begin; item < end; ++item) AppendPackedItem(WithoutPadding(items[item]), list);
   AddText(list);

@@ -18,6 +18,10 @@ class TextColumn {
     return {text_.data() + starts_[row], starts_[row + 1] - starts_[row]};
   }
 
+  void Reserve(size_t rows) {
+    starts_.reserve(rows + 1);
+    text_.Reserve(rows * sizeof(uint64_t));
+  }
   void AddText(std::string_view text) {
     text.copy(text_.Extend(text.size()), text.size());
     starts_.push_back(text_.size());

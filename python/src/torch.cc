@@ -121,7 +121,8 @@ class PublishedModule {
   void Show(const Rows& rows, ModuleBatch& batch) const {
     for (const KeyedValues& part : batch.Hold(rows)) {
       if (part.matrix == MatrixOfTensor(job().module(), 0)) break;  // The module has those.
-      model_->matrix(part.matrix).Copy(part.keys, std::get<std::span<float>>(part.values));
+      const std::span values = std::get<std::span<float>>(part.values);
+      ThrowIfError(model_->Read([&] { model_->matrix(part.matrix).Copy(part.keys, values); }));
     }
     batch.Score();
   }

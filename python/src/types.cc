@@ -62,7 +62,8 @@ void BindJob(py::module_& module) {
   py::class_<Pace>(module, "Pace")
       .def_readonly("others_parked", &Pace::others_parked)
       .def_readonly("parked", &Pace::parked)
-      .def_readonly("mean_steps", &Pace::mean_steps);
+      .def_readonly("mean_steps", &Pace::mean_steps)
+      .def_readonly("workers", &Pace::workers);
 }
 
 template <typename T>

@@ -17,7 +17,11 @@ pb::JobSpec AsPublished(pb::JobSpec job, uint64_t rows_trained) {
   job.clear_crowded_entries();
   job.clear_entry_crowding();
   if (job.has_series()) {
-    job.mutable_series()->set_rows(job.series().rows() + rows_trained / std::max(job.epochs(), 1U));
+    pb::Series& series = *job.mutable_series();
+    const uint64_t rows = rows_trained / std::max(job.epochs(), 1U);
+    series.set_rows(series.rows() + rows);
+    series.set_squared_rows(series.squared_rows() +
+                            static_cast<double>(rows) * static_cast<double>(rows));
   }
   return job;
 }

@@ -26,6 +26,7 @@ pb::JobShape ShapeOf(const pb::JobSpec& job) {
   pb::JobShape shape;
   shape.set_id(job.id());
   shape.set_workers(job.workers());
+  shape.set_least_workers(job.least_workers());
   shape.set_servers(job.servers());
   shape.set_replicas(job.replicas());
   shape.set_spread_replicas(job.spread_replicas());
@@ -35,6 +36,7 @@ pb::JobShape ShapeOf(const pb::JobSpec& job) {
   shape.set_window_rows(job.window_rows());
   shape.set_seed(job.seed());
   shape.set_rows_in_flight(job.rows_in_flight());
+  shape.set_standing_turns(job.standing_turns());
   shape.set_epochs(job.epochs());
   shape.set_step_rows(job.step_rows());
   shape.set_report_interval_ms(job.report_interval_ms());

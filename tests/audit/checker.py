@@ -6,7 +6,7 @@ import math
 import sys
 from pathlib import Path
 
-from checks import PROMISES, read_cells, stalls, violations
+from checks import PROMISES, lags_behind_joiners, read_cells, stalls, violations
 from history import History, parse_dump, read_records
 
 SHOWN_VIOLATIONS = 3
@@ -16,11 +16,14 @@ def evidence(history: History) -> dict[str, object]:
     """How much each promise was put to the test."""
     attempts, bound = history.attempts, history.job.staleness
     lags = [clock - ticks for _, _, clock, _, _, (ticks, _, _) in read_cells(history)]
+    if history.job.elastic:
+        lags = [lags.max() for _, _, lags in lags_behind_joiners(history)]
     recorded = {(attempt.task, attempt.number) for attempt in attempts}
     shown = {(n, who[0]) for poll in history.polls for n, who in enumerate(poll["task"]) if who[2]}
     return {
         "attempts recorded": len(attempts),
         "attempts without a record": len(shown - recorded),
+        "tasks that joined late": len({attempt.task for attempt in attempts if attempt.missed}),
         "steps sent": sum(len(attempt.sends) for attempt in attempts),
         "steps acknowledged": sum(attempt.saved - attempt.join["step"] for attempt in attempts),
         "half-saved steps found on joining": sum(a.join["half_saved"] for a in attempts),

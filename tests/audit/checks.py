@@ -41,9 +41,10 @@ def successions(history: History):
         yield from ((old, new) for old, new in combinations(attempts, 2) if old.number < new.number)
 
 
-def sums_of_marks(task: int, matrix: int, ticks: int) -> np.ndarray:
+def sums_of_marks(history: History, task: int, matrix: int, ticks: int) -> np.ndarray:
     """Entry n is what n ticks add up to."""
-    return np.concatenate([[0], mark(task, matrix, np.arange(ticks)).cumsum()])
+    clocks = history.first_clock(task, matrix) + np.arange(ticks)
+    return np.concatenate([[0], mark(task, matrix, clocks).cumsum()])
 
 
 def read_cells(history: History):
@@ -87,8 +88,8 @@ def each_update_counts_once(history: History) -> Violations:
     for matrix in range(FIRST_WITNESS, job.matrices):
         table = history.table(matrix, job.workers * job.servers, 3).reshape(job.workers, -1, 3)
         for task in range(job.workers):
-            ticks = clock_at(matrix, steps[task])
-            wanted = [ticks, sums_of_marks(task, matrix, ticks)[-1]]
+            ticks = history.ticks(task, matrix, steps[task])
+            wanted = [ticks, sums_of_marks(history, task, matrix, ticks)[-1]]
             for shard in np.flatnonzero((table[task, :, :2] != wanted).any(axis=1)):
                 found = table[task, shard, :2]
                 yield f"task {task} matrix {matrix} shard {shard} holds {found}, not {wanted}"
@@ -166,7 +167,7 @@ def workers_meet_no_error(history: History) -> Violations:
 
 def reads_are_within_the_bound(history: History) -> Violations:
     for reader, matrix, clock, task, shard, (ticks, _, _) in read_cells(history):
-        if ticks >= clock - history.job.staleness:
+        if ticks >= clock - history.job.staleness or history.job.elastic:
             continue
         # A retired task has no later updates to wait for.
         if history.dump:
@@ -180,11 +181,42 @@ def reads_are_within_the_bound(history: History) -> Violations:
             )
 
 
+def lags_behind_joiners(history: History):
+    """For each read of an elastic job: how many clocks old each task's first unseen update is.
+
+    That includes tasks that joined after the read. An update that never came has no lag.
+    """
+    tasks = range(history.job.workers)
+
+    @cache
+    def first_clocks_and_ticks(matrix: int) -> np.ndarray:
+        firsts = [history.first_clock(task, matrix) for task in tasks]
+        steps = [0 if history.missed(task) is None else history.steps(task, 0) for task in tasks]
+        return np.array([firsts, [history.ticks(task, matrix, steps[task]) for task in tasks]])
+
+    for reader in history.attempts if history.dump else ():
+        for read in reader.all("least"):
+            first, final = first_clocks_and_ticks(read["matrix"])
+            seen = np.zeros(len(tasks), np.int64)
+            seen[: len(read["ticks"])] = read["ticks"]
+            yield reader, read, np.where(seen < final, read["clock"] - first - seen, -1)
+
+
+def reads_are_within_the_bound_of_tasks_that_join(history: History) -> Violations:
+    for reader, read, lags in lags_behind_joiners(history):
+        if lags.max() > history.job.staleness:
+            yield (
+                f"{reader} read matrix {read['matrix']} at clock {read['clock']} without the "
+                f"update of task {lags.argmax()} at clock {read['clock'] - lags.max()}"
+            )
+
+
 def reads_show_only_lasting_updates(history: History) -> Violations:
     @cache
     def lasting(task: int, shard: int, matrix: int) -> list[tuple[int, int]]:
-        authors = history.authors(task, shard)[:: period(matrix)]
-        marks = sums_of_marks(task, matrix, len(authors))
+        first = -(history.missed(task) or 0) % period(matrix)
+        authors = history.authors(task, shard)[first :: period(matrix)]
+        marks = sums_of_marks(history, task, matrix, len(authors))
         return list(zip(marks.tolist(), [0, *authors.cumsum().tolist()], strict=True))
 
     for reader, matrix, _, task, shard, (ticks, *sums) in (
@@ -214,7 +246,7 @@ def status_never_goes_backward(history: History) -> Violations:
             found |= {f"{role} {n}'s attempt": who[0] for n, who in enumerate(poll[role])}
         for task, clocks in enumerate(poll["clocks"]):
             found |= {f"task {task}'s clock {m}": clock for m, clock in enumerate(clocks)}
-        return found
+        return found | {f"task {task}'s end": 1 for task in poll["finished"]}
 
     def compare(earlier: dict[str, int], poll: dict) -> Violations:
         now = numbers(poll)
@@ -240,7 +272,9 @@ def status_shows_only_saved_clocks(history: History) -> Violations:
             shown = poll["task"][task][0]
             limits = [a.join["step"] for a in history.attempts_of[task] if a.number > shown]
             limits += [history.steps(task, 0)] if history.dump else []
-            if limits and any(c > clock_at(m, min(limits)) for m, c in enumerate(clocks)):
+            if not limits or (missed := history.missed(task)) is None:
+                continue
+            if any(c > clock_at(m, missed + min(limits)) for m, c in enumerate(clocks)):
                 yield f"status showed task {task} at {clocks}, but only {min(limits)} steps lasted"
 
 
@@ -262,6 +296,12 @@ def an_attempt_is_one_process(history: History) -> Violations:
                 yield f"{attempt} was pid {attempt.pid}, but status showed {pid}"
 
 
+def a_task_joins_once(history: History) -> Violations:
+    for old, new in successions(history):
+        if old.missed != new.missed:
+            yield f"{old} counted its steps from clock {old.missed}, and {new} from {new.missed}"
+
+
 def stalls(history: History) -> Iterator[tuple[float, int, float]]:
     """(Seconds, task, start) for each time without faults in which a task was not seen to move."""
     for task in range(history.job.workers):
@@ -277,7 +317,9 @@ def stalls(history: History) -> Iterator[tuple[float, int, float]]:
         ends = [poll["t"] for poll in shown if task in poll["finished"]]
         if history.dump and moves and steps == history.steps(task, 0):
             ends.append(moves[-1])
+        born = shown[0]["t"] if shown else history.end
         for begin, end in history.calm:
+            begin = max(begin, born) if history.job.elastic else begin
             end = min(end, history.end, *ends)
             moments = [begin, *(moment for moment in moves if begin < moment < end), end]
             yield from ((after - start, task, start) for start, after in pairwise(moments))
@@ -305,6 +347,7 @@ PROMISES = {
     ],
     "bounded staleness": [
         reads_are_within_the_bound,
+        reads_are_within_the_bound_of_tasks_that_join,
         reads_show_only_lasting_updates,
         reads_show_the_gradients_of_their_steps,
     ],
@@ -312,6 +355,7 @@ PROMISES = {
         status_never_goes_backward,
         status_shows_only_saved_clocks,
         an_attempt_is_one_process,
+        a_task_joins_once,
     ],
     "progress": [tasks_advance_once_faults_stop],
 }

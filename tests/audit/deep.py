@@ -35,7 +35,7 @@ import deep_model
 from checks import stalls, violations
 from drive import strike
 from endings import is_whole
-from faults import FAULTS, LOSE_DATA, NEED_MOUNTS, NEED_NETWORK, PROCESSES
+from faults import FAULTS, LOSE_DATA, NEED_MOUNTS, NEED_NETWORK, PROCESSES, paused
 from harness import BUILD, Lab, Status, wait_until
 from history import by_job
 from lane_logs import LaneTracers, write_borderline, wrong_admissions
@@ -56,7 +56,7 @@ TRACER_RATE = 1e-5
 LAST_FAULT = 0.6  # As a share of the rows. A step there still has 0.4 of the full rate.
 MOST_NETWORK_GAP = 0.1  # In steps at the full rate.
 ROWS_FOR_A_ROUND = 500  # A job trains on while it recovers, for longer on a busy machine.
-WAITS_FOR_A_ROUND = 50  # The same for a job in lanes: each task waits so often at the bound.
+WAITS_FOR_A_ROUND = 100  # The same for a job in lanes: each task waits so often at the bound.
 WRITE_SECONDS = 0.02  # Keeps a struck job from ending before its faults do.
 LONGEST_HOLD = 2
 SPARE_THE_WORKER = [
@@ -66,6 +66,13 @@ SPARE_THE_WORKER = [
 HALVE_STEPS = ["kill-task", "kill-everything"]
 
 Rounds = list[list[str]]
+
+
+def tracer_options(data: Path, epochs: int, threads: int) -> dict:
+    """For the log of a LaneTracers."""
+    options = {"data": data, "weight": "weight", "max_damaged": 0.1, "min_count": 1}
+    options |= {"epochs": epochs, "eval": data / "0.csv", "threads": threads}
+    return options | {"learning_rate": TRACER_RATE / 1000, "l2": 1e6}
 
 
 def halve_step(rig: Cluster, draw: Random):
@@ -112,11 +119,25 @@ def suspend(rig: "DeepJobs", draw: Random):
     rig.wait(lambda status: status["job"] == job)
 
 
+def kill_command(rig: Cluster, draw: Random):
+    rig.job.process.kill()
+    yield "train"
+    rig.submit()
+
+
+def pause_command(rig: Cluster, draw: Random):
+    yield from paused(rig, "train", rig.job.process.pid)
+
+
 DEEP_FAULTS = FAULTS | {"halve-step": halve_step, "old-files": old_files, "suspend": suspend}
+DEEP_FAULTS |= {"kill-command": kill_command, "pause-command": pause_command}
 
 
 class DeepJobs(Cluster):
     """On agents, unless `shape` has no machines."""
+
+    elastic = False
+    staleness: int | None = None  # Of every job in lanes.
 
     def __init__(
         self, lab: Lab, shape: Shape, names: list[str], rounds: int, step_rows: int
@@ -131,7 +152,8 @@ class DeepJobs(Cluster):
             lab.env["NIGHTJAR_BAD_DISK"] = str(lab.folder)
 
     def submit(self) -> None:
-        self.job = self.lab.train(**self.options)
+        least = "1.." if self.elastic else ""
+        self.job = self.lab.train(**self.options | {"workers": f"{least}{self.options['workers']}"})
 
     def pace(self, seconds: float) -> None:
         for folder in self.requests:
@@ -168,7 +190,7 @@ class DeepJobs(Cluster):
     def struck(self, rounds: Rounds, draw: Random, rows: int, **options) -> Iterator[None]:
         """Yields a job that is whole after these faults. Lets it end, and checks its statuses."""
         self.jobs += 1
-        self.options = NETWORK | options | {"out": f"model-{self.jobs}", "report_interval_ms": 200}
+        self.options = NETWORK | {"out": f"model-{self.jobs}", "report_interval_ms": 200} | options
         if self.machines:
             self.options |= self.etcd.options | {"agents": len(self.machines)}
         self.pace(WRITE_SECONDS if rounds else 0)
@@ -256,6 +278,7 @@ class DeepJobs(Cluster):
 
     def in_lanes(self, workers: int, staleness: int) -> tuple[int, dict]:
         """Enough rows for the planned rounds and three more, and the job's options."""
+        staleness = self.staleness or staleness
         steps = (self.rounds + 3) * WAITS_FOR_A_ROUND * workers * (staleness + 1)
         options = CSV | {"workers": workers, "staleness": staleness, "span_steps": 6}
         return steps * self.step_rows, options | {"step_rows": self.step_rows}
@@ -265,18 +288,16 @@ class DeepJobs(Cluster):
         epochs, threads = draw.choice([1, 2]), draw.choice([2, 1])
         log = LaneTracers(rows // epochs, epochs, draw.getrandbits(32))
         log.write(data := self.lab.folder / f"lanes-{self.jobs}")
-        options |= {"data": data, "weight": "weight", "max_damaged": 0.1, "min_count": 1}
-        options |= {"epochs": epochs, "eval": data / "0.csv", "threads": threads}
-        options |= {"learning_rate": TRACER_RATE / 1000, "l2": 1e6}
+        options |= tracer_options(data, epochs, threads)
         rounds = [["suspend"], *self.plan(draw, FAULTS, ["halve-step", *HALVE_STEPS])]
         with self.struck(rounds, draw, rows, **options):
             self.strike_until_logged("rows for the slow lane", ["halve-step"], draw)
         report = self.job.finish()
-        unit = report["model"]["job"]["series"]["weight_unit"]
         model = deep_model.read_model(self.job.out)
-        print(f"{log.rows} rows, {epochs} epochs, {threads} threads")
+        turns = report["time_spent"]["workers"].get("awaiting_turn", 0)
+        print(f"{log.rows} rows, {epochs} epochs, {threads} threads, {turns} s awaiting turns")
         print(f"{self.times_logged('rows for the slow lane')} resumptions inside a span so far")
-        assert not (found := [*log.wrong_totals(report), *log.wrong_rows(model, unit)]), found
+        assert not (found := list(log.wrong_results(report, model))), found
 
     def borderline(self, draw: Random) -> tuple[int, dict, np.ndarray]:
         """A job's rows and options, and the rows' keys."""
@@ -360,6 +381,8 @@ def main() -> None:
         default=LANE_STEP_ROWS,
         help="in lanes (96). From 512, threads share a step, and pairs take the slow lane",
     )
+    parser.add_argument("--staleness", type=int, help="in lanes. From 3, a long job's turns stand")
+    parser.add_argument("--elastic", action="store_true", help="all tasks but the first join")
     add_folder_option(parser)
     options = parser.parse_args()
     if (NEED_MOUNTS | NEED_NETWORK) & set(options.faults):
@@ -374,6 +397,7 @@ def main() -> None:
     with laboratory(options.folder) as lab:
         shape = Shape() if local else on_agents
         jobs = DeepJobs(lab, shape, options.faults, options.rounds, options.step_rows)
+        jobs.elastic, jobs.staleness = options.elastic, options.staleness
         try:
             for seed, check in enumerate(options.checks, options.seed):
                 print(f"Seed {seed}: {check}", flush=True)

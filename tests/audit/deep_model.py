@@ -3,13 +3,15 @@
 import json
 import struct
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
 from tracers import COLUMNS, U64, mix
 
 WEIGHTS, SQUARES, COUNTS = 0, 3, 4  # Planes.
+REMOVED = 128  # Added to a plane, for the keys that a delta removes from it.
+PLAIN, GAPS = 0, 1  # Codings of keys. The third packs the distances of their positions.
 EMBEDDINGS, FIRST_DENSE_LAYER = 0, 2  # Matrices.
 BAND_ROWS = 64  # These lie on one shard.
 # Of a row's gradient, over the median one. Twice the least is well above the most.
@@ -33,38 +35,86 @@ def read_values(data: bytes, count: int, plane: int, spec: dict) -> np.ndarray:
     return np.frombuffer(data, "<f4").reshape(count, -1)
 
 
-def read_blocks(file: Path, layout: dict, job: dict, shard: int, model: Model) -> None:
-    data, at = file.read_bytes(), 16
+def key_at(positions: np.ndarray) -> np.ndarray:
+    def over(factor: int) -> np.uint64:
+        return U64(pow(factor, -1, 2**64))
+
+    x = (positions << U64(14)) * over(0x9E3779B97F4A7C15) + (positions >> U64(50))
+    for shift, factor in (31, 0x94D049BB133111EB), (27, 0xBF58476D1CE4E5B9), (30, 1):
+        x = (x ^ x >> U64(shift) ^ x >> U64(2 * shift)) * over(factor)
+    return x
+
+
+def read_keys(data: bytes, coding: int, count: int, first: int) -> list[int]:
+    if coding == PLAIN:
+        return np.frombuffer(data, "<u8").tolist()
+    if coding == GAPS:
+        gaps = np.frombuffer(data, np.uint8).astype(int)
+        return [first + int(end) - 1 for end in np.cumsum(gaps + (gaps < 255))[gaps < 255]]
+    zeros, width = struct.unpack_from("<II", data)
+    bits = np.unpackbits(np.frombuffer(data, np.uint8, offset=8), bitorder="little")
+    worth = U64(1) << np.arange(zeros, zeros + width, dtype=U64)
+    distances = bits[: (count - 1) * width].reshape(-1, width) @ worth
+    rest, slot = divmod(int(mix(np.array([first], U64))[0]), 2**14)
+    start = slot << 50 | rest * 0x9E3779B97F4A7C15 % 2**50
+    return key_at(np.cumsum(np.insert(distances, 0, U64(start)))).tolist()
+
+
+def read_blocks(data: bytes, layout: dict, matrices: list, shard: int, shards: int) -> Model:
+    model: Model = {}
+    at = 16
     while at < len(data) - int(layout["directory_bytes"]):
         head = struct.unpack_from("<HBBIIIQ", data, at)
-        matrix, plane, has_gaps, count, key_bytes, value_bytes, first = head
-        if has_gaps:
-            gaps = np.frombuffer(data, np.uint8, key_bytes, at + 24).astype(int)
-            keys = [first + int(end) - 1 for end in np.cumsum(gaps + (gaps < 255))[gaps < 255]]
-        else:
-            keys = np.frombuffer(data, "<u8", count, at + 24).tolist()
-        if int(job["matrices"][matrix]["rows"]):
-            spec = job["matrices"][matrix]
-            band, turn = 1 << spec["band_bits"], (shard - spec["first_shard"]) % job["servers"]
-            keys = [(key // band * job["servers"] + turn) * band + key % band for key in keys]
+        matrix, plane, coding, count, key_bytes, value_bytes, first = head
+        keys = read_keys(data[at + 24 : at + 24 + key_bytes], coding, count, first)
+        spec = matrices[matrix]
+        if int(spec["rows"]):
+            band, turn = 1 << spec["band_bits"], (shard - spec["first_shard"]) % shards
+            keys = [(key // band * shards + turn) * band + key % band for key in keys]
         at += 24 + -(-key_bytes // 8) * 8
-        values = read_values(data[at : at + value_bytes], count, plane, job["matrices"][matrix])
+        stored = data[at : at + value_bytes]
+        values = read_values(stored, count, plane, spec) if stored else np.empty((count, 0))
         at += -(-value_bytes // 8) * 8
-        rows = model.setdefault((plane, matrix), {})
-        if plane == COUNTS:  # Its keys are not ids, and may repeat.
-            keys = list(range(len(rows), len(rows) + count))
-        assert rows.keys().isdisjoint(keys), f"{file.name} repeats a key"
-        rows.update(zip(keys, values, strict=True))
+        add_rows(model, (plane, matrix), dict(zip(keys, values, strict=True)))
+    return model
+
+
+def add_rows(model: Model, name: tuple[int, int], rows: Rows) -> None:
+    assert model.setdefault(name, {}).keys().isdisjoint(rows), f"{name} repeats a key"
+    model[name] |= rows
+
+
+def shards_of(keys: np.ndarray, spec: dict, shards: int) -> np.ndarray:
+    if int(spec["rows"]):
+        return ((keys >> U64(spec["band_bits"])) + U64(spec["first_shard"])) % U64(shards)
+    return mix(keys) % U64(2**14) * U64(shards) >> U64(14)
+
+
+def read_version(described: dict, read: Callable[[str], bytes]) -> Model:
+    """`described` is a report's `model`, and `read` gives a file of its folder."""
+    matrices = described["job"]["matrices"]
+    model: Model = {}
+    for layer in *reversed(described.get("bases", [])), described:
+        base, model, parts = model, {}, layer["parts"]
+        for part in parts:
+            for ending, layout in (".weights", "layout"), (".state", "state_layout"):
+                data = read(part["name"] + ending)
+                blocks = read_blocks(data, part[layout], matrices, part["shard"], len(parts))
+                for name, rows in blocks.items():
+                    add_rows(model, name, rows)
+        for (plane, matrix), old in base.items():
+            gone = model.pop((REMOVED + plane, matrix), {})
+            assert gone.keys() <= old.keys(), "a delta removes a key that its base lacks"
+            homes = shards_of(np.fromiter(old, U64), matrices[matrix], len(parts))
+            for (key, row), home in zip(old.items(), homes.tolist(), strict=True):
+                if matrix in parts[home].get("delta_matrices", []) and key not in gone:
+                    model.setdefault((plane, matrix), {}).setdefault(key, row)
+    return model
 
 
 def read_model(folder: Path) -> Model:
     described = json.loads((folder / "report.json").read_text())["model"]
-    model: Model = {}
-    for part in described["parts"]:
-        for ending, layout in (".weights", "layout"), (".state", "state_layout"):
-            file = folder / (part["name"] + ending)
-            read_blocks(file, part[layout], described["job"], part["shard"], model)
-    return model
+    return read_version(described, lambda name: (folder / name).read_bytes())
 
 
 def spell(ids: np.ndarray) -> np.ndarray:

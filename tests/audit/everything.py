@@ -31,7 +31,10 @@ SEEDED = {
     "endings": "endings.py",
     "deep": "deep.py bits warm redone crowd lanes admitted",
     "deep-replicas": "deep.py replicas",
+    "sharing": "sharing.py --rounds 20",
     "guarded": "drive.py --guarded --faults machines delegates kill-master kill-everything",
+    "served": "served.py",
+    "served-web": "served.py --storage web",
 }
 SEEDS_APART = 100  # Hail takes a seed for each job.
 SIMULATOR_SEEDS = 5000

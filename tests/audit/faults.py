@@ -249,7 +249,7 @@ def partitioned(rig: Cluster, what: str, rules: set[tuple[int, str]]):
 
 def partition(directions: list[str], rig: Cluster, draw: Random):
     """Cuts some machines off from the others, and at times from etcd."""
-    inside = draw.sample(range(len(rig.machines)), draw.choice([1, 1, 2]))
+    inside = [machine.index for machine in draw.sample(rig.machines, draw.choice([1, 1, 2]))]
     others = [a for index, a in enumerate(rig.network.addresses) if index not in inside]
     others += draw.choice([[], [HUB]])
     rules = {(m, f"{way} {other}") for m in inside for other in others for way in directions}
@@ -257,7 +257,7 @@ def partition(directions: list[str], rig: Cluster, draw: Random):
 
 
 def cut_link(rig: Cluster, draw: Random):
-    one, other = draw.sample(range(len(rig.machines)), 2)
+    one, other = (machine.index for machine in draw.sample(rig.machines, 2))
     rules = {(one, f"{way} {rig.network.addresses[other]}") for way in ("saddr", "daddr")}
     yield from partitioned(rig, f"machines {one} and {other}", rules)
 

@@ -12,7 +12,7 @@ from types import SimpleNamespace
 
 import numpy as np
 from record import Event, read_events
-from workload import AUTHORS, BULK
+from workload import AUTHORS, BULK, FIRST_WITNESS, clock_at
 
 Dump = dict[int, np.ndarray]  # For each matrix, lines of a key and its values.
 
@@ -31,6 +31,8 @@ class Attempt:
         self.pid = self.events[0]["pid"]
         self.join = self.events[1]
         self.task, self.number = self.join["task"], self.join["attempt"]
+        # The steps that others had taken when the task joined the job.
+        self.missed = self.join["clocks"][FIRST_WITNESS] - self.join["step"]
         self.sends = {send["step"]: send for send in self.all("send")}
         # Joining tells an attempt that every shard holds the steps before its first.
         self.saved = max([self.join["step"], *(saved["steps"] for saved in self.all("saved"))])
@@ -49,6 +51,7 @@ class History:
     calm: list[tuple[float, float]] = field(default_factory=list)  # Times without a fault.
     skew: float = 0.2  # Seconds by which the machines' clocks may differ.
     workers: int | None = None  # For a built-in trainer, whose workers keep no record.
+    elastic: bool = False  # Likewise: whether tasks may join.
 
     def __post_init__(self) -> None:
         events = [event for record in self.records for event in record]
@@ -61,10 +64,22 @@ class History:
             raise ValueError("there is no worker's record")
         job = self.attempts[0].join["job"] if self.attempts else {"workers": self.workers}
         absent = {"gradients": False, "sparse": False, "servers": 0, "staleness": 0}
-        self.job = SimpleNamespace(**absent | job)
+        self.job = SimpleNamespace(**absent | {"elastic": not self.attempts and self.elastic} | job)
         self.attempts_of: dict[int, list[Attempt]] = defaultdict(list)
         for attempt in self.attempts:
             self.attempts_of[attempt.task].append(attempt)
+
+    def missed(self, task: int) -> int | None:
+        """None if the task may have joined late, and left no record."""
+        attempts = self.attempts_of[task]
+        return attempts[0].missed if attempts else None if self.job.elastic else 0
+
+    def first_clock(self, task: int, matrix: int) -> int:
+        return clock_at(matrix, self.missed(task) or 0)
+
+    def ticks(self, task: int, matrix: int, steps: int) -> int:
+        """How often the task's first steps ticked the matrix."""
+        return clock_at(matrix, (self.missed(task) or 0) + steps) - self.first_clock(task, matrix)
 
     def table(self, matrix: int, size: int, width: int) -> np.ndarray:
         """The exported matrix, with the zeros that a dump leaves out."""

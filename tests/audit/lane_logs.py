@@ -69,6 +69,10 @@ class LaneTracers:
             if report[name] != total:
                 yield f"{name} is {report[name]}, not {total}"
 
+    def wrong_results(self, report: dict, model: Model) -> Iterator[str]:
+        yield from self.wrong_totals(report)
+        yield from self.wrong_rows(model, report["model"]["job"]["series"]["weight_unit"])
+
     def wrong_rows(self, model: Model, weight_unit: float) -> Iterator[str]:
         if found := list(wrong_ids(model, self.keys)):
             yield from found

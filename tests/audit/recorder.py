@@ -3,6 +3,7 @@
 
 Once the file RECORDS/hurry exists, it reads the rest of the input in large steps.
 While RECORDS/hold exists, task 0 takes no step, so that all others come to wait at the bound.
+With `--param records=FOLDER`, the job names its own folder below RECORDS.
 On SIGUSR1 it commits a step too large for the sockets' buffers, and stops itself in mid-push.
 """
 
@@ -48,6 +49,9 @@ class Recorder:
         self.options = options
         self.task = task = nightjar.join()
         self.job = job = task.job
+        options.records /= job.params.get("records", "")
+        self.tasks = job.matrices[FIRST_WITNESS].rows // job.servers  # That may ever join.
+        self.elastic = self.tasks > job.workers
         self.record = Record(options.records, f"task-{task.id}.{task.attempt}", options.sync)
         self.random = np.random.default_rng([job.seed, task.id, task.attempt])
         self.shards = np.arange(job.servers)
@@ -56,7 +60,9 @@ class Recorder:
         signal.signal(signal.SIGUSR1, lambda *_: setattr(self, "stop_in_next_push", True))
 
         witnesses = range(FIRST_WITNESS, len(job.matrices))
-        self.watched = self.random.permutation(job.workers)[: options.watch]
+        self.watched = self.random.permutation(self.tasks)[: options.watch]
+        if self.elastic:
+            self.watched = np.arange(self.tasks)
         self.own_cells = {m: task.route(m, self.cells([task.id])) for m in witnesses}
         self.watched_cells = {m: task.route(m, self.cells(self.watched)) for m in witnesses}
         self.sparse = job.matrices[BULK].width > 1
@@ -90,9 +96,10 @@ class Recorder:
         half_saved = 0
         while task.redo(task.step + half_saved):
             half_saved += 1
-        shape = {"workers": job.workers, "servers": job.servers, "staleness": job.staleness}
+        shape = {"workers": self.tasks, "servers": job.servers, "staleness": job.staleness}
         shape |= {"matrices": len(job.matrices), "rows": job.matrices[ROWS].rows}
         shape |= {"weights": job.matrices[BULK].rows, "sparse": self.sparse}
+        shape |= {"elastic": self.elastic}
         self.record.add(
             "join",
             task=task.id,
@@ -128,7 +135,8 @@ class Recorder:
 
     def take_step(self, rows: np.ndarray, summary: nightjar.StepSummary) -> None:
         task, step = self.task, self.task.step
-        ticked = [matrix for matrix in self.own_cells if step % period(matrix) == 0]
+        # The first witness ticks in every step, so its clock includes those before the task joined.
+        ticked = [m for m in self.own_cells if task.clocks[FIRST_WITNESS] % period(m) == 0]
         ahead = int(self.random.random() < 0.7)  # Otherwise the read travels alone, first.
         clocks = task.clocks
         read_clocks = {matrix: clocks[matrix] + ahead for matrix in ticked}
@@ -162,7 +170,7 @@ class Recorder:
 
         task.push(task.route(ROWS, rows), np.ones_like(rows))
         self.push_bulk()
-        author = (task.attempt - 1) * self.job.workers + task.id
+        author = (task.attempt - 1) * self.tasks + task.id
         push_to_every_shard(task.route(AUTHORS, self.cells([author])), 1, task.step)
         for matrix, clock in clocks.items():
             own_mark = mark(task.id, matrix, clock)
@@ -185,7 +193,8 @@ class Recorder:
 
     def note_read(self, clocks: dict[int, int], results: list[np.ndarray]) -> None:
         """Whole reads would be too large to keep. Of each matrix it keeps the stalest cell, one
-        cell of every task beyond the bound (a retired task may be), and one cell at random."""
+        cell of every task beyond the bound (a retired task may be), and one cell at random.
+        A task that joined late always seems beyond the bound, so then each task's least is kept."""
         if self.gradients:
             weights, steps = results.pop()[:, 0] / WEIGHT_UNIT, results[0][:, 0]
             worst = np.abs(weights - steps).argmax()
@@ -196,6 +205,10 @@ class Recorder:
             stalest = ticks.argmin(axis=1) + np.arange(len(self.watched)) * self.job.servers
             chosen = {*stalest[ticks.min(axis=1) < clock - self.job.staleness].tolist()}
             chosen |= {int(ticks.argmin()), int(self.random.integers(ticks.size))}
+            if self.elastic:
+                least = np.trim_zeros(ticks.min(axis=1), "b").tolist()
+                self.record.add("least", matrix=matrix, clock=clock, ticks=least)
+                chosen = {int(self.random.integers(max(1, len(least)) * self.job.servers))}
             for index in chosen:
                 owner, shard = divmod(index, self.job.servers)
                 kept.append(

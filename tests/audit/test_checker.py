@@ -57,6 +57,7 @@ def read(clock, task, shard, authors):
 
 def worker(task, attempt, steps, half_saved=0):
     join = {"task": task, "attempt": attempt, "step": steps[0], "half_saved": half_saved}
+    join["clocks"] = [clock_at(matrix, steps[0]) for matrix in MATRICES]
     events = [{"is": "open", "t": 0, "pid": task * 10 + attempt}]
     events.append({"is": "join", "t": steps[0], "job": JOB} | join)
     for step in steps:
@@ -122,6 +123,23 @@ def with_sparse_rows(run, steps):
     run.dump[BULK] = np.array([[key, *rows[keys == key].sum(axis=0)] for key in np.unique(keys)])
 
 
+def with_late_task(run, reader, clock, ticks):
+    """Task 1 joined at clock 2. The reader saw so many updates of each task."""
+    run.first[1]["job"] = JOB | {"elastic": True}
+    run.other[1]["clocks"] = [clock_at(matrix, 2) for matrix in MATRICES]
+
+    def marks(matrix, count):
+        return sum(mark(1, matrix, clock_at(matrix, 2) + tick) for tick in range(count))
+
+    for matrix in MATRICES[FIRST_WITNESS:]:
+        for line in run.dump[matrix][JOB["servers"] :]:  # Task 1's cells.
+            line[2] = marks(matrix, line[1])
+    for event in run.first + run.second:
+        for seen in event.get("cells", []):
+            seen[5] = marks(FIRST_WITNESS, seen[4])
+    reader.append({"is": "least", "t": 5, "matrix": FIRST_WITNESS, "clock": clock, "ticks": ticks})
+
+
 def delay_everything_after_step_4(run):
     for event in run.second + run.other + run.polls:
         if event["t"] > 4.5:
@@ -177,6 +195,11 @@ DOCTORS = {
         lambda run: run.other.append(read(4, 0, 0, [1, 1])),
         lambda run: (run.other.append(read(4, 0, 0, [1, 1])), setattr(run, "dump", None)),
     ],
+    "reads_are_within_the_bound_of_tasks_that_join": [
+        lambda run: with_late_task(run, run.second, 4, [4]),  # It joined below this read's needs.
+        lambda run: with_late_task(run, run.second, 5, [5, 1]),
+        lambda run: with_late_task(run, run.other, 2, []),  # Its own first read.
+    ],
     "reads_show_only_lasting_updates": [
         lambda run: run.other.append(read(4, 0, 1, [1, 1, 1, 1])),
         lambda run: run.other.append(read(6, 0, 1, [1, 1, 1, 2, 2, 2, 2])),
@@ -189,6 +212,7 @@ DOCTORS = {
         lambda run: run.polls[5].update(task=poll(3)["task"]),
         lambda run: run.polls[2].update(master=[[2, "a", 93]]),
         lambda run: run.polls[2].update(server=[[2, "a", 93], [1, "b", 92]]),
+        lambda run: run.polls[5].update(finished=[1]),
         stale_answer_at_another_poller,
     ],
     "status_shows_only_saved_clocks": [lambda run: run.polls[3].update(clocks=poll(4)["clocks"])],
@@ -197,6 +221,7 @@ DOCTORS = {
         lambda run: run.extra.extend(worker(1, 1, range(1))),
         lambda run: run.other[0].update(pid=77),
     ],
+    "a_task_joins_once": [lambda run: run.second[1].update(clocks=[9] * len(MATRICES))],
     "tasks_advance_once_faults_stop": [delay_everything_after_step_4],
 }
 
@@ -232,6 +257,13 @@ def test_what_is_allowed_passes(run):
     with_gradients(run, 0)
     delay_everything_after_step_4(run)
     run.calm = [(20, math.inf)]
+    assert violations(history_of(run)) == {}
+
+
+def test_an_honest_late_task_passes(run):
+    with_late_task(run, run.second, 3, [2])
+    with_late_task(run, run.second, 5, [4, 2])
+    with_late_task(run, run.other, 8, [6, 5])  # Task 0 has retired.
     assert violations(history_of(run)) == {}
 
 

@@ -10,6 +10,8 @@ put a row of its own on every shard.
     witness-N  For each (task, shard): how many ticks, the sum of their marks, and the sum of the
                attempts that sent them. It ticks in every step, every second, or every third.
 
+A job with a range of workers has these rows for every task that may ever join.
+
 With `gradients`, bulk is a logistic matrix instead and gets bfloat16 pushes, which primaries merge
 and backups defer. Its rate is so high that AdaGrad divides by beta alone, wherever windows close.
 So each push adds exactly WEIGHT_UNIT. Its first keys count each (task, shard)'s steps.
@@ -89,7 +91,7 @@ def write_input(folder: Path, rows: int, workers: int) -> None:
 
 
 def job_file(
-    rows: int, workers: int, servers: int, matrices: int, step_rows: int, bulk: str | None
+    rows: int, workers: int, servers: int, matrices: int, step_rows: int, bulk: str | None = None
 ) -> str:
     cells = workers * servers
     most_attempts = min(1000, max(8, 500_000 // cells))

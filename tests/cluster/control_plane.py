@@ -103,7 +103,7 @@ class Pod:
                 yield item["path"], base64.b64decode(data[item["key"]])
 
     def _local(self, words):
-        mounted = "|".join(self._mounts)
+        mounted = "|".join(self._mounts) or "(?!)"
         return [re.sub(f"(^|=)({mounted})", rf"\1{self._root}\2", word) for word in words]
 
     def _value(self, variable):
@@ -116,7 +116,8 @@ class Pod:
         words = self._local(self._container["command"] + self._container["args"])
         words = [word.replace("$(POD_IP)", "127.0.0.1") for word in words]
         words = [word for word in words if not word.startswith("--ports=")]
-        env = [f"{v['name']}={self._value(v)}" for v in self._container["env"]]
+        words = [re.sub(r"^--listen=0.0.0.0:\d+", "--listen=127.0.0.1:0", word) for word in words]
+        env = [f"{v['name']}={self._value(v)}" for v in self._container.get("env", [])]
         self.process = self._kubernetes.lab.start("env", *env, *words)
 
     def passes(self, probe):

@@ -40,20 +40,31 @@ def wait_until(probe: Callable[[], T | None], what: str, patience: float = PATIE
 _port_claims: list[socket.socket] = []
 
 
-def free_ports(count: int) -> list[int]:
-    """Below the kernel's ephemeral range, where another test's sockets would soon take them.
+def _claim_port(port: int) -> bool:
+    """A port is unbound until its server starts, and while a fault keeps that down. So it is also
+    claimed, by an abstract socket's name, until this process ends."""
+    with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        _port_claims.append(socket.socket(socket.AF_UNIX))
+        _port_claims[-1].bind(f"\0nightjar-test-port-{port}")
+        return True
+    return False
 
-    A port is unbound until its server starts, and while a fault keeps that down. So each is also
-    claimed, by an abstract socket's name, until this process ends.
-    """
+
+def free_ports(count: int) -> list[int]:
+    """Below the kernel's ephemeral range, where another test's sockets would soon take them."""
     ports: list[int] = []
     while len(ports) < count:
-        port = random.SystemRandom().randrange(20_000, 32_000)
-        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            _port_claims.append(socket.socket(socket.AF_UNIX))
-            _port_claims[-1].bind(f"\0nightjar-test-port-{port}")
+        if _claim_port(port := random.SystemRandom().randrange(20_000, 32_000)):
             ports.append(port)
     return ports
+
+
+def free_range(count: int) -> tuple[int, int]:
+    """The first and last of adjacent ports, between the pages' usual ones and `free_ports`."""
+    for first in range(19_000, 20_000 - count, 10):
+        if all(map(_claim_port, range(first, first + count))):
+            return first, first + count - 1
+    raise AssertionError("no free ports")
 
 
 def flags(**options: object) -> list[str]:
@@ -89,6 +100,7 @@ class Lab:
         self.folder = folder
         self._tag = uuid.uuid4().hex
         self._started: list[Process] = []
+        self.trainings: list[Process] = []  # A failure's summary quotes the last ones.
         self.env = {name: value for name, value in os.environ.items() if name[:4] != "AWS_"} | {
             # No test may find this machine's own AWS credentials, or ask its cloud for any.
             "AWS_EC2_METADATA_DISABLED": "true",
@@ -125,6 +137,7 @@ class Lab:
             options.setdefault("state", self.folder / "state")
         cut = words.index("--") if "--" in words else len(words)
         process = self.start(NIGHTJAR, command, *words[:cut], *flags(**options), *words[cut:])
+        self.trainings.append(process)
         return Job(self, process, options)
 
     def agent(self, store: str, name: str, *program: object, **options: object) -> "Process":

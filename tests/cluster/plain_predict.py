@@ -28,18 +28,27 @@ def feature(name, cuts, field):
     return mix(text(0, name.encode()) ^ (bucket | bisect.bisect(cuts, float(field)) << 13))
 
 
-model, weights = json.loads(Path(sys.argv[1], "report.json").read_text())["model"], {}
-for part in model["parts"]:
+model, stored = json.loads(Path(sys.argv[1], "report.json").read_text())["model"], {}
+layers = [*reversed(model.get("bases", [])), model]
+for part in (part for layer in layers for part in layer["parts"]):
     data, at = Path(sys.argv[1], part["name"] + ".weights").read_bytes(), 16
+    older = stored.get(part["shard"], {})
+    own = stored[part["shard"]] = {m: older.get(m, {}) for m in part.get("delta_matrices", [])}
     while at < len(data):
-        matrix, _, gaps, count, size, _, first = struct.unpack_from("<HBBIIIQ", data, at)
+        matrix, removes, gaps, count, size, length, first = struct.unpack_from("<HBBIIIQ", data, at)
         rows = struct.unpack_from(f"<{size}B" if gaps else f"<{count}Q", data, at + 24)
         ends = zip(rows, accumulate(gap + (gap < 255) for gap in rows), strict=True)
         rows = [first + end - 1 for gap, end in ends if gap < 255] if gaps else rows
         at += 24 + (size + 7) // 8 * 8
-        for row, value in zip(rows, struct.unpack_from(f"<{count}f", data, at), strict=True):
-            weights[matrix, row * len(model["parts"]) + part["shard"]] = value
-        at += (4 * count + 7) // 8 * 8
+        values = [0] * count if removes else struct.unpack_from(f"<{count}f", data, at)
+        own.setdefault(matrix, {}).update(zip(rows, values, strict=True))
+        at += (length + 7) // 8 * 8
+weights = {
+    (matrix, row * len(model["parts"]) + shard): value
+    for shard in range(len(model["parts"]))
+    for matrix, rows in stored[shard].items()
+    for row, value in rows.items()
+}
 
 averages = model["job"].get("averages", {}).get("columns")
 overlaps = model["job"].get("averages", {}).get("overlaps", [])

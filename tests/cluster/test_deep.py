@@ -91,11 +91,13 @@ def test_it_learns_what_pairs_cannot_and_every_interface_scores_it_alike(lab, ne
         return
     model = nightjar.load(lab.folder / "model")
     values = model.predict({name: [row[name] for row in rows] for name in COLUMNS})
-    assert np.allclose(values, printed, atol=1e-6)
-    assert model.predict({name: [rows[77][name]] for name in COLUMNS})[0] == values[77]
+    assert np.array_equal(values, printed.astype(np.float32))
+    for count in (1, 2, 7, 129):
+        some = {name: [row[name] for row in rows[77 : 77 + count]] for name in COLUMNS}
+        assert np.array_equal(model.predict(some), values[77 : 77 + count])
     library = Library(lab.folder / "model", COLUMNS)
     in_c = library.score([[row[name] for name in COLUMNS] for row in rows])
-    assert np.allclose(in_c, printed, atol=1e-6)
+    assert np.array_equal(in_c, values)
     with pytest.raises(Exception, match="cannot be explained"):
         model.explain(rows[0])
 

@@ -1,4 +1,4 @@
-"""The Helm chart and the systemd unit."""
+"""The Helm chart and the systemd units."""
 
 import datetime
 import json
@@ -7,13 +7,25 @@ import shlex
 import shutil
 import signal
 import subprocess
+from string import Template
 
 import pytest
 from control_plane import Kubernetes
 from guarded_etcd import GuardedEtcd
 from harness import NIGHTJAR, ROOT, SANITIZED, Job, flags, parent_of, wait_until
+from test_serve import PLAIN, Service, texts
+from test_serving import predict, train, write_log
 
 CHART = ROOT / "deploy/helm/nightjar"
+
+
+def publish_clicks(lab):
+    """Trains the model `clicks`. Gives a request's inputs, and their scores."""
+    rows = write_log(lab.folder / "night", 500, 1)
+    train(lab, data="night", **PLAIN)
+    scores = predict(lab, "night").tolist()
+    (lab.folder / "model").rename(lab.folder / "clicks")
+    return texts(rows), scores
 
 
 @pytest.mark.skipif(SANITIZED or not shutil.which("kube-apiserver"), reason="needs Kubernetes")
@@ -43,6 +55,7 @@ def test_the_charts_pods_train_a_night_through_an_eviction(lab, etcd, counted):
         "agents": {"count": 4, "cores": 2, "drainSeconds": 1000, "allowCode": True},
         "nightly": {"job": job_file, "data": f"{lab.folder}/logs %F"},
         "metrics": {"models": [options["out"]]},
+        "serve": {"models": {"clicks": str(lab.folder / "clicks")}},
     }
     (lab.folder / "values.json").write_text(json.dumps(values))
     cluster.run("helm", "lint", "--strict", CHART, "-f", "values.json")
@@ -51,6 +64,16 @@ def test_the_charts_pods_train_a_night_through_an_eviction(lab, etcd, counted):
     cluster.run("helm", "upgrade", "ads", CHART, "-f", "values.json")
     assert cluster.get("secret", "ads")["data"] == secret
     assert cluster.pods("metrics", 1)
+
+    inputs, scores = publish_clicks(lab)
+    scorer = cluster.pods("serve-clicks", 2)[0]
+    scorer.start()
+    service, described = Service(scorer.process), cluster.get("pod", scorer.name)
+    assert service.infer(inputs) == (1, scores)
+    for probe in "startupProbe", "livenessProbe", "readinessProbe":
+        assert service.call(described["spec"]["containers"][0][probe]["httpGet"]["path"])[0] == 200
+    selector = cluster.get("service", "ads-serve-clicks")["spec"]["selector"]
+    assert selector.items() <= described["metadata"]["labels"].items()
 
     agents = cluster.pods("agent", 4)
     assert len(cluster.get("persistentvolumeclaims")["items"]) == 4
@@ -96,17 +119,27 @@ def test_the_chart_allows_code_and_an_open_store_only_if_asked():
     assert allowed("store.allowOpen=true") == ["--allow-open-store"]
 
 
-def test_the_unit_is_valid_and_its_command_starts_an_agent(lab, etcd):
-    text = (ROOT / "deploy/nightjar-agent.service").read_text()
+def verified_command(lab, name):
+    text = (ROOT / "deploy" / name).read_text()
     text = text.replace("/usr/bin/nightjar", str(NIGHTJAR))
     for folder in "/var/lib/nightjar", "/etc/nightjar":
         text = text.replace(folder, str(lab.folder))
-    unit = lab.folder / "nightjar-agent.service"
+    unit = lab.folder / name.replace("@", "@clicks")
     unit.write_text(text)
     done = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert done.returncode == 0 and unit.name not in done.stderr, done.stderr
+    return text.replace("\\\n", "").partition("ExecStart=")[2].splitlines()[0]
 
-    command = text.replace("\\\n", "").partition("ExecStart=")[2].splitlines()[0]
+
+def test_the_unit_is_valid_and_its_command_serves_a_model(lab):
+    inputs, scores = publish_clicks(lab)
+    command = verified_command(lab, "nightjar-serve@.service")
+    command = Template(command).substitute(MODEL="clicks", LISTEN="127.0.0.1:0", OPTIONS="")
+    assert Service(lab.start(*shlex.split(command))).infer(inputs) == (1, scores)
+
+
+def test_the_unit_is_valid_and_its_command_starts_an_agent(lab, etcd):
+    command = verified_command(lab, "nightjar-agent.service")
     command = command.replace("${STORE}", etcd.url).replace("$OPTIONS", "--cores 1")
     agent = lab.start(*shlex.split(command))
 

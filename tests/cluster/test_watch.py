@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from browser import get
-from harness import BUILD, parent_of, wait_until
+from harness import BUILD, free_range, parent_of, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 
 
@@ -30,18 +30,6 @@ def metrics(page):
     assert code == 200, text
     samples = [s for family in text_string_to_metric_families(text) for s in family.samples]
     return {(sample.name, *sample.labels.values()): sample.value for sample in samples}
-
-
-def free_range(count):
-    """Below the ephemeral ports, so that they stay free."""
-    for first in range(19000 + os.getpid() % 90 * 10, 20000, 10):
-        try:
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first, first + count - 1
-        except OSError:
-            pass
-    raise AssertionError("no free ports")
 
 
 def test_a_full_size_job_is_drawn_whole_and_its_names_are_text(full_size, tab):
@@ -231,9 +219,9 @@ def test_the_page_names_a_slow_task_that_keeps_its_clock_up(lab, tab):
     assert "Slowest: task 2 " in tab.text("#laggard")
 
 
+# A cancel may leave a step on only some shards, and the next attempt must redo it before it ends.
 UNTIL_TOLD = """
-    import os
-    while not os.path.exists({flag!r}):
+    while task.redo(task.step) or not os.path.exists({flag!r}):
         task.push(task.route(0, np.zeros(1, np.uint64)), np.array([1]))
         task.commit()
         time.sleep(0.01)
@@ -253,7 +241,7 @@ def test_an_open_page_follows_a_cancelled_job_to_its_publication(lab, tab):
     tab.wait_for("#master", "no master here")
     assert tab.text("#verdict").startswith("Cancelled")
     flag.touch()
-    assert start_worker(lab, source, workers=1).process.wait() == 0
+    start_worker(lab, source, workers=1).finish()
     tab.wait_for("#verdict", "Published as version 1.")
 
 

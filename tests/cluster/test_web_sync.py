@@ -68,15 +68,18 @@ def test_the_storage_script_promises_to_sync_only_if_it_can(lab, helper):
 
 
 def test_a_job_is_not_resumed_once_its_server_has_stopped_syncing(lab, counted):
-    stopped = lab.folder / "stopped"
+    stopped, held = lab.folder / "stopped", lab.folder / "held"
     promise = f'set $syncs yes; if (-f {stopped}) {{ set $syncs ""; }}'
     promise += f"add_header {PROMISE} $syncs always;"
-    out = start_nginx(lab, lab.folder / "www", extra=promise, syncs=False) + "/m"
+    hold = f"location ~ -shard.*-server {{ if (-f {held}) {{ return 503; }} }}"
+    out = start_nginx(lab, lab.folder / "www", extra=promise + hold, syncs=False) + "/m"
     options = counted.options(step_rows=10) | {"out": out}
+    held.touch()  # The job cannot export, and so cannot end before the cancel.
     job = lab.train(**options)
-    job.wait_for_progress()
+    job.wait_for(lambda now: now["rows_trained"], "the first rows")
     lab.run("cancel", *job.where)
-    assert job.process.wait() != 0
+    assert job.process.wait() == 130
+    held.unlink()
 
     stopped.touch()
     before = files_below(lab.folder / "www")

@@ -31,6 +31,7 @@ set_property(TARGET table_fuzzer parquet_fuzzer APPEND
 find_package(ZLIB REQUIRED)
 nightjar_fuzzer(archive 60 nightjar_input ZLIB::ZLIB)
 nightjar_fuzzer(model 5000 nightjar_predict)
+nightjar_fuzzer(infer 20000 nightjar_service)
 nightjar_fuzzer(stream 2000 nightjar_net)
 nightjar_fuzzer(frames 200 fuzz_edits nightjar_simulation)
 nightjar_fuzzer(sections 3000 nightjar_table nightjar_blob)

@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import sys
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -48,6 +49,20 @@ def check_parquet(nightjar):
     assert len(run(nightjar, "predict", "tabled", "--data", "tables/parts").split()) == 30_000
 
 
+def check_service(nightjar):
+    command = [nightjar, "serve", "model", "--listen", "127.0.0.1:0"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
+        try:
+            url = next(line for line in server.stderr if line.startswith("Serving")).split()[-1]
+            direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            row = {"shape": [1], "data": ["1"]}
+            inputs = [each | row for each in json.load(direct.open(url))["inputs"]]
+            reply = direct.open(f"{url}/infer", json.dumps({"inputs": inputs}).encode())
+            assert 0 < json.load(reply)["outputs"][0]["data"][0] < 1
+        finally:
+            server.terminate()
+
+
 def check_main_job(nightjar):
     """Returns the number of clicks in the training data."""
     assert run(nightjar, "--version").startswith("nightjar ")
@@ -58,6 +73,7 @@ def check_main_job(nightjar):
     report = json.loads(Path("model/report.json").read_text())
     assert report["rows_trained"] >= 200_000
     assert report["eval"]["auc"] > 0.6 and report["eval"]["logloss"] < math.log(2)
+    check_service(nightjar)
     files = Path("logs/train").glob("*.tsv")
     return sum(line[0] == "1" for file in files for line in file.read_text().splitlines())
 
@@ -93,7 +109,8 @@ def test_cmake_install(tmp_path):
 
 def test_debian_package(tmp_path):
     (package,) = (ROOT / "dist").glob("*.deb")
-    assert "libsodium" in run("dpkg-deb", "--field", package, "Depends")
+    needed = run("dpkg-deb", "--field", package, "Depends")
+    assert "libsodium" in needed and "libsimdjson" in needed
     run("dpkg-deb", "--extract", package, "root")
     check_prefix(tmp_path / "root/usr")
 

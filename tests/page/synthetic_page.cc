@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <iostream>
+#include <nlohmann/json.hpp>
 
 #include "cluster/status/page_server.h"
 #include "io/os/process.h"
@@ -92,7 +93,7 @@ int main() {
   const auto page =
       PageServer::Start({}, {}, "secret", Job(), [&](const PageServer::Answer& answer) {
         status.set_rows_trained(status.rows_trained() + 1);
-        answer(status);
+        answer(status, JobList::array());
       });
   NJ_CHECK(page.ok());
   std::cout << "http://" << (*page)->address() << "/" << std::endl;

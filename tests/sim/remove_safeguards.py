@@ -39,8 +39,8 @@ SAFEGUARDS = {
     "checkpoint's sync": [
         (
             "src/core/storage/checkpoint_files.cc",
-            "return draft_->Sync();",
-            "return absl::OkStatus();",
+            "NJ_RETURN_IF_ERROR(draft_->Sync());",
+            "",
         )
     ],
     "stamps of changed rows": [
@@ -52,6 +52,23 @@ SAFEGUARDS = {
     ],
     "open span's rows": [
         ("src/core/session/resume.cc", "point.span_rows = span->rows;", "point.span_rows = 0;")
+    ],
+    "hold of a new task": [
+        ("src/core/replica/ledger.cc", "clock = std::max(clock, lowest_clock(matrix));", "")
+    ],
+    "highest hold": [
+        (
+            "src/core/master/safety/fences.cc",
+            "furthest.held_at.resize(mark.clocks_size());",
+            "furthest.held_at.assign(mark.clocks_size(), 0);",
+        )
+    ],
+    "splits begun on any shard": [
+        (
+            "src/core/master/safety/fences.cc",
+            "std::max(furthest.splits, mark.splits());",
+            "mark.splits();",
+        )
     ],
     "second disk": [
         ("src/core/master/safety/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")
@@ -109,6 +126,7 @@ def simulator(
 
 # Each builds what it needs in the copy, and counts its failures by the name of what was violated.
 CHECKS: dict[str, Callable[[pathlib.Path, argparse.Namespace], collections.Counter[str]]] = {
+    "elastic jobs": lambda source, options: simulator(source, options, "--elastic"),
     "simulator": simulator,
     "rollback weather": lambda source, options: simulator(source, options, "--weather=rollback"),
 }

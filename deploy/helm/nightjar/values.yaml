@@ -62,3 +62,16 @@ metrics:
   # Models' folders to serve metrics of. Without any there is no exporter.
   models: []
   port: 9750
+
+serve:
+  # Models to score over HTTP, such as {clicks: s3://models/clicks}. Each gets the Service
+  # RELEASE-serve-KEY, which answers whoever can reach it.
+  models: {}
+  # Pods for each model.
+  count: 2
+  cores: 4
+  # Leave room for two versions, unless the model is on a local volume and owned by user 10001.
+  memory: 8Gi
+  port: 8000
+  nodeSelector: {}
+  tolerations: []

@@ -2,9 +2,11 @@ find_package(CLI11 REQUIRED)
 nightjar_module(cli
   CLI11::CLI11
   nightjar_roles
+  nightjar_export
   nightjar_generate
   nightjar_train
   nightjar_predict
+  nightjar_service
   nightjar_protocol
   nightjar_net
   nightjar_replica

@@ -101,8 +101,8 @@ void AddAgentCommand(CLI::App& app) {
   command->add_flag("--whole-cluster", options.whole_cluster)->group("");
   AddProgramArgument(command, options.program, "The worker for `nightjar run`, after --");
   command->footer(R"(Examples:
-  nightjar agent --store etcd://10.0.0.1:2379,10.0.0.2:2379 --state /var/tmp/nightjar
-  nightjar agent --store etcd://10.0.0.1:2379 --state /var/tmp/nightjar -- python3 worker.py
+  nightjar agent --store etcd://e1:2379,e2:2379 --store-login login --state /var/tmp/nightjar
+  nightjar agent --store etcd://e1:2379 --allow-open-store --state state -- python3 worker.py
 
 It serves one job after another. SIGTERM moves its work elsewhere first; SIGINT ends it at once.)");
   SetAction(command, [arguments] { return Run(*arguments); });

@@ -48,6 +48,8 @@ void AddMasterCommand(CLI::App& app);
 
 void AddGenerateCommand(CLI::App& app);
 void AddModelCommands(CLI::App& app);
+void AddServeCommand(CLI::App& app);
+void AddExportCommand(CLI::App& app);
 void AddVersionCommands(CLI::App& app);
 void AddReplayCommand(CLI::App& app);
 void AddServerCommand(CLI::App& app);

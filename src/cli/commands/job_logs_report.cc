@@ -9,6 +9,7 @@
 
 #include "cli/submit/cluster_lists.h"
 #include "cli/submit/gather_logs.h"
+#include "cluster/records/job_records.h"
 #include "cluster/records/names.h"
 #include "cluster/status/status_text.h"
 #include "cluster/store/job_logs.h"
@@ -75,7 +76,10 @@ absl::Status PrintJobLogs(const ClusterView& view, const std::string& state, std
                           const std::string& process) {
   if (job.empty()) {
     NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
-    job = current.job();
+    if (const JobsByRank running = RunningJobs(current); running.size() > 1) {
+      return absl::FailedPreconditionError("several jobs run, so name one: " + JoinIds(running));
+    }
+    job = LatestJob(current).job();
   }
   if (!process.empty() && !IsPlainName(process)) {
     return absl::InvalidArgumentError("--process must be like master, worker-3 or server-0.2");

@@ -62,6 +62,8 @@ int Main(int argc, char** argv) {
 
   // Models and data.
   AddModelCommands(app);
+  AddServeCommand(app);
+  AddExportCommand(app);
   AddInspectCommand(app);
   AddVersionCommands(app);
   AddReplayCommand(app);

@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/status/status_text.h"
+#include "core/protocol/worker_range.h"
 #include "io/blob/blob.h"
 
 namespace nightjar {
@@ -86,8 +87,11 @@ void AnnounceJob(const Submission& submission) {
   const char* verb = submission.kind == Submission::kNew       ? "Starting"
                      : submission.kind == Submission::kResumed ? "Resuming"
                                                                : "Following";
-  absl::FPrintF(stderr, "%s job %s: workers %d, servers %d, copies %d, matrices %d, epochs %d\n",
-                verb, job.id(), job.workers(), job.servers(), job.replicas(), job.matrices_size(),
+  const std::string workers = IsElastic(job)
+                                  ? absl::StrCat(job.least_workers(), "..", job.workers())
+                                  : absl::StrCat(job.workers());
+  absl::FPrintF(stderr, "%s job %s: workers %s, servers %d, copies %d, matrices %d, epochs %d\n",
+                verb, job.id(), workers, job.servers(), job.replicas(), job.matrices_size(),
                 job.epochs());
 }
 

@@ -1,5 +1,4 @@
 #include <absl/strings/str_cat.h>
-#include <absl/strings/str_join.h>
 
 #include <iostream>
 
@@ -9,6 +8,7 @@
 #include "cli/submit/cluster_lists.h"
 #include "cli/submit/cluster_view.h"
 #include "cli/submit/option_table.h"
+#include "cluster/records/earlier_jobs.h"
 #include "cluster/status/status_json.h"
 #include "cluster/status/status_text.h"
 #include "cluster/store/state_folder.h"
@@ -70,7 +70,9 @@ bool ShowStatusFromReport(std::string state, bool json) {
   status.set_longest_stall_seconds(report.value("longest_stall_seconds", 0.0));
   status.set_attempts_replaced(report.value("attempts_replaced", 0U));
   status.set_explanation(absl::StrCat("its model is version ", number, " in ", folder->url()));
-  std::cout << (json ? StatusJson(status, latest.job().id(), "") : ProgressLine(status)) << '\n';
+  std::cout << (json ? StatusJson(status, latest.job().id(), "", JobList::array())
+                     : ProgressLine(status))
+            << '\n';
   return true;
 }
 
@@ -80,10 +82,27 @@ absl::Status ShowStatus(const ClusterArguments& arguments) {
   }
   NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
+  NJ_ASSIGN_OR_RETURN(const auto jobs, ListJobs(view, /*ended=*/false));
+  const std::string& id = arguments.job.empty() ? LatestJob(current).job() : arguments.job;
+  const auto is_another = [&](const auto& listed) { return listed["job"] != id; };
+  if (!arguments.json && std::any_of(jobs.begin(), jobs.end(), is_another)) {
+    std::cout << FormatColumns(jobs, {"job", "state", "owner", "priority", "out", "explanation"})
+              << "\nJob " << id << ":\n";
+  }
+  for (const auto& listed : jobs) {
+    const std::string why = listed["explanation"];
+    if (is_another(listed) || why.empty()) continue;
+    return absl::UnavailableError(absl::StrCat("job ", id, " has no master: ", why));
+  }
+  const pb::CurrentJob* job = FindJobRecord(current, id);
+  if (job == nullptr) {
+    return absl::NotFoundError(
+        absl::StrCat("there is no status of job ", id, "; `nightjar jobs --all` lists the jobs"));
+  }
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus status,
-                      current.ended() ? view.Outcome(current) : view.AskStatus(current));
-  const std::string page = view.PageUrl(current);
-  std::cout << (arguments.json ? StatusJson(status, current.job(), page) + '\n'
+                      job->ended() ? view.Outcome(*job) : view.AskStatus(*job));
+  const std::string page = view.PageUrl(*job);
+  std::cout << (arguments.json ? StatusJson(status, id, page, jobs) + '\n'
                                : StatusText(status, page));
   return absl::OkStatus();
 }
@@ -92,21 +111,22 @@ absl::Status ShowStatus(const ClusterArguments& arguments) {
 absl::StatusOr<std::string> FindJobToCancel(const ClusterView& view,
                                             const ClusterArguments& arguments) {
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
-  if (arguments.store.empty() || current.owner().empty() || current.owner() == arguments.owner) {
-    return current.job();
+  const auto is_anothers = [&](const pb::CurrentJob* job) {
+    return !arguments.store.empty() && !job->owner().empty() && job->owner() != arguments.owner;
+  };
+  for (JobsByRank own : {RunningJobs(current), SuspendedJobs(current)}) {
+    std::erase_if(own, is_anothers);
+    if (own.size() == 1) return own[0]->job();
+    if (own.empty()) continue;
+    return absl::FailedPreconditionError(absl::StrCat(arguments.owner, " has several ",
+                                                      own[0]->suspended() ? "suspended" : "running",
+                                                      " jobs, so name one: ", JoinIds(own)));
   }
-  std::vector<std::string> own;
-  for (const pb::CurrentJob& job : current.earlier()) {
-    if (!job.ended() && job.owner() == arguments.owner) own.push_back(job.job());
-  }
-  if (own.size() == 1) return own.front();
-  if (!own.empty()) {
-    return absl::FailedPreconditionError(absl::StrCat(
-        arguments.owner, " has several suspended jobs, so name one: ", absl::StrJoin(own, ", ")));
-  }
+  if (!is_anothers(&current)) return current.job();
+  const pb::CurrentJob& latest = LatestJob(current);
   return absl::FailedPreconditionError(absl::StrCat(
-      "job ", current.job(), " belongs to ", current.owner(), ", not to ", arguments.owner,
-      ". To end it all the same, name it: nightjar cancel ", current.job()));
+      "job ", latest.job(), " belongs to ", latest.owner(), ", not to ", arguments.owner,
+      ". To end it all the same, name it: nightjar cancel ", latest.job()));
 }
 
 absl::Status Cancel(const ClusterArguments& arguments) {
@@ -153,7 +173,11 @@ absl::Status ShowJobs(const ClusterArguments& arguments) {
   NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
   NJ_ASSIGN_OR_RETURN(const auto jobs, ListJobs(view, arguments.all));
   std::vector<std::string> columns{"job", "state", "owner", "priority", "since", "deadline", "out"};
-  if (arguments.all) columns.insert(columns.begin() + 2, "resumable");
+  if (arguments.all) {
+    columns.insert(columns.begin() + 2, "resumable");
+  } else {
+    columns.emplace_back("explanation");
+  }
   PrintList(arguments, jobs, columns, "No job is running or waiting.\n");
   return absl::OkStatus();
 }
@@ -167,7 +191,7 @@ absl::Status ShowAgents(const ClusterArguments& arguments) {
     agent["disk"] = Abbreviate(agent["disk_bytes"]) + "B";
   }
   PrintList(arguments, agents,
-            {"name", "host", "state", "domain", "roles", "cores", "memory", "disk"},
+            {"name", "host", "state", "domain", "roles", "cores", "memory", "disk", "job"},
             "No agent has registered.\n");
   return absl::OkStatus();
 }
@@ -208,6 +232,7 @@ void AddStatusCommand(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("status", "Show the master's view of a job, and the link to its page");
   auto arguments = AddClusterOptions(command);
+  command->add_option("JOB", arguments->job, "An id from `nightjar jobs` (the latest that runs)");
   command->add_flag("--json", arguments->json, "Print every task, server and shard as JSON");
   command->footer(R"(Examples:
   nightjar status --state model.state

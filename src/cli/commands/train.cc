@@ -12,8 +12,9 @@
 #include "cli/roles/spawn.h"
 #include "cli/submit/cluster_view.h"
 #include "cli/submit/paths.h"
+#include "cluster/records/earlier_jobs.h"
+#include "cluster/sharing/loans.h"
 #include "cluster/status/status_text.h"
-#include "cluster/store/earlier_jobs.h"
 #include "core/protocol/outdated.h"
 #include "io/blob/blob.h"
 #include "io/os/open_file_limit.h"
@@ -67,27 +68,23 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
   if (!record->ended() && record->deadline_unix_ms() != 0) {
     guard.SetDeadline(record->deadline_unix_ms());
   }
-  if (record != &current) {
-    if (record->ended()) return FinalOutcome(view, *record);
-    NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(*record));
-    return absl::UnavailableError(
-        absl::StrCat("suspended for job ", current.job(), " of ", current.owner(),
-                     ", which has a higher priority; it resumes by itself"));
-  }
-  if (current.ended()) {
+  if (record->ended()) {
     if (agent_runs) return std::nullopt;  // Its workers are finishing.
-    return FinalOutcome(view, current);
+    return FinalOutcome(view, *record);
   }
-  NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(current));
+  NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(*record));
+  if (const std::string why = WhyJobWaits(current, *record); !why.empty()) {
+    return absl::UnavailableError(why);
+  }
   if (local != nullptr && !agent_runs) {
     NJ_RETURN_IF_ERROR(
         CheckOpenFileLimit(ShapeOf(job)));  // A resumed job was checked under another.
     NJ_RETURN_IF_ERROR(local->Start());
-  } else if (current.attempt() <= 1 && current.address().empty()) {
+  } else if (record->attempt() <= 1 && record->address().empty()) {
     if (display.IsDue()) display.Show("starting: the agents have yet to start the master");
   } else if (display.IsDue()) {
-    NJ_ASSIGN_OR_RETURN(const pb::JobStatus status, view.AskStatus(current));
-    display.ShowPage(view.PageUrl(current));
+    NJ_ASSIGN_OR_RETURN(const pb::JobStatus status, view.AskStatus(*record));
+    display.ShowPage(view.PageUrl(*record));
     display.ShowCrash(status);
     display.Show(ProgressLine(status));
   }

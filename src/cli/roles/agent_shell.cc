@@ -19,9 +19,9 @@
 #include "cli/roles/parcels.h"
 #include "cli/roles/suspended_watch.h"
 #include "cluster/agent/agent.h"
+#include "cluster/records/earlier_jobs.h"
 #include "cluster/store/agent_folder.h"
 #include "cluster/store/cancellations.h"
-#include "cluster/store/earlier_jobs.h"
 #include "cluster/store/job_logs.h"
 #include "cluster/store/store_mark.h"
 #include "io/os/logins.h"
@@ -117,7 +117,7 @@ class AgentShell : public Node, public AgentHost {
   }
 
   Time Poll(Time now) override {
-    const Time wake = agent_.Poll(now);
+    const Time wake = std::min(agent_.Poll(now), LeaveStoreAgainIfDue(now));
     return children_ ? std::min({wake, children_->StartSpares(now), MeasureRoomIfDue(now)}) : wake;
   }
 
@@ -148,6 +148,10 @@ class AgentShell : public Node, public AgentHost {
     handover_.OnJoin("");
   }
 
+  bool HoldsServers(const std::string& job) override {
+    return !setup_.folder.ServersOf(job).empty();
+  }
+
   pb::StoreMark RecallStoreMark(const std::string& job) override {
     return nightjar::RecallStoreMark(setup_.folder, job);
   }
@@ -159,23 +163,29 @@ class AgentShell : public Node, public AgentHost {
     const absl::StatusOr<Stored<pb::CurrentJob>> current = store_.ReadCurrent();
     LogChange(current_error_, current.status());
     if (!current.ok()) return current.status();
-    // Only the master's agent judges deadlines, so that no other machine's clock matters.
-    if (current->record.agent() == machine_.name()) {
+    // Only the masters' agents judge deadlines, so that no other machine's clock matters.
+    if (std::ranges::count(RunningJobs(current->record), machine_.name(), &pb::CurrentJob::agent) >
+        0) {
       for (const pb::CurrentJob& job : JobRecords(current->record)) {
         store_.EndIfOverdue(job).IgnoreError();
       }
     }
-    if (UpholdCancellations(setup_.folder, store_, current->record).ok()) {
-      store_.ResumeIfFree(current->record).IgnoreError();  // Or the next read will.
-    }
+    UpholdCancellations(setup_.folder, store_, current->record).IgnoreError();  // Or the next will.
     return CurrentRecord{current->record, current->version};
   }
 
+  absl::Status CheckMayResume(const pb::CurrentJob& seen, const std::string& job) override {
+    NJ_RETURN_IF_ERROR(UpholdCancellations(setup_.folder, store_, seen));
+    return store_.CheckMayResume(seen, job);
+  }
+
   absl::Status SwapCurrent(uint64_t expected, const pb::CurrentJob& job) override {
-    return LogRefusal("claim the next master", store_.SwapCurrent(expected, job).status());
+    return LogRefusal("claim the next master or lend agents",
+                      store_.SwapCurrent(expected, job).status());
   }
 
   absl::StatusOr<DelegatesRecord> ReadDelegates() override {
+    needs_store_ = true;
     const absl::StatusOr<Stored<pb::Delegates>> delegates = store_.ReadDelegates();
     LogChange(delegates_error_, delegates.status());
     if (!delegates.ok()) return delegates.status();
@@ -186,7 +196,10 @@ class AgentShell : public Node, public AgentHost {
     return LogRefusal("change the delegates", store_.SwapDelegates(expected, delegates));
   }
 
-  void LeaveStore() override { store_.Disconnect(); }
+  void LeaveStore() override {
+    needs_store_ = false;
+    store_.Disconnect();
+  }
 
   absl::StatusOr<pb::AgentReport> OnCheckIn(const CheckIn& check_in) override {
     absl::Status adopted = may_adopt_ ? AdoptUnsignedJob(store_, setup_.folder) : absl::OkStatus();
@@ -270,6 +283,21 @@ class AgentShell : public Node, public AgentHost {
   }
 
  private:
+  // Leaving once is not enough: a call on another lane may connect again afterwards, and a login
+  // in flight keeps its connection. See journal/bugs/agents-stay-connected-to-etcd.md.
+  Time LeaveStoreAgainIfDue(Time now) {
+    static constexpr Duration kInterval = 5s;
+    if (machine_.whole_cluster()) return Time::max();
+    if (now < next_leave_) return next_leave_;
+    loop_->Run(
+        kSeatLane,
+        [this] {
+          if (!needs_store_) store_.Disconnect();
+        },
+        [this, now] { next_leave_ = now + kInterval; });
+    return next_leave_ = Time::max();
+  }
+
   Time MeasureRoomIfDue(Time now) {
     static constexpr Duration kInterval = 10s;
     if (!machine_.runs_servers() || machine_.whole_cluster()) return Time::max();
@@ -326,6 +354,7 @@ class AgentShell : public Node, public AgentHost {
   // Each of these belongs to one background lane.
   bool current_error_ = false;
   bool delegates_error_ = false;
+  bool needs_store_ = false;
   bool may_adopt_;  // Only at the start.
   std::set<std::string> named_foreign_jobs_;
   pb::KnownCluster known_;
@@ -339,6 +368,7 @@ class AgentShell : public Node, public AgentHost {
   std::optional<Children> children_;
   pb::CurrentJob joined_;  // As the children were made.
   Time next_measure_;
+  Time next_leave_;
   Agent agent_;
 };
 

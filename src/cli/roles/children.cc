@@ -15,6 +15,7 @@
 #include "cluster/store/store_mark.h"
 #include "io/net/agent_channel.h"
 #include "io/os/machine.h"
+#include "io/os/process.h"
 #include "io/os/secret.h"
 
 namespace nightjar {
@@ -24,7 +25,6 @@ namespace fs = std::filesystem;
 
 constexpr Duration kSpareDelay = 1s;  // Short jobs and bursts of launches do not pay for spares.
 constexpr std::streamoff kTracebackBytes = 4000;
-constexpr int kCrowdedWorkerNiceness = 5;
 constexpr Duration kDescendantSearchInterval = 200ms;  // A search opens a file for each thread.
 constexpr Duration kQuotaLookInterval = 2s;
 

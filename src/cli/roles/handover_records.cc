@@ -7,8 +7,8 @@
 
 #include "cli/submit/outgrown.h"
 #include "cli/submit/roster.h"
+#include "cluster/records/earlier_jobs.h"
 #include "cluster/records/names.h"
-#include "cluster/store/earlier_jobs.h"
 #include "core/master/sizing.h"
 #include "core/master/stored_files.h"
 #include "core/protocol/shard_map.h"

@@ -7,6 +7,7 @@
 #include "io/os/open_file_limit.h"
 
 #include "cluster/agent/heartbeat.h"
+#include "cluster/records/earlier_jobs.h"
 #include "job/shape.h"
 #include "learn/models/finishing.h"
 
@@ -50,11 +51,12 @@ absl::StatusOr<MasterSetup> MasterSeat::TakeOver() {
   setup.description = job_record_.spec().SerializeAsString();
   setup.plan = PlanWork(job_record_.spec(), plan_);
   setup.attempt = attempt_;
-  if (const auto current = Retry([&] { return store_.ReadCurrent(); }); current.ok()) {
-    setup.job.set_step_timeout_ms(current->record.step_timeout_ms());
-    setup.job.set_start_timeout_ms(current->record.start_timeout_ms());
-    setup.agents = current->record.agents();
-    setup.run = current->record.run();
+  const auto current = Retry([&] { return store_.ReadCurrent(); });
+  if (const pb::CurrentJob* own = current.ok() ? FindJobRecord(current->record, job_) : nullptr) {
+    setup.job.set_step_timeout_ms(own->step_timeout_ms());
+    setup.job.set_start_timeout_ms(own->start_timeout_ms());
+    setup.agents = own->agents();
+    setup.run = own->run();
   }
   // The wall clock may have been set back since.
   const double saved_seconds = setup.saved ? setup.saved->summary().seconds() : 0;
@@ -99,9 +101,10 @@ absl::Status MasterSeat::Beat(const std::function<void(pb::CurrentJob&)>& change
     bool deleted = false;
     absl::Status status = store_.UpdateCurrent([&](pb::CurrentJob& current) {
       deleted = current.job().empty();
-      if (!RenewClaim(current, job_, attempt_)) return false;
+      pb::CurrentJob* own = RenewClaim(current, job_, attempt_);
+      if (own == nullptr) return false;
       last_beat_ = current;
-      change(current);
+      change(*own);
       return true;
     });
     const bool tampered = deleted || absl::IsUnauthenticated(status);

@@ -26,12 +26,13 @@ class MasterSeat {
   absl::StatusOr<MasterSetup> TakeOver();
   absl::Status Save(const pb::MasterState& state);
 
-  // Shows the agents that this master works, and applies `change` to the record that they read.
+  // Shows the agents that this master works, and applies `change` to its job's record.
   absl::Status Beat(const std::function<void(pb::CurrentJob&)>& change) const;
 
   // Makes calls that wait for the store give up.
   void Leave() { leaving_ = true; }
 
+  const JobStore& store() const { return store_; }
   const pb::JobRecord& job_record() const { return job_record_; }
   pb::InputPlan TakePlan() { return std::move(plan_); }
 

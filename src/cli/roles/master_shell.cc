@@ -9,8 +9,10 @@
 #include "base/storage_progress.h"
 #include "cli/roles/input_watch.h"
 #include "cli/roles/master_seat.h"
+#include "cli/submit/cluster_lists.h"
 #include "cli/submit/overview.h"
 #include "cluster/agent/master_front.h"
+#include "cluster/sharing/demand.h"
 #include "cluster/status/page_server.h"
 #include "cluster/status/status_json.h"
 #include "cluster/status/times.h"
@@ -28,7 +30,7 @@
 namespace nightjar {
 namespace {
 
-enum Lane : uint32_t { kSaveLane, kBeatLane, kPublishLane };
+enum Lane : uint32_t { kSaveLane, kBeatLane, kPublishLane, kJobListLane };
 
 Report MakeReport(const pb::JobRecord& job, const InputWatch& input,
                   const pb::Publication& publication, Duration age, GateResults& gate) {
@@ -125,6 +127,7 @@ class MasterShell : public Node, public MasterHost {
   }
 
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override {
+    needs_.emplace(shape_, state);
     InBackground(
         kSaveLane, [this, &state] { return seat_.Save(state); },
         [this, done = std::move(done)](const absl::Status& status) {
@@ -149,6 +152,7 @@ class MasterShell : public Node, public MasterHost {
  private:
   absl::Status Start(MasterSetup setup) {
     submitted_ = Time::clock::now() - setup.job_age;
+    shape_ = setup.job;
     const bool is_new = !setup.saved;
     took_over_ = !is_new;
     const bool is_publishing = setup.saved && setup.saved->publishing();
@@ -227,6 +231,20 @@ class MasterShell : public Node, public MasterHost {
     loop_->Stop();
   }
 
+  void AnswerPage(const PageServer::Answer& answer) {
+    auto jobs = std::make_shared<JobList>();
+    loop_->Run(
+        kJobListLane,
+        [this, jobs] {
+          *jobs = ListJobs(ClusterView(seat_.store()), /*ended=*/false).value_or(JobList::array());
+        },
+        [this, jobs, answer] {
+          if (!page_) return;
+          master_->QueryStatus(
+              [jobs, answer](const pb::JobStatus& status) { answer(status, *jobs); });
+        });
+  }
+
   // The job does not need its page. An earlier job's master may hold the port, so each beat tries
   // again.
   void AdvertisePage(pb::CurrentJob& news) {
@@ -234,7 +252,7 @@ class MasterShell : public Node, public MasterHost {
       auto page =
           PageServer::Start(assignment_.listen(), std::move(page_socket_), assignment_.secret(),
                             seat_.job_record(), [this](const PageServer::Answer& answer) {
-                              loop_->Post([this, answer] { master_->QueryStatus(answer); });
+                              loop_->Post([this, answer] { AnswerPage(answer); });
                             });
       if (!page.ok()) {
         if (!std::exchange(page_failed_, true))
@@ -250,6 +268,8 @@ class MasterShell : public Node, public MasterHost {
 
   void Write(Beat beat) {
     if (master_) AdvertisePage(beat.news);
+    // Sparse tables grow, and the scheduler must leave them room.
+    if (needs_) *beat.news.mutable_demand() = DemandOf(shape_, *needs_);
     InBackground(
         kBeatLane, [this, beat] { return seat_.Beat(std::bind_front(&Beat::ApplyTo, beat)); },
         [this, news = beat.news](const absl::Status& status) {
@@ -296,6 +316,8 @@ class MasterShell : public Node, public MasterHost {
   Descriptor page_socket_;
   std::unique_ptr<Master> master_;  // Null while loading.
   std::optional<MasterFront> front_;
+  pb::JobShape shape_;
+  std::optional<Needs> needs_;       // As of the last save.
   Time submitted_;                   // On the steady clock, which nobody can set.
   std::optional<InputWatch> input_;  // Once made, only kPublishLane uses it.
   std::unique_ptr<PageServer> page_;
@@ -316,6 +338,7 @@ absl::Status RunMaster(const pb::Assignment& assignment, Descriptor page_socket,
                        const std::function<void()>& announced) {
   NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(assignment.store_url(), assignment.secret(),
                                                      assignment.store_access()));
+  store.NeverDeferLogins();  // The whole job waits for this one.
   return MasterShell(assignment, std::move(store), std::move(page_socket)).Run(announced);
 }
 

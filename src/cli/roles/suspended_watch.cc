@@ -4,7 +4,7 @@
 
 #include "cli/roles/handover_records.h"
 #include "cli/submit/gather_logs.h"
-#include "cluster/store/earlier_jobs.h"
+#include "cluster/records/earlier_jobs.h"
 #include "core/master/stored_files.h"
 
 namespace nightjar {
@@ -24,15 +24,15 @@ std::set<std::string> AgentsInBoth(const std::set<std::string>& a, const std::se
 absl::Status SuspendedWatch::Look(const pb::CurrentJob& current) {
   std::erase_if(known_, [&](const auto& entry) {
     const pb::CurrentJob* job = FindJobRecord(current, entry.first);
-    return job == nullptr || job->ended();
+    return job == nullptr || !IsSuspended(*job);
   });
   std::set<std::string> holders;
   for (const auto& [job, known] : known_)
     holders.insert(known.holders.begin(), known.holders.end());
   const std::set<std::string> silent = FindSilentAgents(store_.secret(), own_address_, holders);
   absl::Status status;
-  for (const pb::CurrentJob& job : current.earlier()) {
-    if (!job.ended()) status.Update(Review(job, silent, known_[job.job()]));
+  for (const pb::CurrentJob* job : SuspendedJobs(current)) {
+    status.Update(Review(*job, silent, known_[job->job()]));
   }
   return status;
 }

@@ -1,5 +1,5 @@
-// Looks after the suspended jobs, which have no master to notice a lost machine. The agent of the
-// running job's master calls the roll of the agents that have their files. Where a shard could not
+// Looks after the suspended jobs, which have no master to notice a lost machine. The scheduler's
+// agent calls the roll of the agents that have their files. Where a shard could not
 // spare another disk, it names the agents that should copy theirs in the job's record, which every
 // agent follows. cli/roles/handover.h does the copying.
 //

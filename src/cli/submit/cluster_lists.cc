@@ -11,7 +11,8 @@
 
 #include "cli/submit/queue_place.h"
 #include "cli/submit/roster.h"
-#include "cluster/store/earlier_jobs.h"
+#include "cluster/records/earlier_jobs.h"
+#include "cluster/sharing/loans.h"
 #include "registry/model_io/manifest.h"
 
 namespace nightjar {
@@ -31,7 +32,8 @@ Listing ListedJob(const pb::PastJob& job) {
           {"priority", job.priority()},
           {"since", TimeOrNull(job.since_unix_ms())},
           {"deadline", TimeOrNull(job.deadline_unix_ms())},
-          {"out", PublicUrl(job.out())}};
+          {"out", PublicUrl(job.out())},
+          {"explanation", job.explanation()}};
 }
 
 // The latest first.
@@ -74,15 +76,24 @@ absl::StatusOr<Listing> ListJobs(const ClusterView& view, bool ended) {
   NJ_ASSIGN_OR_RETURN(const Stored<pb::CurrentJob> stored, view.store().ReadCurrent());
   const pb::CurrentJob& current = stored.record;
   Listing list = Listing::array();
-  for (const pb::CurrentJob& job : JobRecords(current)) {
-    const char* state = job.job() == current.job() ? "running" : "suspended";
-    if (!job.ended()) list.push_back(ListedJob(PastJobOf(job, job.job(), state)));
+  const auto add = [&](pb::PastJob job, const std::string& explanation) {
+    job.set_explanation(explanation);
+    list.push_back(ListedJob(job));
+  };
+  for (const JobsByRank& jobs : {RunningJobs(current), SuspendedJobs(current)}) {
+    for (const pb::CurrentJob* job : jobs) {
+      add(PastJobOf(*job, job->job(), job->suspended() ? "suspended" : "running"),
+          WhyJobWaits(current, *job));
+    }
   }
   NJ_ASSIGN_OR_RETURN(const std::vector<QueuedTicket> queue, view.store().queue().Read());
   std::set<std::string> commands;
   for (const QueuedTicket& queued : queue) {
     if (!queued.waits() || !commands.insert(queued.ticket.command()).second) continue;
-    list.push_back(ListedJob(PastJobOf(queued.ticket, queued.ticket.command(), "waiting")));
+    const pb::Ticket& ticket = queued.ticket;
+    add(PastJobOf(ticket, ticket.command(), "waiting"), ticket.waits_for().empty()
+                                                            ? "its command is planning it"
+                                                            : "it waits for " + ticket.waits_for());
   }
   if (!ended) return list;
   NJ_ASSIGN_OR_RETURN(const std::vector<pb::PastJob> jobs, EndedJobs(view, current, queue));
@@ -90,7 +101,6 @@ absl::StatusOr<Listing> ListJobs(const ClusterView& view, bool ended) {
     const pb::CurrentJob* record = FindJobRecord(current, job.job());
     list.push_back(ListedJob(job));
     list.back()["resumable"] = record != nullptr && NeedsReplicas(*record);
-    list.back()["explanation"] = job.explanation();
   }
   return list;
 }
@@ -104,9 +114,12 @@ absl::StatusOr<Listing> ListAgents(const ClusterView& view) {
     if (live.ours.empty()) return absl::UnauthenticatedError("all " + strangers);
     std::cerr << strangers << ", and are not listed.\n";
   }
+  // The agents are worth listing even if the jobs cannot be read.
+  const pb::CurrentJob current = view.Current().value_or(pb::CurrentJob());
   Listing list = Listing::array();
   for (const pb::AgentRecord& agent : live.ours) {
     const pb::AgentReport& machine = agent.machine();
+    const pb::CurrentJob* borrower = BorrowerOf(current, machine.name());
     Listing roles = Listing::array();
     if (agent.runs_master()) roles.push_back("master");
     if (machine.runs_servers()) roles.push_back("server");
@@ -114,6 +127,7 @@ absl::StatusOr<Listing> ListAgents(const ClusterView& view) {
     list.push_back({{"name", machine.name()},
                     {"host", machine.host()},
                     {"state", machine.draining() ? "draining" : "ready"},
+                    {"job", borrower != nullptr ? Listing(borrower->job()) : Listing()},
                     {"domain", machine.domain()},
                     {"roles", roles},
                     {"has_program", agent.has_program()},

@@ -7,7 +7,7 @@
 
 namespace nightjar {
 
-// The running job, then the suspended and the waiting ones in order. With `ended`, also the
+// The running jobs, then the suspended and the waiting ones in order. With `ended`, also the
 // history.
 absl::StatusOr<nlohmann::ordered_json> ListJobs(const ClusterView& view, bool ended);
 absl::StatusOr<nlohmann::ordered_json> ListAgents(const ClusterView& view);

@@ -7,9 +7,9 @@
 #include <thread>
 
 #include "cli/submit/ask.h"
+#include "cluster/records/earlier_jobs.h"
 #include "cluster/status/access.h"
 #include "cluster/status/status_text.h"
-#include "cluster/store/earlier_jobs.h"
 #include "cluster/store/state_folder.h"
 #include "core/master/master.h"
 #include "core/protocol/control.h"
@@ -140,8 +140,9 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
       return absl::NotFoundError(
           absl::StrCat("there is no job ", job, "; `nightjar jobs` lists them"));
     }
-    const bool is_masterless =
-        record->ended() ? !record->abandoned().empty() : record != &current || is_unanswered;
+    const bool is_masterless = record->ended()
+                                   ? !record->abandoned().empty()
+                                   : record->suspended() || record->gathering() || is_unanswered;
     // A master that did not end the job itself may wake up and finish.
     if (is_masterless && record->publishing()) {
       if (const absl::Status stopped = StopPublishing(*record); !stopped.ok()) {
@@ -162,11 +163,11 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
       return Outcome(*record);
     }
     if (is_masterless) {
-      was_suspended = record != &current;
+      was_suspended = record->suspended();
       NJ_RETURN_IF_ERROR(store_.Cancel(job));
       continue;
     }
-    const absl::Status asked = Ask(current, question).status();
+    const absl::Status asked = Ask(*record, question).status();
     if (!asked.ok() && !absl::IsUnavailable(asked)) return asked;
     is_unanswered = !asked.ok() && Time::clock::now() >= deadline;
     std::this_thread::sleep_for(50ms);

@@ -48,6 +48,7 @@ class CodePacker {
     }
     for (const std::string& path : job.data) LeaveOut(path);
     for (const std::string& path : job.eval) LeaveOut(path);
+    for (const MatrixOptions& table : job.matrix_tables) LeaveOut(table.from);
   }
 
   absl::StatusOr<pb::CodeArchive> Pack(const std::vector<std::string>& command) {

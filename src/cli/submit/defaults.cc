@@ -30,6 +30,10 @@ constexpr uint64_t kLargestWindow = 26'000'000;  // Rows. More has not been show
 constexpr uint32_t kMostInLockstep = 8;          // With more workers, turns allow steps as large.
 constexpr uint32_t kManyWorkers = 64;
 constexpr uint32_t kCustomStepRows = 4096;
+// A worker holds a turn for about two fifths of its time on a core.
+constexpr uint64_t kWorkersOfTwoTurns = 5;
+constexpr uint64_t kUsualSpanRows = 1 << 18;
+constexpr uint64_t kFewestSpanSteps = 4;
 
 // A PyTorch program is a custom worker too, but the built-in trainer makes its steps.
 bool HasOwnLoop(pb::JobSpec::Model model) { return model == pb::JobSpec::CUSTOM; }
@@ -85,6 +89,8 @@ uint32_t WorkerCores(const Capacity& capacity) {
   return std::max(1U, cores - cores / (local ? 4 : 12));
 }
 
+uint32_t WorkersOfServer(const pb::JobSpec& job) { return NetworkSteps::HasThreads(job) ? 1 : 3; }
+
 absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
                          const Capacity& capacity, pb::JobSpec& job) {
   const bool local = capacity.server_machines == 0;
@@ -93,9 +99,14 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
 
   // Servers beyond a few only add frames, unless they bring cores of their own.
   const uint32_t room = local ? capacity.cores / 4 : capacity.server_machines;
-  const uint32_t workers_of_server = NetworkSteps::HasThreads(job) ? 1 : 3;
-  uint32_t servers = std::max(std::min(job.workers() / workers_of_server, room), kDefaultReplicas);
+  uint32_t servers =
+      std::max(std::min(job.workers() / WorkersOfServer(job), room), kDefaultReplicas);
   if (!local) servers = std::min(servers, std::max(room, 2U));
+  // A ring of four has four sets of machines whose loss ends the job, and a ring of three has one:
+  // see journal/copysets.md. Where a worker needs a whole server, one or two more cost little.
+  const uint32_t in_whole_rings =
+      (servers + kDefaultReplicas - 1) / kDefaultReplicas * kDefaultReplicas;
+  if (!local && WorkersOfServer(job) == 1 && in_whole_rings <= room) servers = in_whole_rings;
   job.set_servers(options.servers.value_or(std::max(servers, options.replicas.value_or(0))));
   job.set_replicas(options.replicas.value_or(std::min(kDefaultReplicas, job.servers())));
 
@@ -111,6 +122,13 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
   return absl::OkStatus();
 }
 
+// How many rows have at most this much text, and fit memory that a worker can spare.
+uint64_t RowsThatFit(uint64_t text_bytes, const pb::JobSpec& job, const InputSurvey& input,
+                     const Capacity& capacity) {
+  const uint64_t row_bytes = input.text_bytes() / std::max<uint64_t>(input.estimated_rows, 1) + 1;
+  return std::min(text_bytes, capacity.memory_bytes / job.workers() / 16) / row_bytes;
+}
+
 // Larger steps are cheaper by the row, as they repeat fewer keys. But enough of them must fit in
 // flight to keep the workers busy, and each worker should have a few, in memory that it can spare.
 uint32_t DefaultStepRows(const pb::JobSpec& job, const InputSurvey& input, const Capacity& capacity,
@@ -118,13 +136,11 @@ uint32_t DefaultStepRows(const pb::JobSpec& job, const InputSurvey& input, const
   if (HasOwnLoop(job.model())) return kCustomStepRows;
   constexpr uint64_t kFewestTurns = 10;
   constexpr uint64_t kFewestSteps = 12;
-  // A worker holds a turn for about two fifths of its time on a core.
-  const uint64_t turns = std::max(kFewestTurns, std::min(job.workers(), capacity.cores) * 2UL / 5);
+  const uint64_t turns =
+      std::max(kFewestTurns, std::min(job.workers(), capacity.cores) * 2UL / kWorkersOfTwoTurns);
   const uint64_t rows = input.estimated_rows * job.epochs();
-  const uint64_t row_bytes = input.text_bytes() / std::max<uint64_t>(input.estimated_rows, 1) + 1;
-  const uint64_t step_bytes = std::min(kMostStepText, capacity.memory_bytes / job.workers() / 16);
-  const uint64_t step_rows = std::min(
-      {rows_in_flight / turns, rows / job.workers() / kFewestSteps, step_bytes / row_bytes});
+  const uint64_t step_rows = std::min({rows_in_flight / turns, rows / job.workers() / kFewestSteps,
+                                       RowsThatFit(kMostStepText, job, input, capacity)});
   return static_cast<uint32_t>(std::clamp<uint64_t>(step_rows, kLeastStepRows, kFullStepRows));
 }
 
@@ -171,11 +187,20 @@ void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capa
   job.set_window_rows(std::clamp<uint64_t>(window - overshoot, 1, job.window_rows()));
 }
 
+// A worker holds whole spans, and pulls each with one read. So a span is longer than usual only
+// where its text fits in memory, and each shard's share of its embeddings in one reply.
+uint64_t MostSpanRows(const pb::JobSpec& job, const ModelRequest& request,
+                      const Capacity& capacity) {
+  const uint64_t held = RowsThatFit(2 * kMostStepText, job, request.input, capacity);
+  const uint64_t pulled = uint64_t{kMaxStepBytes} * job.servers() / PulledBytesOfRow(request);
+  return std::clamp<uint64_t>(std::min(held, pulled), kUsualSpanRows, kMaxStepRows);
+}
+
 // Gives a network two lanes, if the slow one would still make many round trips. The figures are
 // from journal/two-lanes.md.
-void ChooseSpans(const JobOptions& options, const InputSurvey& input, pb::JobSpec& job) {
+void ChooseSpans(const JobOptions& options, const InputSurvey& input, uint64_t most_span_rows,
+                 pb::JobSpec& job) {
   constexpr uint64_t kSlowRoundTrips = 24;
-  constexpr uint64_t kUsualSpanRows = 1 << 18;
   constexpr uint32_t kUsualSpanSteps = 32;
   constexpr uint32_t kStalenessWithSpans = 16;
   // A PyTorch module gets them only by --span-steps, for a job whose servers bind. On one machine
@@ -183,7 +208,9 @@ void ChooseSpans(const JobOptions& options, const InputSurvey& input, pb::JobSpe
   const bool is_asked = options.span_steps && !options.module.tables().empty();
   if (job.model() != pb::JobSpec::DEEP && !is_asked) return;
   const uint64_t task_rows = input.estimated_rows * job.epochs() / job.workers();
-  const uint32_t usual = std::min(task_rows / kSlowRoundTrips, kUsualSpanRows) / job.step_rows();
+  const uint64_t span_rows =
+      std::clamp(kFewestSpanSteps * job.step_rows(), kUsualSpanRows, most_span_rows);
+  const uint32_t usual = std::min(task_rows / kSlowRoundTrips, span_rows) / job.step_rows();
   job.set_span_steps(std::min(options.span_steps.value_or(std::min(usual, kUsualSpanSteps)),
                               kMaxStepRows / job.step_rows()));
   // A task's clock stands still while it pulls and pushes the slow lane. Turns keep the usual delay
@@ -191,6 +218,22 @@ void ChooseSpans(const JobOptions& options, const InputSurvey& input, pb::JobSpe
   if (job.span_steps() > 1 && job.rows_in_flight() > 0) {
     job.set_staleness(options.staleness.value_or(std::max(job.staleness(), kStalenessWithSpans)));
   }
+}
+
+// A worker's threads must fit one machine, which a few such workers should fill.
+uint32_t MostThreads(const pb::JobSpec& job, const Capacity& capacity) {
+  constexpr uint32_t kMost = NetworkSteps::kMostThreads;
+  if (!NetworkSteps::HasThreads(job) || capacity.worker_machines == 0) return kMost;
+  const uint32_t cores = std::max(capacity.worker_cores / capacity.worker_machines, 1U);
+  return cores / ((cores + kMost - 1) / kMost);
+}
+
+NetworkSteps StepsOfNetwork(const ModelRequest& request, const Capacity& capacity,
+                            const pb::JobSpec& job) {
+  // A machine's servers run while its worker's threads wait for weights.
+  const bool takes_all = NetworkSteps::HasThreads(job) && capacity.worker_cores > 0;
+  return {NetworkRowsInFlight(request, job),
+          takes_all ? capacity.worker_cores : WorkerCores(capacity), MostThreads(job, capacity)};
 }
 
 absl::Status ChooseShapeAndSteps(const JobOptions& options, const ModelRequest& request,
@@ -202,15 +245,98 @@ absl::Status ChooseShapeAndSteps(const JobOptions& options, const ModelRequest& 
     ChooseSteps(options, request.input, capacity, job);
     return absl::OkStatus();
   }
-  const NetworkSteps steps(NetworkRowsInFlight(request, job), WorkerCores(capacity));
+  const NetworkSteps steps = StepsOfNetwork(request, capacity, job);
   NJ_RETURN_IF_ERROR(
       ChooseShape(options, std::min(useful, steps.UsefulWorkers(job)), capacity, job));
   job.set_staleness(options.staleness.value_or(kDefaultStaleness));
-  job.set_step_rows(options.step_rows.value_or(steps.StepRows(job)));
+  const uint64_t most_span_rows = MostSpanRows(job, request, capacity);
+  job.set_step_rows(
+      options.step_rows.value_or(steps.StepRows(job, most_span_rows / kFewestSpanSteps)));
   steps.SetWindowAndTurns(job);
   if (NetworkSteps::HasThreads(job)) job.set_threads(options.threads.value_or(steps.Threads(job)));
-  ChooseSpans(options, request.input, job);
+  ChooseSpans(options, request.input, most_span_rows, job);
   return absl::OkStatus();
+}
+
+// A released program may divide its work by the number of workers, so only its user can ask for it.
+bool FollowsCluster(const JobOptions& options, const Capacity& capacity) {
+  return options.least_workers ||
+         (!options.workers && capacity.server_machines > 0 && !HasOwnLoop(options.model));
+}
+
+Capacity WithMoreWorkers(Capacity capacity, uint32_t times) {
+  const uint32_t most = capacity.most_cores == 0 ? UINT32_MAX : capacity.most_cores;
+  times = std::clamp(most / std::max(capacity.cores, 1U), 1U, times);
+  capacity.cores *= times;
+  capacity.worker_cores *= times;
+  capacity.worker_machines *= times;
+  capacity.memory_bytes *= times;
+  return capacity;
+}
+
+// Steps, windows and shards cannot change while a job runs. So an elastic job is planned as a fixed
+// one on the cluster that it may grow to, which keeps its rows in flight within the limit at any
+// size. journal/elastic-jobs.md has what that costs before it has grown.
+absl::Status ChooseElasticShape(JobOptions options, const ModelRequest& request,
+                                const Capacity& capacity, pb::JobSpec& job) {
+  constexpr uint32_t kMostGrowth = 3;
+  // On a larger cluster round trips set the pace, so smaller steps and more shards cost speed.
+  constexpr uint32_t kMostCoresUnasked = 64;
+  if (request.input.files.empty() && HasOwnLoop(job.model())) {
+    return absl::InvalidArgumentError(
+        "--workers MIN..MAX needs --data: tasks that come and go share their work by its splits");
+  }
+  const uint32_t least = options.least_workers.value_or(1);
+  uint32_t growth = kMostCoresUnasked / std::max(capacity.cores, 1U);
+  if (options.workers) {
+    if (KindOf(job.model()).traits().has_network) {
+      const uint64_t busy = StepsOfNetwork(request, capacity, job).BusyWorkers(options.step_rows);
+      options.workers = std::clamp<uint64_t>(busy, least, *options.workers);
+    }
+    const uint32_t threads =
+        NetworkSteps::HasThreads(job) ? options.threads.value_or(MostThreads(job, capacity)) : 1;
+    growth = std::lround(1.0 * *options.workers * threads / WorkerCores(capacity));
+  }
+  const bool local = capacity.server_machines == 0;
+  const Capacity grown = WithMoreWorkers(capacity, local ? 1 : std::clamp(growth, 1U, kMostGrowth));
+  pb::JobSpec largest = job;
+  NJ_RETURN_IF_ERROR(ChooseShapeAndSteps(options, request, grown, job));
+  if (!options.workers) {  // It may grow further where that leaves its steps as large.
+    JobOptions same_servers = options;
+    same_servers.servers = job.servers();
+    NJ_RETURN_IF_ERROR(ChooseShapeAndSteps(same_servers, request,
+                                           WithMoreWorkers(capacity, kMostGrowth), largest));
+    if (largest.step_rows() >= job.step_rows()) job = largest;
+  } else if (job.rows_in_flight() > 0) {
+    const uint64_t busy = job.rows_in_flight() / job.step_rows() * kWorkersOfTwoTurns / 2;
+    job.set_workers(std::clamp<uint64_t>(busy, least, job.workers()));
+  }
+  job.set_least_workers(least);
+  if (!options.threads) {
+    const uint32_t cores = local ? capacity.cores : capacity.worker_cores;
+    job.set_threads(std::clamp(cores / least, 1U, job.threads()));
+  }
+  // Each machine starts with several servers, and gives all but one to the machines that come.
+  if (!options.servers && job.servers() == capacity.server_machines &&
+      job.servers() >= kDefaultReplicas) {
+    const uint32_t each = std::min({grown.cores / capacity.cores, capacity.server_ports,
+                                    job.workers() / WorkersOfServer(job) / job.servers()});
+    job.set_servers(job.servers() * std::max(each, 1U));
+  }
+  return absl::OkStatus();
+}
+
+// A shard's log travels on one connection, which may carry a fifth of what its machine can. But
+// every step goes to every shard. journal/deep-night.md has both costs.
+void AddServersForBandwidth(const Capacity& capacity, pb::JobSpec& job) {
+  constexpr uint32_t kMostOnAMachine = 3;
+  constexpr uint32_t kMostInAll = 100;
+  const uint32_t machines = capacity.server_machines;
+  if (!job.standing_turns() || job.servers() != machines || machines < job.replicas()) return;
+  const uint32_t filled =
+      job.workers() * job.threads() * kMostOnAMachine / NetworkSteps::kMostThreads;
+  job.set_servers(machines * std::clamp(std::min(filled, kMostInAll) / machines, 1U,
+                                        std::clamp(capacity.server_ports, 1U, kMostOnAMachine)));
 }
 
 }  // namespace
@@ -222,7 +348,9 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   *job.mutable_input() = input.spec;
   job.set_latest_level(options.latest_level.value_or(false));
   job.set_seed(options.seed.value_or(kDefaultSeed));
-  job.mutable_series()->set_rows(previous == nullptr ? 0 : previous->series().rows());
+  const pb::Series& earlier = previous ? previous->series() : pb::Series::default_instance();
+  job.mutable_series()->set_rows(earlier.rows());
+  job.mutable_series()->set_squared_rows(earlier.squared_rows());
   const ModelKind& kind = KindOf(options.model);
   job.set_epochs(
       options.epochs.value_or(kind.DefaultEpochs(input.estimated_rows, job.series().rows())));
@@ -230,7 +358,10 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   if (job.epochs() == 0 || options.step_rows == 0) {
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");
   }
-  NJ_RETURN_IF_ERROR(ChooseShapeAndSteps(options, request, capacity, job));
+  NJ_RETURN_IF_ERROR(FollowsCluster(options, capacity)
+                         ? ChooseElasticShape(options, request, capacity, job)
+                         : ChooseShapeAndSteps(options, request, capacity, job));
+  if (!options.servers) AddServersForBandwidth(capacity, job);
   job.clear_matrices();
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));
   if (kind.traits().hashes_features) RenewTable(request, job);

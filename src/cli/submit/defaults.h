@@ -15,6 +15,9 @@ struct Capacity {
   uint64_t memory_bytes = 0;
   uint32_t server_machines = 0;  // Agents that run servers; 0 for a local cluster.
   uint32_t worker_cores = 0;     // Of the agents that run workers; 0 for a local cluster.
+  uint32_t worker_machines = 0;  // How many those are.
+  uint32_t most_cores = 0;       // That the job may take, however the cluster grows. 0: no limit.
+  uint32_t server_ports = UINT32_MAX;  // The fewest of any agent that runs servers.
 };
 
 // Fills in the job's model, input, seed, workers, servers, replicas, staleness, matrices,

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/table/matrix_spec.h"
+#include "job/series.h"
 #include "job/shape.h"
 
 namespace nightjar {
@@ -13,15 +14,19 @@ using ::testing::HasSubstr;
 
 constexpr Capacity kMachine{.cores = 32, .memory_bytes = uint64_t{128} << 30};
 
-absl::StatusOr<pb::JobSpec> Complete(const JobOptions& options, uint64_t rows,
-                                     const Capacity& capacity = kMachine) {
+InputSurvey SurveyOfThreeColumns(uint64_t rows) {
   InputSurvey input{.estimated_rows = rows, .texts = {FileText{}}};
   for (const char* name : {"a", "b", "c"}) {
     input.spec.add_columns(name);
     input.spec.add_encodings()->set_source(name);
   }
+  return input;
+}
+
+absl::StatusOr<pb::JobSpec> Complete(const JobOptions& options, uint64_t rows,
+                                     const Capacity& capacity = kMachine) {
   pb::JobSpec job;
-  NJ_RETURN_IF_ERROR(CompleteJob(options, input, capacity, nullptr, job));
+  NJ_RETURN_IF_ERROR(CompleteJob(options, SurveyOfThreeColumns(rows), capacity, nullptr, job));
   return job;
 }
 
@@ -57,7 +62,7 @@ TEST(CompleteJob, TasksTakeNoTurnsWhereTheBoundIsTighter) {
   EXPECT_EQ(job.window_rows(), 8 * job.step_rows());
 }
 
-TEST(CompleteJob, ANetworkHasTwoWindowsInFlightAndMoreRoundTripsAsItsJobGrows) {
+TEST(CompleteJob, ANetworkHasTwoWindowsInFlightAndLongerStepsAsItsJobGrows) {
   const JobOptions deep{.model = pb::JobSpec::DEEP};
   EXPECT_EQ(Complete(deep, 8000)->step_rows(), 256);
   const pb::JobSpec small = *Complete(deep, 3'000'000);
@@ -67,10 +72,107 @@ TEST(CompleteJob, ANetworkHasTwoWindowsInFlightAndMoreRoundTripsAsItsJobGrows) {
 
   const Capacity cluster{800, uint64_t{3} << 40, /*server_machines=*/100, /*worker_cores=*/800};
   const pb::JobSpec night = *Complete(deep, 12'000'000'000, cluster);
-  EXPECT_EQ(night.workers(), 92);
+  EXPECT_EQ(night.workers(), 100);
   EXPECT_EQ(night.threads(), 8);
-  EXPECT_EQ(12'000'000'000 / night.rows_in_flight(), 4326);
+  EXPECT_EQ(12'000'000'000 / night.rows_in_flight(), 300);
+  EXPECT_EQ(night.step_rows(), 133'333);
+  EXPECT_EQ(night.span_steps(), 4);
+  EXPECT_TRUE(night.standing_turns());
+  EXPECT_FALSE(small.standing_turns());
   EXPECT_EQ(2 * StepsInDenseWindow(ShapeOf(night)) * night.step_rows(), night.rows_in_flight());
+}
+
+TEST(CompleteJob, OnlyAJobThatIsShortForItsSeriesGetsTheLowestRates) {
+  constexpr uint64_t kNight = 12'000;
+  const auto train = [](uint64_t rows, const pb::JobSpec* previous) {
+    InputSurvey input = SurveyOfThreeColumns(rows);
+    input.sample.labels = {0, 1};
+    input.sample.columns.assign(3, {1, 2});
+    pb::JobSpec job;
+    EXPECT_TRUE(CompleteJob({.model = pb::JobSpec::DEEP}, input, kMachine, previous, job).ok());
+    return AsPublished(job, rows);
+  };
+  const auto network = [](const pb::JobSpec& job) {
+    const pb::RateSchedule& schedule = job.matrices(1).schedule();
+    return static_cast<double>(schedule.job_rows()) / static_cast<double>(schedule.falling_rows());
+  };
+  const pb::JobSpec cold = train(kNight, nullptr);
+  pb::JobSpec night = cold;
+  for (int i = 0; i < 40; ++i) night = train(kNight, &night);
+  EXPECT_NEAR(network(night) / network(cold), 0.58, 0.01);
+  EXPECT_EQ(night.matrices(0).learning_rate(), cold.matrices(0).learning_rate());
+
+  const pb::JobSpec hour = train(kNight / 24, &night);
+  EXPECT_NEAR(network(hour) / network(cold), 1.0 / 6, 0.01);
+  EXPECT_LT(hour.matrices(0).learning_rate(), cold.matrices(0).learning_rate() / 2);
+}
+
+Capacity ClusterOf(uint32_t machines, uint32_t cores) {
+  return {machines * cores, uint64_t{machines} * cores << 32, machines, machines * cores, machines};
+}
+
+TEST(CompleteJob, FewThreadsOrLongRowsGetShorterStandingSteps) {
+  constexpr uint64_t kRows = 4'000'000'000;
+  const JobOptions deep{.model = pb::JobSpec::DEEP, .workers = 12};
+  EXPECT_EQ(Complete(deep, kRows, ClusterOf(12, 8))->step_rows(), 262'144);
+  EXPECT_EQ(Complete(deep, kRows, ClusterOf(12, 2))->step_rows(), 65'536);
+
+  JobOptions wide_embeddings = deep;
+  wide_embeddings.width = 64;
+  EXPECT_EQ(Complete(wide_embeddings, kRows, ClusterOf(12, 8))->step_rows(), 262'144);
+  wide_embeddings.servers = 2;
+  const pb::JobSpec few = *Complete(wide_embeddings, kRows, ClusterOf(12, 8));
+  EXPECT_LT(few.step_rows() * few.span_steps() * (3 * 65 * 2) / few.servers(), 128 << 20);
+
+  InputSurvey wide = SurveyOfThreeColumns(kRows);
+  wide.texts[0].bytes = 5000 * kRows;
+  pb::JobSpec job;
+  ASSERT_TRUE(CompleteJob(deep, wide, ClusterOf(12, 8), nullptr, job).ok());
+  EXPECT_EQ(job.step_rows(), 65'536);
+  EXPECT_EQ(job.span_steps(), 4);
+}
+
+TEST(CompleteJob, ASmallClustersJobIsPlannedLikeAFixedOneOnThreeTimesTheMachines) {
+  for (const auto model : {pb::JobSpec::DEEP, pb::JobSpec::LR}) {
+    const pb::JobSpec elastic = *Complete({.model = model}, 100'000'000, ClusterOf(3, 4));
+    const pb::JobSpec fixed =
+        *Complete({.model = model, .workers = elastic.workers()}, 100'000'000, ClusterOf(9, 4));
+    EXPECT_EQ(elastic.workers(), model == pb::JobSpec::DEEP ? 9 : 33);
+    EXPECT_EQ(elastic.least_workers(), 1);
+    EXPECT_EQ(fixed.least_workers(), 0);
+    const auto plan = [](const pb::JobSpec& job) {
+      return std::tuple(job.servers(), job.threads(), job.step_rows(), job.window_rows(),
+                        RowsInFlight(job));
+    };
+    EXPECT_EQ(plan(elastic), plan(fixed));
+  }
+}
+
+TEST(CompleteJob, ALargeClusterGetsMoreShardsOnlyForBandwidthOrARange) {
+  JobOptions options{.model = pb::JobSpec::DEEP};
+  EXPECT_EQ(Complete(options, 200'000'000, ClusterOf(12, 8))->servers(), 12);
+  EXPECT_EQ(Complete(options, 1'500'000'000, ClusterOf(12, 8))->servers(), 36);
+  options.least_workers = 1;
+  options.workers = 36;
+  const pb::JobSpec range = *Complete(options, 700'000'000, ClusterOf(12, 8));
+  EXPECT_EQ(range.workers(), 36);
+  EXPECT_EQ(range.servers(), 36);
+  // Without standing turns, only the range can add servers.
+  EXPECT_FALSE(range.standing_turns());
+}
+
+TEST(CompleteJob, RoomToGrowEndsWithThePortsTheCoresAllowedAndTheTurns) {
+  JobOptions options{.model = pb::JobSpec::DEEP};
+  Capacity cluster = ClusterOf(3, 4);
+  cluster.server_ports = 2;
+  EXPECT_EQ(Complete(options, 100'000'000, cluster)->servers(), 6);
+  cluster.most_cores = 12;
+  EXPECT_EQ(Complete(options, 100'000'000, cluster)->workers(), 3);
+  options.least_workers = 1;
+  options.workers = 1000;
+  EXPECT_LT(Complete(options, 4'000'000, ClusterOf(3, 4))->workers(), 10);
+  options.model = pb::JobSpec::LR;
+  EXPECT_LT(Complete(options, 4'000'000'000, ClusterOf(3, 4))->workers(), 500);
 }
 
 pb::JobSpec Factorize(JobOptions options, uint64_t ratings) {

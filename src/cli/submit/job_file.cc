@@ -51,6 +51,10 @@ absl::StatusOr<std::vector<std::string>> Texts(const toml::node& node, bool allo
 
 absl::Status SetMatrixKey(const std::string& key, const std::string& text, MatrixOptions& matrix) {
   if (key == "name") return Assign(matrix.name, absl::StatusOr<std::string>(text));
+  if (key == "from") {
+    matrix.from = text;
+    return text.empty() ? absl::InvalidArgumentError("is empty") : CheckScheme(text);
+  }
   if (key == "size") return Assign(matrix.size, ParseWhole(text, 1, kMaxWeights));
   if (key == "width") return Assign(matrix.width, ParseWhole(text, 1, 1 << 16));
   if (key == "init-scale") return Assign(matrix.init_scale, ParseReal(text, 0, kMostRate));
@@ -163,16 +167,22 @@ absl::StatusOr<JobFile> ReadJobTable(const toml::table& root) {
         for (const auto& entry : *table.as_table()) {
           const std::string given = OptionName(entry.first);
           for (const char* custom :
-               {"width", "rule", "init-scale", "min-count", "expire-after", "precision"}) {
+               {"width", "rule", "init-scale", "min-count", "expire-after", "precision", "from"}) {
             if (given == custom) file.custom_key = given;
           }
         }
       }
+      // The job's record keeps this text, and a URL in it may have a password.
+      toml::array recorded = *node.as_array();
+      for (size_t i = 0; i < recorded.size(); ++i) {
+        const std::string& from = file.matrices[i].from;
+        if (!from.empty()) recorded[i].as_table()->insert_or_assign("from", from);
+      }
       std::ostringstream text;
-      text << toml::json_formatter(node);
+      text << toml::json_formatter(recorded);
       file.matrices_text = text.str();
       std::ostringstream tables;
-      tables << toml::table{{"matrix", *node.as_array()}};
+      tables << toml::table{{"matrix", recorded}};
       file.matrices_toml = tables.str();
       continue;
     }

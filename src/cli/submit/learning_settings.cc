@@ -34,7 +34,9 @@ void KeepLearningSettings(const JobOptions& options, const Manifest& parent, pb:
     pb::MatrixSpec& matrix = *job.mutable_matrices(heir);
     if (matrix.rule() != before.rule()) return;  // Its settings would not suit.
     const NamedSettings named = NamedFor(options, job, heir);
-    if (!named.learning_rate) matrix.set_learning_rate(before.learning_rate());
+    // No option sets the rate of a deep model's embeddings, which suits each job's length.
+    const bool has_own_rate = job.model() == pb::JobSpec::DEEP && heir == kEmbeddingMatrix;
+    if (!named.learning_rate && !has_own_rate) matrix.set_learning_rate(before.learning_rate());
     if (!named.l1) matrix.set_l1(growth * before.l1());
     if (!named.l2) matrix.set_l2(growth * before.l2());
     matrix.set_beta(growth * before.beta());

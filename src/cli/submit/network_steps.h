@@ -2,6 +2,8 @@
 // the measurements.
 #pragma once
 
+#include <optional>
+
 #include "job/job.pb.h"
 
 namespace nightjar {
@@ -9,22 +11,29 @@ namespace nightjar {
 class NetworkSteps {
  public:
   // `cores` are those that all workers have together.
-  NetworkSteps(uint64_t rows_in_flight, uint32_t cores)
-      : rows_in_flight_(rows_in_flight), cores_(cores) {}
+  NetworkSteps(uint64_t rows_in_flight, uint32_t cores, uint32_t most_threads)
+      : rows_in_flight_(rows_in_flight), cores_(cores), most_threads_(most_threads) {}
+
+  static constexpr uint32_t kMostThreads = 8;
 
   static bool HasThreads(const pb::JobSpec& job) { return job.model() == pb::JobSpec::DEEP; }
 
+  // More workers would only wait for a turn.
+  uint64_t BusyWorkers(std::optional<uint32_t> step_rows = {}) const;
+
   // Each of these needs what those before it have settled, and the last two the staleness.
   uint64_t UsefulWorkers(const pb::JobSpec& job) const;
-  uint32_t StepRows(const pb::JobSpec& job) const;
+  uint32_t StepRows(const pb::JobSpec& job, uint64_t most_standing_rows) const;
   void SetWindowAndTurns(pb::JobSpec& job) const;
   uint32_t Threads(const pb::JobSpec& job) const;
 
  private:
   uint64_t StepsInFlight(uint64_t workers) const;
+  uint32_t CoresOfWorker(const pb::JobSpec& job) const;
 
   uint64_t rows_in_flight_;
   uint32_t cores_;
+  uint32_t most_threads_;
 };
 
 }  // namespace nightjar

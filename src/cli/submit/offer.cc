@@ -9,9 +9,10 @@
 
 #include "cli/submit/queue_place.h"
 #include "cli/submit/roster.h"
-#include "cluster/store/earlier_jobs.h"
+#include "cluster/records/earlier_jobs.h"
 #include "core/master/sizing.h"
 #include "core/protocol/shard_map.h"
+#include "core/protocol/worker_range.h"
 #include "io/os/files.h"
 #include "io/os/loopback.h"
 #include "io/os/open_file_limit.h"
@@ -166,11 +167,11 @@ uint64_t WorkersThatFit(const pb::JobSpec& job, const Offer& offer) {
 absl::Status CheckRoomForWorkers(const pb::JobSpec& job, const Offer& offer) {
   if (std::ranges::any_of(offer, &pb::AgentReport::whole_cluster)) return absl::OkStatus();
   const uint64_t workers = WorkersThatFit(job, offer);
-  if (workers >= job.workers()) return absl::OkStatus();
+  if (workers >= LeastWorkers(job)) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the job is too large: beside the servers, the machines have memory for %d of %d workers. "
       "Lower --workers or --weights, or use more machines",
-      workers, job.workers()));
+      workers, LeastWorkers(job)));
 }
 
 }  // namespace
@@ -256,6 +257,7 @@ void GiveNotice(const JobStore& store, const JobOptions& options) {
     if (options.init.empty() || !part.has_layout()) continue;
     table_bytes += part.bytes() - part.layout().head_bytes();
     table_bytes += part.state_bytes() - part.state_layout().head_bytes();
+    table_bytes += part.spared_bytes() + part.spared_state_bytes();
   }
   if (table_bytes < kLeastBytes) return;
   Offer offer;
@@ -283,7 +285,6 @@ void GiveNotice(const JobStore& store, const JobOptions& options) {
 void AddSpentDisk(const pb::CurrentJob& current, const JobRequest& request, Offer& offer) {
   pb::CurrentJob next;
   next.set_out(request.job.out);
-  next.set_priority(request.priority);
   next = Succeed(current, next);
   for (pb::AgentReport& machine : offer) {
     for (const auto& [job, bytes] : machine.replica_bytes()) {
@@ -303,8 +304,13 @@ Capacity CapacityOf(const Offer& offer) {
     capacity.cores += machine.cores();
     capacity.memory_bytes += machine.memory_bytes();
     if (machine.whole_cluster()) continue;
-    if (machine.runs_servers()) ++capacity.server_machines;
-    if (machine.runs_workers()) capacity.worker_cores += machine.cores();
+    if (machine.runs_servers()) {
+      ++capacity.server_machines;
+      capacity.server_ports = std::min<uint64_t>(capacity.server_ports, PortsForServers(machine));
+    }
+    if (!machine.runs_workers()) continue;
+    capacity.worker_cores += machine.cores();
+    ++capacity.worker_machines;
   }
   return capacity;
 }

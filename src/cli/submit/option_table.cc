@@ -16,6 +16,7 @@
 #include "cluster/records/names.h"
 #include "cluster/store/job_store.h"
 #include "core/protocol/utf8.h"
+#include "core/protocol/worker_range.h"
 #include "core/table/idleness.h"
 #include "core/table/matrix_spec.h"
 #include "data/input/plan/listing.h"
@@ -51,6 +52,22 @@ Apply Text(std::string* (*place)(JobRequest&)) {
   };
 }
 
+absl::Status SetWorkers(const std::string& text, JobRequest& request) {
+  JobOptions& job = request.job;
+  job.least_workers.reset();
+  const size_t dots = text.find("..");
+  if (dots == std::string::npos) return Assign(job.workers, ParseWhole(text, 1, kMostTasks));
+  const auto least = ParseWhole(text.substr(0, dots), 1, kMostTasks);
+  const auto most = ParseWhole(text.substr(dots + 2), least.value_or(1), kMostTasks);
+  if (!least.ok() || !most.ok()) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "must be MIN..MAX with 1 <= MIN <= MAX <= ", kMostTasks, ", not '", text, "'"));
+  }
+  job.least_workers = *least;
+  job.workers = *most;
+  return absl::OkStatus();
+}
+
 absl::Status SetFormat(const std::string& text, JobRequest& request) {
   NJ_ASSIGN_OR_RETURN(const auto format, ParseChoice<pb::InputSpec::Format>(
                                              text, {{"criteo", pb::InputSpec::CRITEO},
@@ -81,6 +98,10 @@ absl::Status SetNoWorse(const std::string& text, JobRequest& request) {
 
 absl::Status SetNoPublish(const std::string& text, JobRequest& request) {
   return Assign(request.job.no_publish, ParseFlag(text));
+}
+
+absl::Status SetNoDelta(const std::string& text, JobRequest& request) {
+  return Assign(request.job.whole_version, ParseFlag(text));
 }
 
 absl::Status SetLevel(const std::string& text, JobRequest& request) {
@@ -144,6 +165,10 @@ absl::Status SetPriority(const std::string& text, JobRequest& request) {
   return Assign(request.priority, ParseWhole(text, 0, 1000));
 }
 
+absl::Status SetMaxCores(const std::string& text, JobRequest& request) {
+  return Assign(request.max_cores, ParseWhole(text, 1, 10'000'000));
+}
+
 Apply Timeout(uint32_t JobRequest::*milliseconds) {
   return [=](const std::string& text, JobRequest& request) {
     absl::Duration span;
@@ -191,6 +216,8 @@ std::vector<OptionInfo> MakeTable() {
        Text([](JobRequest& r) { return &r.job.init; })},
       {"Model", "keep", "N", "Earlier versions to keep in --out (as before; at first 7)", kValue,
        Whole(&O::keep, 0, 1000)},
+      {"Model", "no-delta", "", "Write the whole model, and not only what a warm start has changed",
+       kFlag, SetNoDelta},
       {"Model", "weights", "N", "Weights in all matrices together", kValue,
        Whole(&O::weights, 1, kMaxWeights)},
       {"Model", "matrices", "N", "Columns are dealt to this many matrices in turn", kValue,
@@ -256,8 +283,10 @@ std::vector<OptionInfo> MakeTable() {
        kValue, SetAgents},
       {kWhereGroup, "owner", "NAME", "With --store: whose job it is (your user name)", kValue,
        SetOwner},
-      {kWhereGroup, "priority", "N", "With --store: suspend a running job of a lower one (0)",
+      {kWhereGroup, "priority", "N", "With --store: take machines from jobs of a lower one (0)",
        kValue, SetPriority},
+      {kWhereGroup, "max-cores", "N", "With --store: the most cores that the job takes (no limit)",
+       kValue, SetMaxCores},
       {kWhereGroup, "deadline", "TIME",
        "Fail if not done in this time, such as 3h, waiting included", kValue, SetDeadline},
       {kWhereGroup, "fresh", "", "Discard your unfinished job instead of resuming it", kFlag,
@@ -268,7 +297,8 @@ std::vector<OptionInfo> MakeTable() {
        Text([](JobRequest& r) { return &r.metrics_file; })},
 
       // The master's state takes about 90 bytes for each, and must fit one value of the store.
-      {"Shape", "workers", "N", "Worker tasks", kValue, Whole(&O::workers, 1, 15'000)},
+      {"Shape", "workers", "N|MIN..MAX", "Worker tasks; a range follows the cluster's size", kValue,
+       SetWorkers},
       {"Shape", "threads", "N",
        "The most threads that share a worker's step; only deep uses several", kValue,
        Whole(&O::threads, 1, 256)},
@@ -420,6 +450,9 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
     request.values[kMatrixTablesOption] = {file.matrices_toml};
   }
   const fs::path here = fs::current_path();
+  for (MatrixOptions& table : request.job.matrix_tables) {
+    table.from = ResolvePath((here / job_file).parent_path(), table.from);
+  }
   for (const OptionInfo& option : OptionTable()) {
     const bool typed = command_line.contains(option.name);
     if (!typed && !file.options.contains(option.name)) continue;

@@ -31,6 +31,7 @@ struct JobRequest {
   std::shared_ptr<const std::string> code_archive;
   int64_t deadline_unix_ms = 0;  // 0: none.
   uint32_t priority = 0;
+  uint32_t max_cores = 0;        // 0: no limit.
   uint32_t step_timeout_ms = 0;  // 0: the default.
   uint32_t start_timeout_ms = 0;
   uint32_t agents = 0;

@@ -27,6 +27,7 @@ struct JobOptions : ModelChoices {
   std::optional<uint32_t> keep;  // Earlier versions in `out`.
 
   std::optional<uint32_t> workers;
+  std::optional<uint32_t> least_workers;  // Of a range, whose other end is `workers`.
   std::optional<uint32_t> servers;
   std::optional<uint32_t> replicas;
   std::optional<uint32_t> staleness;
@@ -41,6 +42,7 @@ struct JobOptions : ModelChoices {
   // The quality gate: a model that fails it does not replace the one in `out`.
   std::optional<double> max_loss;  // Held-out log loss, or RMSE.
   bool no_publish = false;
+  bool whole_version = false;
   bool no_worse = false;            // Than the model that it would replace.
   std::vector<std::string> accept;  // Checks that may object, by name.
 

@@ -7,7 +7,7 @@
 #include <set>
 #include <thread>
 
-#include "cluster/store/earlier_jobs.h"
+#include "cluster/records/earlier_jobs.h"
 #include "core/master/sizing.h"
 #include "core/master/state/timeouts.h"
 #include "core/master/stored_files.h"

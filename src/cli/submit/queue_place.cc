@@ -5,8 +5,10 @@
 #include <xxhash.h>
 
 #include <iostream>
+#include <set>
 
-#include "cluster/store/earlier_jobs.h"
+#include "cli/submit/paths.h"
+#include "cluster/records/earlier_jobs.h"
 #include "io/os/sleep.h"
 #include "registry/gate/refusal.h"
 #include "registry/model_io/manifest.h"
@@ -22,8 +24,9 @@ std::string NameCommand(const JobRequest& request) {
   return absl::StrFormat("q%012x", XXH3_64bits(text.data(), text.size()) >> 16);
 }
 
-std::string Whose(const std::string& owner, const std::string& out) {
-  return owner.empty() ? "" : absl::StrCat(" of ", owner, " (", PublicUrl(out), ")");
+std::string NameJob(const std::string& id, const auto& job) {
+  if (job.owner().empty()) return "job " + id;
+  return absl::StrCat("job ", id, " of ", job.owner(), " (", PublicUrl(job.out()), ")");
 }
 
 void RenewUntilStopped(const std::stop_token& stop, const JobQueue& queue, const std::string& key) {
@@ -35,7 +38,7 @@ void RenewUntilStopped(const std::stop_token& stop, const JobQueue& queue, const
 }  // namespace
 
 QueuePlace::QueuePlace(const JobRequest& request, const JobStore& store)
-    : request_(request), queue_(store.queue()), history_(store.history()) {
+    : request_(request), queue_(store.queue()), history_(store.history()), room_(request, store) {
   ticket_.set_command(NameCommand(request));
   ticket_.set_owner(request.owner);
   ticket_.set_out(PublicUrl(request.job.out));
@@ -64,32 +67,59 @@ absl::StatusOr<std::vector<QueuedTicket>> QueuePlace::KeepPlace() {
   }
 }
 
-absl::StatusOr<bool> QueuePlace::IsFirst(const pb::CurrentJob& current) {
-  NJ_RETURN_IF_ERROR(CheckDeadline(request_));
-  NJ_ASSIGN_OR_RETURN(std::vector<QueuedTicket> ahead, KeepPlace());
-  if (!ahead.back().ticket.starting().empty()) {  // Another command was faster.
-    ahead.back().ticket.clear_starting();
-    NJ_RETURN_IF_ERROR(queue_.Rewrite(ahead.back()));
-  }
-  ahead.pop_back();
-  std::vector<std::string> others;
+absl::StatusOr<std::string> QueuePlace::DescribeWait(const pb::CurrentJob& current,
+                                                     const std::vector<QueuedTicket>& ahead) {
+  std::set<std::string> busy_outs;
   for (const pb::CurrentJob& job : JobRecords(current)) {
-    if (job.ended() || Outranks(request_.priority, request_.job.out, job)) continue;
-    others.push_back(absl::StrCat("job ", job.job(), Whose(job.owner(), job.out())));
+    if (job.ended()) continue;
+    if (job.out() == request_.job.out)
+      return NameJob(job.job(), job) + ", which has the same --out";
+    busy_outs.insert(PublicUrl(job.out()));
+  }
+  for (const pb::CurrentJob* job : SuspendedJobs(current)) {
+    if (Outranks(request_.priority, request_.job.out, *job)) continue;
+    return NameJob(job->job(), *job) + ", which is suspended and goes first";
   }
   for (const QueuedTicket& queued : ahead) {
     const pb::Ticket& ticket = queued.ticket;
-    if (!queued.waits()) continue;
-    others.push_back(absl::StrCat("job ", ticket.command(), Whose(ticket.owner(), ticket.out())));
+    // One that waits for its --out has no use for the room. Any other must not be starved of it.
+    const auto is_its_out = [&](const std::string& out) {
+      return out == ticket.out() || IsSameFolder(out, ticket.out());
+    };
+    if (!queued.waits() || std::ranges::any_of(busy_outs, is_its_out)) continue;
+    return NameJob(ticket.command(), ticket) + ", which is ahead in the queue";
   }
-  if (others.empty()) {
-    for (const QueuedTicket& queued : ahead) NJ_RETURN_IF_ERROR(PassOver(queued));
+  NJ_ASSIGN_OR_RETURN(const std::string obstacle, room_.FindObstacle(current));
+  if (obstacle.empty()) return "";
+  const JobsByRank running = RunningJobs(current);
+  return absl::StrCat(NameJob(running[0]->job(), *running[0]),
+                      running.size() > 1 ? absl::StrCat(" and ", running.size() - 1, " more") : "",
+                      ", as ", obstacle);
+}
+
+absl::StatusOr<bool> QueuePlace::IsFirst(const pb::CurrentJob& current) {
+  NJ_RETURN_IF_ERROR(CheckDeadline(request_));
+  NJ_ASSIGN_OR_RETURN(std::vector<QueuedTicket> ahead, KeepPlace());
+  QueuedTicket own = std::move(ahead.back());
+  ahead.pop_back();
+  NJ_ASSIGN_OR_RETURN(const std::string wait, DescribeWait(current, ahead));
+  // If it was starting its job, another command has been faster.
+  if (!own.ticket.starting().empty() || own.ticket.waits_for() != wait) {
+    own.ticket.clear_starting();
+    own.ticket.set_waits_for(wait);
+    NJ_RETURN_IF_ERROR(queue_.Rewrite(own));
+  }
+  if (wait.empty()) {
+    for (const QueuedTicket& queued : ahead) {
+      if (!queued.waits()) NJ_RETURN_IF_ERROR(PassOver(queued));
+    }
     return true;
   }
-  std::string line = absl::StrCat("Queued as ", ticket_.command(), ". Waiting for ", others[0]);
-  if (others.size() > 1) absl::StrAppend(&line, ", and then for ", others[1]);
-  if (others.size() > 2) absl::StrAppend(&line, " and ", others.size() - 2, " more");
-  if (std::exchange(said_, line) != line) std::cerr << line << ".\n";
+  // No wait mends a --max-cores that is too low for an idle cluster, and later jobs would wait too.
+  if (!has_waited()) NJ_RETURN_IF_ERROR(room_.WithinMaxCores({}).status());
+  if (std::exchange(said_, wait) != wait) {
+    std::cerr << absl::StrCat("Queued as ", ticket_.command(), ". Waiting for ", wait, ".\n");
+  }
   return false;
 }
 

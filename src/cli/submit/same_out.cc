@@ -2,7 +2,7 @@
 
 #include "cli/submit/cluster_view.h"
 #include "cli/submit/paths.h"
-#include "cluster/store/earlier_jobs.h"
+#include "cluster/records/earlier_jobs.h"
 #include "io/blob/blob.h"
 
 namespace nightjar {

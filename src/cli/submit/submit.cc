@@ -20,7 +20,8 @@
 #include "cli/submit/queue_place.h"
 #include "cli/submit/same_out.h"
 #include "cli/submit/trained_once.h"
-#include "cluster/store/earlier_jobs.h"
+#include "cli/submit/vector_options.h"
+#include "cluster/records/earlier_jobs.h"
 #include "cluster/store/etcd_outage.h"
 #include "core/master/master.h"
 #include "data/input/parquet/arrow_client.h"
@@ -103,7 +104,7 @@ std::string FirstDifference(const pb::CurrentJob& job, const pb::JobRecord& stor
   return was_custom == HasCustomWorker(request.job.model) ? "" : "another worker";
 }
 
-// One try at submitting, from one reading of the cluster's current job.
+// One try at submitting, from one reading of the cluster's jobs.
 class Submitter {
  public:
   // `place` is null for a local cluster.
@@ -129,6 +130,10 @@ class Submitter {
 
     std::string difference = FirstDifference(*own_, stored_, request_, store_);
     if (difference.empty()) {
+      NJ_ASSIGN_OR_RETURN(const bool has_changed, HasOtherVectors(request_.job, stored_.spec()));
+      if (has_changed) difference = "other files in a matrix's 'from'";
+    }
+    if (difference.empty()) {
       NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
       const uint64_t digest = stored_.version() == 1 ? input_->digest_with_logins : input_->digest;
       const uint64_t stored = stored_.input_digest();
@@ -153,19 +158,19 @@ class Submitter {
 
   // Whether --fresh asks to replace the running job, and that is this user's own.
   bool ReplacesOwnJob() const {
-    const pb::CurrentJob& current = current_.record;
-    return request_.fresh && own_ == &current && !current.ended() &&
-           (current.owner() == request_.owner || current.owner().empty());
+    return request_.fresh && own_ != nullptr && IsRunning(*own_) &&
+           (own_->owner() == request_.owner || own_->owner().empty());
   }
 
   // Likewise ends this user's suspended job, for which the command would otherwise wait.
   absl::Status EndOwnSuspendedJob() const {
-    const bool replaces = request_.fresh && own_ != nullptr && own_ != &current_.record &&
-                          !own_->ended() && own_->owner() == request_.owner;
+    const bool replaces =
+        request_.fresh && own_ != nullptr && IsSuspended(*own_) && own_->owner() == request_.owner;
     return replaces ? store_.Abandon(own_->job(), kReplacedByFresh) : absl::OkStatus();
   }
 
-  // Aborted if another job has become current, or the parent has changed, since this was made.
+  // Aborted if another job has started, or the parent has changed, since this was made. Also if the
+  // job turns out to need more room than there is.
   absl::StatusOr<Submission> Start() { return resumes_ ? Resume() : SubmitNew(); }
 
  private:
@@ -173,10 +178,7 @@ class Submitter {
   absl::Status FindOwnJob() {
     const pb::CurrentJob& current = current_.record;
     if (!current_.exists() || (local_ && request_.fresh)) return absl::OkStatus();
-    const auto earlier =
-        std::ranges::find(current.earlier(), request_.job.out, &pb::CurrentJob::out);
-    if (earlier != current.earlier().end()) own_ = &*earlier;
-    if (local_ || current.out() == request_.job.out) own_ = &current;
+    own_ = local_ ? &current : FindJobFor(current, request_.job.out);
     if (own_ == nullptr || request_.fresh) return absl::OkStatus();
     return Assign(stored_, store_.ReadJob(own_->job()));
   }
@@ -201,6 +203,10 @@ class Submitter {
       std::cerr << "The running job keeps its timeouts. To change them, cancel it and repeat this "
                    "command.\n";
     }
+    if (request_.max_cores != own_->max_cores() || request_.priority != own_->priority()) {
+      std::cerr << "The running job keeps its --max-cores and --priority. To change them, cancel "
+                   "it and repeat this command.\n";
+    }
     return Submission{Submission::kAttached, stored_.spec()};
   }
 
@@ -211,7 +217,9 @@ class Submitter {
     }
     NJ_RETURN_IF_ERROR(CheckOutHoldsOnlyAModel(request_.job.out));
     NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, FindHolder());
-    return holder ? std::optional(Submission{Submission::kHeld, *holder}) : std::nullopt;
+    if (holder) return Submission{Submission::kHeld, *holder};
+    NJ_ASSIGN_OR_RETURN(vectors_, OpenVectors(request_.job, input_->train.spec));
+    return std::nullopt;
   }
 
   // The request has the options and the input of the cluster's job.
@@ -287,6 +295,7 @@ class Submitter {
 
   absl::StatusOr<Submission> Resume() {
     NJ_RETURN_IF_ERROR(CheckWebServerSyncs(JoinUrl(request_.job.out, kManifestName)));
+    NJ_RETURN_IF_ERROR(CheckRoomFor(stored_.spec()));
     if (!local_ && own_->ended()) {
       NJ_RETURN_IF_ERROR(LeaveOutgrownMachines(store_, stored_.spec(),
                                                [&] { return place_->CheckStillWanted(); }));
@@ -320,7 +329,11 @@ class Submitter {
   }
 
   absl::StatusOr<Offer> FindMachines() const {
-    if (!local_) return AwaitAgents(store_, request_, [&] { return place_->CheckStillWanted(); });
+    if (!local_) {
+      NJ_ASSIGN_OR_RETURN(
+          Offer offer, AwaitAgents(store_, request_, [&] { return place_->CheckStillWanted(); }));
+      return place_->room().WithinMaxCores(std::move(offer));
+    }
     pb::AgentReport machine = DescribeMachine(local_->root());
     machine.set_whole_cluster(true);
     machine.set_runs_servers(true);
@@ -330,6 +343,19 @@ class Submitter {
     Offer offer{machine};
     AddSpentDisk(current_.record, request_, offer);
     return offer;
+  }
+
+  // A job's shape follows from the whole cluster, which it may have once the others have ended.
+  absl::Status CheckRoomFor(const pb::JobSpec& job) const {
+    if (local_) return absl::OkStatus();
+    RoomSearch& room = place_->room();
+    room.SetJob(job);
+    NJ_RETURN_IF_ERROR(room.WithinMaxCores({}).status());
+    NJ_ASSIGN_OR_RETURN(const std::string obstacle, room.FindObstacle(current_.record));
+    if (obstacle.empty()) return absl::OkStatus();
+    // In the queue, the command would wait for the very job that it is to replace.
+    if (ReplacesOwnJob()) NJ_RETURN_IF_ERROR(store_.Abandon(own_->job(), kReplacedByFresh));
+    return absl::AbortedError(obstacle);
   }
 
   absl::StatusOr<pb::JobSpec> MakeSpec(const Offer& offer) const {
@@ -342,6 +368,7 @@ class Submitter {
     job.set_max_loss(options.max_loss.value_or(0));
     job.set_no_worse(options.no_worse);
     job.set_no_publish(options.no_publish);
+    job.set_whole_version(options.whole_version);
     job.set_replayed(request_.replayed);
     if (request_.code_archive) *job.mutable_code() = request_.code;
     job.mutable_params()->insert(options.params.begin(), options.params.end());
@@ -352,12 +379,24 @@ class Submitter {
     if (!options.init.empty()) {
       NJ_ASSIGN_OR_RETURN(previous, ReadManifest(options.init));
     }
-    NJ_RETURN_IF_ERROR(CompleteJob(options, input_->train, CapacityOf(offer),
-                                   previous ? &previous->job() : nullptr, job));
-    if (previous) KeepLearningSettings(options, *previous, job);
-    job.set_small_rings(CanUseSmallRings(job, offer));
-    job.set_spread_replicas(CanSpreadReplicas(job, offer));
+    Capacity capacity = CapacityOf(offer);
+    if (!local_) capacity.most_cores = request_.max_cores;
+    for (const pb::JobSpec unshaped = job;; job = unshaped) {
+      NJ_RETURN_IF_ERROR(CompleteJob(options, input_->train, capacity,
+                                     previous ? &previous->job() : nullptr, job));
+      if (previous) KeepLearningSettings(options, *previous, job);
+      ExpectVectors(vectors_, job);
+      job.set_small_rings(CanUseSmallRings(job, offer));
+      job.set_spread_replicas(CanSpreadReplicas(job, offer));
+      // Several servers on a machine need more disk than one, so the default gives way.
+      if (options.servers || options.replicas > capacity.server_machines ||
+          capacity.server_machines == 0 ||
+          job.servers() < 2 * std::max(capacity.server_machines, 2U) || CheckFits(job, offer).ok())
+        break;
+      capacity.server_ports = job.servers() / capacity.server_machines - 1;
+    }
     NJ_RETURN_IF_ERROR(CheckFits(job, offer));
+    NJ_RETURN_IF_ERROR(CheckRoomFor(job));
     job.set_snapshot_log_bytes(
         options.snapshot_log_bytes.value_or(DefaultSnapshotLogBytes(job, offer)));
     NJ_RETURN_IF_ERROR(PrepareModelFolders(job));
@@ -384,6 +423,7 @@ class Submitter {
       if (holder) return Submission{Submission::kHeld, *holder};
     }
     NJ_RETURN_IF_ERROR(admitted);
+    NJ_RETURN_IF_ERROR(WriteInitialVectors(vectors_, job));
     const std::string uncompared = night_->DescribeUncompared(job);
     NJ_RETURN_IF_ERROR(std::move(*night_).Record(job));
     if (job.has_module() && job.init().empty()) {
@@ -460,8 +500,9 @@ class Submitter {
     next.set_deadline_unix_ms(request_.deadline_unix_ms);
     next.set_step_timeout_ms(request_.step_timeout_ms);
     next.set_start_timeout_ms(request_.start_timeout_ms);
-    if (!local_) next.set_priority(request_.priority);
     const pb::CurrentJob& seen = current_.record;
+    // Planning may have taken minutes, and this asks for the agents again.
+    if (!local_) NJ_RETURN_IF_ERROR(place_->room().FindObstacle(seen).status());
     // Before the swap, after which any command may remove their records.
     ClusterView(store_).RecordForgotten(seen, Succeed(seen, next)).IgnoreError();
     pb::CurrentJob written;
@@ -473,7 +514,10 @@ class Submitter {
       for (const pb::CurrentJob& job : JobRecords(seen)) {  // Succeed compares their spellings.
         if (pb::CurrentJob* now = FindJobRecord(current, job.job())) now->set_out(job.out());
       }
-      current = Succeed(current, next);
+      absl::StatusOr<pb::CurrentJob> after =
+          local_ ? Succeed(current, next) : place_->room().Take(current, next);
+      if (!after.ok()) return false;
+      current = *std::move(after);
       if (local_) current.clear_earlier();
       written = current;
       return true;
@@ -503,6 +547,7 @@ class Submitter {
   const KeptHeads heads_;
   std::optional<Input> input_;
   std::optional<NightlyInput> night_;
+  std::vector<VectorSource> vectors_;
 };
 
 // Submits to agents. The request is examined at once, so that a mistake shows before a wait of
@@ -546,22 +591,22 @@ class QueuedSubmitter {
     NJ_ASSIGN_OR_RETURN(const Stored<pb::CurrentJob> current,
                         ReadCurrentAsSpeltBy(request_, store_));
     const pb::CurrentJob& job = current.record;
+    const pb::CurrentJob* own = FindJobFor(job, request_.job.out);
     const bool is_first_look = !std::exchange(has_looked_, true);
     bool may_start = false;
     if (!is_first_look) {
       NJ_ASSIGN_OR_RETURN(may_start, place_.IsFirst(job));
       // The same command may have been given twice, and the other have started the job.
-      const bool may_be_ours = job.out() == request_.job.out && examined_ != RunOf(job);
+      const bool may_be_ours = own != nullptr && examined_ != RunOf(*own);
       if (!may_start && !may_be_ours) return std::nullopt;
     }
     store_failed_ = false;
-    examined_ = RunOf(job);
-    if (job.ended() || !current.exists()) GiveNotice(store_, request_.job);
+    if (own != nullptr) examined_ = RunOf(*own);
+    if (RunningJobs(job).empty()) GiveNotice(store_, request_.job);
     if (!newest_at_first_) newest_at_first_ = NewestJob(job);
     // A job that has begun since the command was given is fresh enough, if it is the same job.
     // Another has merely had its turn first, so it is waited for and not replaced.
-    if (request_.fresh && job.job() > *newest_at_first_ && !job.ended() &&
-        job.out() == request_.job.out) {
+    if (request_.fresh && own != nullptr && own->job() > *newest_at_first_ && !own->ended()) {
       NJ_ASSIGN_OR_RETURN(std::optional<Submission> same, AttachIfSame(current));
       if (same || !may_start) return same;
     }
@@ -576,8 +621,11 @@ class QueuedSubmitter {
     if (!may_start && !submitter.ReplacesOwnJob()) return std::nullopt;
     // The ticket ahead may have gone because its job has just started.
     NJ_ASSIGN_OR_RETURN(const Stored<pb::CurrentJob> again, store_.ReadCurrent());
-    if (RunOf(again.record) != examined_) return std::nullopt;
-    return submitter.Start();
+    absl::StatusOr<Submission> started = absl::AbortedError("another job has started");
+    if (RunOf(again.record) == RunOf(job)) started = submitter.Start();
+    // The job to replace still runs, and the command must not queue behind it.
+    if (absl::IsAborted(started.status()) && submitter.ReplacesOwnJob()) has_looked_ = false;
+    return started;
   }
 
   absl::StatusOr<std::optional<Submission>> AttachIfSame(const Stored<pb::CurrentJob>& current) {
@@ -602,7 +650,7 @@ class QueuedSubmitter {
   bool has_looked_ = false;
   std::optional<std::string> newest_at_first_;
   bool store_failed_ = false;  // The last look did not get past reading the store.
-  std::string examined_;       // The current job when the request was last examined.
+  std::string examined_;       // The job for --out when the request was last examined.
 };
 
 }  // namespace

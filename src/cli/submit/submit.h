@@ -1,4 +1,4 @@
-// Turns a request into the cluster's current job, or finds that it already is.
+// Turns a request into one of the cluster's jobs, or finds that it already is.
 #pragma once
 
 #include <optional>

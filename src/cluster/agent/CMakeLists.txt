@@ -1,1 +1,1 @@
-nightjar_module(agent nightjar_records)
+nightjar_module(agent nightjar_sharing)

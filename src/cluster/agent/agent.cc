@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/records/job_records.h"
+#include "cluster/records/earlier_jobs.h"
 
 namespace nightjar {
 namespace {
@@ -19,6 +19,15 @@ constexpr Duration kSuspendedWatchInterval = 2s;
 // A master that crashes on so many machines does so by itself.
 constexpr int kMostMachinesTried = 8;
 
+// What the election watches. The rest of the record also changes for other jobs.
+auto SignsOfMaster(const pb::CurrentJob& job) {
+  return std::tuple(job.job(), job.run(), job.attempt(), job.agent(), job.beats());
+}
+
+bool HaveSameLatestRun(const pb::CurrentJob& a, const pb::CurrentJob& b) {
+  return a.job() == b.job() && a.run() == b.run();
+}
+
 }  // namespace
 
 Agent::Agent(AgentSetup setup, Network& network, Background& background, AgentHost& host)
@@ -31,8 +40,8 @@ Agent::Agent(AgentSetup setup, Network& network, Background& background, AgentHo
       election_(machine().name(), jitter_.Next()),
       line_(network_, jitter_.Next()) {
   if (machine().whole_cluster()) return;
-  member_.emplace(std::move(setup.member), offer_, jitter_.Next(), current_, network, background,
-                  host);
+  member_.emplace(std::move(setup.member), offer_, jitter_.Next(), current_, job_.job, network,
+                  background, host);
 }
 
 void Agent::OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) {
@@ -45,7 +54,7 @@ void Agent::OnFrame(Time now, ConnectionId connection, FrameType type, ByteView 
   if (!message || !member_) return;
   if (connection == line_.carrier()) network_.Deliver(now, connection, *message, *this);
   if (auto later = member_->OnMessage(now, connection, *std::move(message))) {
-    FollowJob(now, *std::move(later));
+    FollowCluster(now, *std::move(later));
     read_now_ |= member_->seated();
   }
 }
@@ -71,8 +80,9 @@ Time Agent::Poll(Time now) {
   read_now_ |= member_ && member_->TakeLookedUp();
   wake = std::min(wake, FollowMaster(now));
   if (session_) wake = std::min(wake, session_->Poll(now));
+  if (LeaveJobIfDone(now)) wake = now;
+  if (TellWork()) wake = now;
   const bool idle = !session_ || session_->processes().active() == 0;
-  if (idle && current_.job.ended()) RetireJob();
   if (exit_) return Time::max();
   const bool handed_over = HandOver(now);
   if (now < next_handover_) wake = std::min(wake, next_handover_);
@@ -92,7 +102,7 @@ Time Agent::Poll(Time now) {
 
 Time Agent::FollowMaster(Time now) {
   if (!session_) return Time::max();
-  const pb::CurrentJob& job = current_.job;
+  const pb::CurrentJob& job = job_.job;
   MasterLine::Route route;
   if (!job.address().empty()) {
     route.master = NameOfMaster(job);
@@ -120,10 +130,12 @@ void Agent::Drain(Time now) {
 }
 
 bool Agent::ReleaseClaim(pb::CurrentJob& current) const {
-  if (!election_.IsMine(current) || current.ended()) return false;
-  current.clear_agent();
-  current.clear_address();
-  return true;
+  for (const pb::CurrentJob* running : RunningJobs(current)) {
+    if (!election_.IsMine(*running)) continue;
+    ReleaseMaster(*FindJobRecord(current, running->job()));
+    return true;
+  }
+  return false;
 }
 
 // No master moves the replicas of a job that is suspended, or waits to be resumed. Returns whether
@@ -136,8 +148,8 @@ bool Agent::HandOver(Time now) {
     return true;
   std::vector<pb::CurrentJob> jobs = JobRecords(current_.job);
   std::erase_if(jobs, [&](const pb::CurrentJob& job) {
-    return !should_go(job) || !NeedsReplicas(job) || (session_ && session_->IsFor(job)) ||
-           handed_over_.contains({job.job(), job.run()});
+    return !should_go(job) || !NeedsReplicas(job) || IsRunning(job) ||
+           (session_ && session_->IsFor(job)) || handed_over_.contains({job.job(), job.run()});
   });
   if (jobs.empty() || handing_over_ || now < next_handover_) return jobs.empty();
   handing_over_ = true;
@@ -160,10 +172,7 @@ bool Agent::HandOver(Time now) {
 }
 
 Time Agent::WatchSuspended(Time now) {
-  if (!election_.IsMine(current_.job) ||
-      std::ranges::all_of(current_.job.earlier(), &pb::CurrentJob::ended)) {
-    return Time::max();
-  }
+  if (!schedules() || SuspendedJobs(current_.job).empty()) return Time::max();
   if (now < next_watch_) return next_watch_;
   background_.Run(
       kWatchLane, [&host = host_, current = current_.job] { host.WatchSuspended(current); },
@@ -173,9 +182,8 @@ Time Agent::WatchSuspended(Time now) {
 
 Time Agent::MakeTwins(Time now) {
   std::vector<pb::CurrentJob> jobs;
-  for (const pb::CurrentJob& job : current_.job.earlier()) {
-    if (!job.ended() && std::ranges::count(job.copiers(), machine().name()) > 0)
-      jobs.push_back(job);
+  for (const pb::CurrentJob* job : SuspendedJobs(current_.job)) {
+    if (std::ranges::count(job->copiers(), machine().name()) > 0) jobs.push_back(*job);
   }
   if (jobs.empty() || machine().draining()) return Time::max();
   if (now < next_twins_) return next_twins_;
@@ -193,11 +201,10 @@ void Agent::KeepStoreMark() {
   if (!mark) return;
   keeping_mark_ = true;
   background_.Run(
-      kCleanLane,
-      [&host = host_, job = current_.job.job(), mark] { host.KeepStoreMark(job, *mark); },
-      [this, job = current_.job.job(), mark] {
+      kCleanLane, [&host = host_, job = job_.job.job(), mark] { host.KeepStoreMark(job, *mark); },
+      [this, job = job_.job.job(), mark] {
         keeping_mark_ = false;
-        if (session_ && current_.job.job() == job) session_->OnStoreMarkKept(*mark);
+        if (session_ && job_.job.job() == job) session_->OnStoreMarkKept(*mark);
       });
 }
 
@@ -217,7 +224,7 @@ void Agent::TryLink(const std::string& address) {
   auto status = std::make_shared<absl::Status>();
   background_.Run(
       kLinkLane,
-      [&host = host_, job = current_.job.job(), address, status] {
+      [&host = host_, job = job_.job.job(), address, status] {
         *status = host.TryLink(job, address);
       },
       [this, status] {
@@ -239,11 +246,15 @@ void Agent::UseStore(Time now, std::optional<CurrentRecord> swap) {
   asked_ = now;
   version_when_asked_ = current_.version;
   auto answer = std::make_shared<absl::StatusOr<CurrentRecord>>();
+  // Only a job that resumes changes the head of the record.
+  const bool resumes = swap && !HaveSameLatestRun(swap->job, current_.job);
   background_.Run(
       kCurrentLane,
-      [&host = host_, answer, swap = std::move(swap)] {
-        const absl::Status status =
-            swap ? host.SwapCurrent(swap->version, swap->job) : absl::OkStatus();
+      [&host = host_, answer, swap = std::move(swap),
+       seen = resumes ? std::optional(current_.job) : std::nullopt] {
+        absl::Status status;
+        if (swap && seen) status = host.CheckMayResume(*seen, swap->job.job());
+        if (swap && status.ok()) status = host.SwapCurrent(swap->version, swap->job);
         *answer = status.ok() || absl::IsAborted(status) ? host.ReadCurrent() : status;
       },
       [this, answer] { answer_ = std::move(*answer); });
@@ -261,64 +272,184 @@ void Agent::OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer) {
   }
   // News may overtake a read. Otherwise a lower version means that the store was restored.
   if (answer->version < current_.version && current_.version != version_when_asked_) return;
-  FollowJob(now, *answer);
-  const bool has_master = !answer->job.address().empty() && !answer->job.ended();
-  if (member_ && has_master && now - changed_ < kBeatMissedAfter) {
+  FollowCluster(now, *answer);
+  const pb::CurrentJob& job = job_.job;
+  const bool has_master = !job.address().empty() && !job.ended();
+  if (member_ && has_master && now - changed_ < kBeatMissedAfter && !current_.job.gathering()) {
     next_read_ = now + jitter_.Around(kReadIntervalWhileBeating);
   }
-  Observation seen{.asked = asked_, .answered = now, .current = *answer};
-  if (session_) seen.own_master = session_->own_master().StateOf(answer->job.attempt());
-  if (member_) seen.unseated_at = member_->SeenWithoutSeat(answer->job.agent());
+  Observation seen{.asked = asked_, .answered = now, .current = job_};
+  if (session_) seen.own_master = session_->own_master().StateOf(job.attempt());
+  if (member_) seen.unseated_at = member_->SeenWithoutSeat(job.agent());
   seen.hears_stray = member_ && member_->HearsStray();
   seen.lacks_links = member_ && member_->LacksLinks();
   std::optional<pb::CurrentJob> claim = election_.Observe(seen);
-  if (claim && (!member_ || member_->seated())) Claim(now, *std::move(claim));
+  if (claim && !job.gathering() && (!member_ || member_->seated())) Claim(now, *std::move(claim));
+  if (session_ && !reading_) ReportCrash(now);
+  if (member_) Schedule(now);
 }
 
-void Agent::FollowJob(Time now, CurrentRecord current) {
-  if (!current.job.address().empty() && current.job.address() != current_.job.address()) {
-    spdlog::info("the master is at {}", current.job.address());
+// A master that is slow to fail has been replaced by then, so no claim of this agent carries its
+// last words.
+void Agent::ReportCrash(Time now) {
+  const std::string& crash = session_->own_master().last_crash();
+  if (crash.empty()) return;
+  if (job_.job.last_crash() == crash || !job_.job.address().empty() || job_.job.ended()) {
+    return session_->own_master().ForgetCrash();
   }
-  if (current.version != current_.version) changed_ = now;
-  const bool has_new_master = current.job.attempt() != current_.job.attempt();
+  pb::CurrentJob job = job_.job;
+  job.set_last_crash(crash);
+  SwapJob(now, std::move(job));
+}
+
+void Agent::Schedule(Time now) {
+  const std::string chosen = scheduler_.Observe(now, current_.job);
+  const bool schedules =
+      Scheduler::HasWork(current_.job) && member_->KnowsAgents(now) &&
+      (chosen.empty() ? member_->IsFirstDelegate(now) : chosen == machine().name());
+  if (std::exchange(schedules_, schedules) != schedules) {
+    spdlog::info("this agent is {} the scheduler", schedules ? "now" : "no longer");
+  }
+  if (reading_ || now < next_schedule_ || !member_->seated()) return;
+  std::optional<pb::CurrentJob> next =
+      schedules ? scheduler_.Decide(now, current_.job, member_->ListAgents(now))
+                : ResumeInIdleCluster(current_.job);
+  if (!next) return;
+  next_schedule_ = now + kReadInterval;
+  UseStore(now, CurrentRecord{*std::move(next), current_.version});
+}
+
+void Agent::FollowCluster(Time now, CurrentRecord current) {
+  const bool has_new_run = !HaveSameLatestRun(current.job, current_.job);
   current_ = std::move(current);
-  const pb::CurrentJob& job = current_.job;
+  if (session_) {
+    const pb::CurrentJob* job = FindJobRecord(current_.job, job_.job.job());
+    if (job == nullptr || !session_->IsFor(*job) || job->suspended()) {
+      LeaveJob();
+    } else if (job->ended()) {
+      // A job that starts here does not wait for the last one's workers to finish.
+      if (has_new_run && BorrowerOf(current_.job, machine().name()) == &current_.job) LeaveJob();
+    } else {
+      // A restored store may have forgotten the end that a master announced. The next master can
+      // find that out only from the agents, and an ended session would never report to it.
+      if (session_->ended() && job->attempt() != job_.job.attempt()) LeaveJob();
+    }
+  }
+  if (has_new_run) FindHeldReplicas();
+  FollowJob(now);
+}
+
+// Joins a job if the agent has none, and acts on its record.
+void Agent::FollowJob(Time now) {
+  const pb::CurrentJob* own = session_ ? FindJobRecord(current_.job, job_.job.job()) : ChooseJob();
+  const pb::CurrentJob& job = own != nullptr ? *own : pb::CurrentJob::default_instance();
+  if (!job.address().empty() && job.address() != job_.job.address()) {
+    spdlog::info("the master is at {}", job.address());
+  }
+  if (SignsOfMaster(job) != SignsOfMaster(job_.job)) {
+    job_.version = own != nullptr ? current_.version : 0;
+    changed_ = now;
+  }
+  job_.job = job;
   if (member_) member_->OnCurrent(now, election_.IsMine(job));
-  if (session_ && !session_->IsFor(job)) LeaveJob();
-  // A restored store may have forgotten the end that a master announced. The next master can find
-  // that out only from the agents, and an ended session would never report to it.
-  if (session_ && session_->ended() && has_new_master && !job.ended()) LeaveJob();
-  if (current_.version == 0) {
+  CleanUp();
+  if (own == nullptr) {
     if (machine().whole_cluster()) exit_.emplace();
     return;
   }
-  std::string jobs = job.job();
-  for (const pb::CurrentJob& earlier : job.earlier()) {
-    if (!earlier.discarded()) jobs += earlier.job();
-  }
-  if (std::exchange(cleaned_for_, jobs) != jobs) {
-    background_.Run(
-        kCleanLane, [&host = host_, job] { host.RemoveSpentJobs(job); }, [] {});
-  }
-  if (job.ended()) {
-    if (session_) session_->End(now);
-    return;
-  }
   JobSession& session = session_ ? *session_ : JoinJob(now);
+  if (job.ended()) return session.End(now);
+  const bool recalled = BorrowerOf(current_.job, machine().name()) != own;
+  if (recalled && !session.recalled()) spdlog::info("recalled from job {}", job.job());
+  session.SetRecalled(recalled);
   if (election_.IsMine(job)) session.own_master().Ensure(now, job);
 }
 
-void Agent::Claim(Time now, pb::CurrentJob claim) {
-  if (machine().draining()) {
-    if (!election_.IsMine(current_.job)) return;
-    // Its work and its replicas have yet to be moved: by another's master, if there can be one.
-    if (member_ && member_->KnowsUntriedAgent()) {
-      pb::CurrentJob released = current_.job;
-      ReleaseClaim(released);
-      return UseStore(now, CurrentRecord{std::move(released), current_.version});
+// A job whose replicas are here comes before the one that the agent is lent to. Its master may need
+// them, and alone can say when they are spent.
+const pb::CurrentJob* Agent::ChooseJob() const {
+  const pb::CurrentJob* borrower = BorrowerOf(current_.job, machine().name());
+  if (borrower != nullptr && borrower->agent() == machine().name()) return borrower;
+  // Agents with two jobs' replicas all choose alike, or each job would wait for disks that the
+  // other has. A job that is gathering comes last, as it has no master that could let the agent go.
+  for (const bool gathering : {false, true}) {
+    for (const pb::CurrentJob* job : RunningJobs(current_.job)) {
+      if (job->gathering() == gathering && holds_.contains(job->job())) return job;
     }
   }
-  if (now < aside_until_ && !election_.IsMine(current_.job)) return;
+  return borrower;
+}
+
+bool Agent::LeaveJobIfDone(Time now) {
+  if (!session_ || session_->processes().active() > 0) return false;
+  if (!job_.job.ended() && (!session_->recalled() || session_->HoldsReplicas())) return false;
+  LeaveJob();
+  FollowJob(now);
+  return true;
+}
+
+void Agent::FindHeldReplicas() {
+  holds_.clear();
+  for (const pb::CurrentJob& job : JobRecords(current_.job)) {
+    if (NeedsReplicas(job) && host_.HoldsServers(job.job())) holds_.insert(job.job());
+  }
+}
+
+// Returns whether the delegates have yet to be told.
+bool Agent::TellWork() {
+  const std::string& job = job_.job.job();
+  if (const auto holds = session_ ? session_->reported_replicas() : std::nullopt) {
+    *holds ? void(holds_.insert(job)) : void(holds_.erase(job));
+  }
+  // Thousands of agents would otherwise greet the delegates whenever a job starts.
+  const bool matters = !holds_.empty() || IsShared(current_.job);
+  return member_ && member_->SetWork(matters ? job : "", holds_);
+}
+
+void Agent::CleanUp() {
+  const pb::CurrentJob& latest = current_.job;
+  if (current_.version == 0) return;
+  std::string jobs = latest.job();
+  for (const pb::CurrentJob& earlier : latest.earlier()) {
+    // Servers may write until the session has ended, so that calls for another cleaning.
+    if (NeedsReplicas(earlier) || earlier.job() == job_.job.job()) jobs += earlier.job();
+  }
+  if (std::exchange(cleaned_for_, jobs) != jobs) {
+    background_.Run(
+        kCleanLane, [&host = host_, latest] { host.RemoveSpentJobs(latest); }, [] {});
+  }
+  // A job that failed or was cancelled keeps its servers' folders, to be resumed.
+  if (!machine().whole_cluster() && !NeedsReplicas(latest) && latest.job() != job_.job.job() &&
+      std::exchange(retired_, latest.job()) != latest.job()) {
+    background_.Run(
+        kCleanLane, [&host = host_, job = retired_] { host.RemoveServers(job); }, [] {});
+  }
+}
+
+void Agent::SwapJob(Time now, pb::CurrentJob job) {
+  CurrentRecord next = current_;
+  pb::CurrentJob& place = *FindJobRecord(next.job, job.job());
+  place = std::move(job);
+  UseStore(now, std::move(next));
+}
+
+void Agent::Claim(Time now, pb::CurrentJob claim) {
+  // A master here would keep this agent from a job that waits for its replicas.
+  const pb::CurrentJob* borrower = BorrowerOf(current_.job, machine().name());
+  if (session_->recalled() && borrower != nullptr && borrower->gathering() &&
+      holds_.contains(borrower->job())) {
+    return;
+  }
+  if (machine().draining()) {
+    if (!election_.IsMine(job_.job)) return;
+    // Its work and its replicas have yet to be moved: by another's master, if there can be one.
+    if (member_ && member_->KnowsUntriedAgent()) {
+      pb::CurrentJob released = job_.job;
+      ReleaseClaim(released);
+      return SwapJob(now, std::move(released));
+    }
+  }
+  if (now < aside_until_ && !election_.IsMine(job_.job)) return;
   // This machine may have been mended since it stood aside.
   if (now >= aside_until_ && std::exchange(aside_until_, {}) != Time()) {
     session_->own_master().Forgive();
@@ -327,13 +458,13 @@ void Agent::Claim(Time now, pb::CurrentJob claim) {
     claim = GiveUpMaster(now, *reason);
   }
   const std::string& crash = session_->own_master().last_crash();
-  if (election_.IsMine(current_.job) && !crash.empty()) claim.set_last_crash(crash);
-  UseStore(now, CurrentRecord{std::move(claim), current_.version});
+  if (!crash.empty()) claim.set_last_crash(crash);
+  SwapJob(now, std::move(claim));
 }
 
 // The fault may be this machine's, so the job ends only if no other does better.
 pb::CurrentJob Agent::GiveUpMaster(Time now, const std::string& reason) {
-  pb::CurrentJob next = current_.job;
+  pb::CurrentJob next = job_.job;
   if (!member_ || !member_->KnowsUntriedAgent() || next.failed_on_size() >= kMostMachinesTried) {
     next.set_ended(true);
     next.set_abandoned(reason);
@@ -348,12 +479,10 @@ pb::CurrentJob Agent::GiveUpMaster(Time now, const std::string& reason) {
 JobSession& Agent::JoinJob(Time now) {
   pb::AgentReport report = machine();
   report.set_incarnation(jitter_.Next());
-  if (current_.job.custom_worker() &&
-      !RunsCustomWorker(offer_, !current_.job.code_sha256().empty())) {
-    report.set_runs_workers(false);
-  }
-  return session_.emplace(now, network_, host_.JoinJob(current_.job), std::move(report),
-                          current_.job, host_.RecallStoreMark(current_.job.job()));
+  if (!MayRunWorkersOf(offer_, job_.job)) report.set_runs_workers(false);
+  Launcher& launcher = host_.JoinJob(PutFirst(current_.job, job_.job));
+  return session_.emplace(now, network_, launcher, std::move(report), job_.job,
+                          host_.RecallStoreMark(job_.job.job()));
 }
 
 void Agent::LeaveJob() {
@@ -363,18 +492,7 @@ void Agent::LeaveJob() {
   aside_until_ = {};
   session_.reset();
   host_.LeaveJob();
-}
-
-void Agent::RetireJob() {
-  LeaveJob();
-  if (machine().whole_cluster()) {
-    exit_.emplace();
-  } else if ((current_.job.succeeded() || current_.job.discarded()) &&
-             std::exchange(retired_, current_.job.job()) != current_.job.job()) {
-    // A job that failed or was cancelled keeps its servers' folders, to be resumed.
-    background_.Run(
-        kCleanLane, [&host = host_, job = retired_] { host.RemoveServers(job); }, [] {});
-  }
+  FindHeldReplicas();
 }
 
 }  // namespace nightjar

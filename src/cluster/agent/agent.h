@@ -1,11 +1,13 @@
-// The agent's state machine: offers one machine to a cluster, job after job, and runs what the
-// current job's master asks for. While it is a delegate it follows the job in the store and stands
-// for election as the next master. Otherwise it hears of the job from the delegates.
+// The agent's state machine: offers one machine to a cluster, works for one job at a time, and runs
+// what that job's master asks for. While it is a delegate it follows the jobs in the store, stands
+// for election as its job's next master, and may be the scheduler. Otherwise it hears of the jobs
+// from the delegates.
 #pragma once
 
 #include "cluster/agent/job_session.h"
 #include "cluster/agent/master_line.h"
 #include "cluster/agent/member.h"
+#include "cluster/sharing/scheduler.h"
 
 namespace nightjar {
 
@@ -41,6 +43,7 @@ class Agent : public Node {
   // Likewise. Without a seat, it has nothing to release.
   bool LeaveSeat(pb::Delegates& seats) const { return member_ && member_->LeaveSeat(seats); }
   bool may_have_seat() const { return member_ && member_->may_have_seat(); }
+  bool schedules() const { return schedules_ && member_ && member_->seated(); }
 
  private:
   const pb::AgentReport& machine() const { return offer_.machine(); }
@@ -54,13 +57,22 @@ class Agent : public Node {
   void TryLink(const std::string& address);
   void UseStore(Time now, std::optional<CurrentRecord> swap = std::nullopt);
   void OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer);
-  void FollowJob(Time now, CurrentRecord current);
+  void FollowCluster(Time now, CurrentRecord current);
+  void FollowJob(Time now);
+  const pb::CurrentJob* ChooseJob() const;
+  bool LeaveJobIfDone(Time now);
+  void FindHeldReplicas();
+  bool TellWork();
+  void CleanUp();
+  void ReportCrash(Time now);
+  void Schedule(Time now);
+  // Swaps in the cluster's record with this one of the agent's job.
+  void SwapJob(Time now, pb::CurrentJob job);
   void Claim(Time now, pb::CurrentJob claim);
   // The record to swap in once this machine's masters keep crashing.
   pb::CurrentJob GiveUpMaster(Time now, const std::string& reason);
   JobSession& JoinJob(Time now);
   void LeaveJob();
-  void RetireJob();
 
   pb::AgentRecord offer_;
   const Duration drain_time_;
@@ -74,7 +86,13 @@ class Agent : public Node {
   Time drain_deadline_ = Time::max();
 
   CurrentRecord current_;
-  Time changed_;
+  // The session's job, if there is one. The version is the last that changed its claim or beats.
+  CurrentRecord job_;
+  Time changed_;                 // When that version was first seen.
+  std::set<std::string> holds_;  // As in AgentRecord.
+  Scheduler scheduler_;
+  bool schedules_ = false;
+  Time next_schedule_;
   std::optional<Member> member_;
   MasterLine line_;
   ConnectionId attached_ = 0;  // What the session knows of the line.

@@ -1,5 +1,7 @@
 #include "cluster/agent/heartbeat.h"
 
+#include "cluster/records/earlier_jobs.h"
+
 namespace nightjar {
 namespace {
 
@@ -14,11 +16,13 @@ constexpr uint32_t kMostStrandedMasters = 6;
 
 }  // namespace
 
-bool RenewClaim(pb::CurrentJob& current, const std::string& job, uint32_t attempt) {
-  const bool mine = current.job() == job && current.attempt() == attempt;
-  if (!mine || current.ended() || current.agent().empty()) return false;
-  current.set_beats(current.beats() + 1);
-  return true;
+pb::CurrentJob* RenewClaim(pb::CurrentJob& current, const std::string& job, uint32_t attempt) {
+  pb::CurrentJob* own = FindJobRecord(current, job);
+  if (own == nullptr || own->attempt() != attempt || !IsRunning(*own) || own->agent().empty()) {
+    return nullptr;
+  }
+  own->set_beats(own->beats() + 1);
+  return own;
 }
 
 void Beat::ApplyTo(pb::CurrentJob& current) const {

@@ -13,8 +13,9 @@ inline constexpr Duration kTrunkBeat = 100ms;
 // A master that lived this long wipes the slate of those that crashed before it.
 inline constexpr Duration kHealthyMasterLife = 30s;
 
-// Counts a beat in the store's record. Returns false if that master no longer holds the claim.
-bool RenewClaim(pb::CurrentJob& current, const std::string& job, uint32_t attempt);
+// Counts a beat in the store's record, and returns the job's record within it. Null if that master
+// no longer holds the claim.
+pb::CurrentJob* RenewClaim(pb::CurrentJob& current, const std::string& job, uint32_t attempt);
 
 // What one beat says besides that.
 struct Beat {

@@ -33,7 +33,7 @@ class Launcher {
   virtual void Describe(pb::AgentReport& report) = 0;
 };
 
-// The store's record of the cluster's job, with the version that a swap must name.
+// The store's record of the cluster's jobs, with the version that a swap must name.
 struct CurrentRecord {
   pb::CurrentJob job;
   uint64_t version = 0;  // 0: there is none.
@@ -55,9 +55,11 @@ class AgentHost {
  public:
   virtual ~AgentHost() = default;
 
-  // The launcher lasts until LeaveJob, which kills all that it started.
+  // `job` lists all the cluster's other jobs as earlier ones. The launcher lasts until LeaveJob,
+  // which kills all that it started.
   virtual Launcher& JoinJob(const pb::CurrentJob& job) = 0;
   virtual void LeaveJob() = 0;
+  virtual bool HoldsServers(const std::string& job) = 0;
   // What KeepStoreMark was last given for this job, also before the agent's last start.
   virtual pb::StoreMark RecallStoreMark(const std::string& job) = 0;
   virtual void OnNotice(const pb::Notice& notice) = 0;
@@ -66,6 +68,10 @@ class AgentHost {
   virtual absl::StatusOr<CurrentRecord> ReadCurrent() = 0;
   // Aborted if the record has changed. After any other error, the swap may have happened.
   virtual absl::Status SwapCurrent(uint64_t expected, const pb::CurrentJob& job) = 0;
+  // Fails if `seen` may come from a backup, after which this suspended job was cancelled.
+  virtual absl::Status CheckMayResume(const pb::CurrentJob& /*seen*/, const std::string& /*job*/) {
+    return absl::OkStatus();
+  }
   virtual absl::StatusOr<DelegatesRecord> ReadDelegates() = 0;
   virtual absl::Status SwapDelegates(uint64_t expected, const pb::Delegates& delegates) = 0;
   // The agent expects to have no more use for the store.

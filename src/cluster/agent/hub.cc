@@ -17,10 +17,12 @@ constexpr Duration kNewsGapBesideMaster = 50ms;
 constexpr int64_t kToldAtOnce = 1000;
 constexpr Duration kChangeGap = 1ms;
 
-constexpr size_t kReserves = 4;
+constexpr size_t kReserves = 4;  // For each job.
 constexpr Duration kReserveReview = 5s;
 // An agent greets again every half minute. One that has stopped is paused or cut off.
 constexpr Duration kListedWhileSilent = 1min;
+// The scheduler must know that sooner, so in a shared cluster each agent answers the news.
+constexpr Duration kNewsAnsweredWithin = 4s;
 
 // In a large cluster, frames for the master gather for a moment and share a packet.
 constexpr Duration kGatheringPerAgent = 20us;
@@ -76,6 +78,7 @@ void Hub::OnMessage(Time now, ConnectionId connection, pb::ClusterMessage messag
   if (message.namesake().younger() != 0) SendNameTaken(network_, message.namesake().younger());
   if (message.has_logs()) SendCluster(network_, message.logs().asker(), message);
   follower->second.heard = now;
+  follower->second.answer_due = Time::max();
   slow_frames_.OnFrame(connection);
   if (message.wants_news()) SendNews(now, connection, follower->second);
   for (pb::StreamFrame& frame : *message.mutable_frames()) {
@@ -85,7 +88,8 @@ void Hub::OnMessage(Time now, ConnectionId connection, pb::ClusterMessage messag
 
 void Hub::OnGreeting(Time now, ConnectionId connection, pb::Greeting greeting) {
   const auto [entry, is_new] = followers_.try_emplace(connection);
-  const bool has_room = std::cmp_less(news_.reserves_size(), kReserves);
+  const bool has_room = std::cmp_less(
+      news_.reserves_size(), kReserves * std::max<size_t>(RunningJobs(news_.current()).size(), 1));
   if (MayBeReserve(greeting) ? has_room : IsReserve(greeting)) {
     reserves_due_ = {};
   }
@@ -142,10 +146,16 @@ void Hub::SetNews(pb::ClusterNews news) {
     news_changed_ = true;
     reserves_due_ = {};
   }
-  // Until a job's master listens, agents have nothing to do about it.
-  const bool is_actionable = news.current().ended() || !news.current().address().empty();
-  news_changed_ |=
-      news.first_hand() && is_actionable && !SameToAgents(news.current(), news_.current());
+  // Until a job's master listens, agents have nothing to do about it, unless they must change jobs.
+  const auto lacks_master = [](const pb::CurrentJob* job) { return job->address().empty(); };
+  const bool has_loans = IsShared(news.current()) || IsShared(news_.current());
+  const bool is_actionable =
+      has_loans || std::ranges::none_of(RunningJobs(news.current()), lacks_master);
+  if (news.first_hand() && is_actionable && !SameToAgents(news.current(), news_.current())) {
+    news_changed_ = true;
+    if (has_loans) reserves_due_ = {};
+  }
+  news.set_wants_answer(IsShared(news.current()));
   news.mutable_reserves()->Swap(news_.mutable_reserves());
   news.mutable_notice()->Swap(news_.mutable_notice());
   news_ = std::move(news);
@@ -198,6 +208,9 @@ void Hub::SendNews(Time now, ConnectionId connection, Follower& follower) {
   const Duration interval =
       jitter_.Around(IsReserve(follower.greeting) ? kShortestNewsInterval : NewsInterval());
   Schedule(connection, follower, now + interval);
+  if (news_.wants_answer()) {
+    follower.answer_due = std::min(follower.answer_due, now + kNewsAnsweredWithin);
+  }
   // The repeat after this one serves an agent that is not reading.
   if (network_.UnsentBytes(connection) > kMostUnreadBytes) return;
   pb::ClusterMessage message;
@@ -216,33 +229,49 @@ bool Hub::MayBeReserve(const pb::Greeting& greeting) const {
 void Hub::ChooseReserves(Time now) {
   reserves_due_ = now + kReserveReview;
   if (!HasSeatFor(news_.delegates().seats(), own_.offer().machine().name())) return;
-  std::map<uint64_t, pb::Seat> ranked;
+  std::map<std::string, std::map<uint64_t, pb::Seat>> by_job;
   for (const auto& [connection, follower] : followers_) {
     if (!MayBeReserve(follower.greeting) || !IsPresent(now, follower)) continue;
+    const std::string& name = follower.greeting.offer().machine().name();
+    const pb::CurrentJob* job = BorrowerOf(news_.current(), name);
+    std::map<uint64_t, pb::Seat>& ranked = by_job[job == nullptr ? "" : job->job()];
     const uint64_t rank = HashOfName(follower.greeting, seed_);
-    ranked[rank].set_agent(follower.greeting.offer().machine().name());
+    ranked[rank].set_agent(name);
     ranked[rank].set_address(follower.greeting.address());
     if (ranked.size() > kReserves) ranked.erase(std::prev(ranked.end()));
   }
   google::protobuf::RepeatedPtrField<pb::Seat> reserves;
-  for (auto& [rank, seat] : ranked) reserves.Add(std::move(seat));
+  for (auto& [job, ranked] : by_job) {
+    for (auto& [rank, seat] : ranked) reserves.Add(std::move(seat));
+  }
   news_changed_ |= !SameSeats(reserves, news_.reserves());
   news_.mutable_reserves()->Swap(&reserves);
 }
 
 bool Hub::IsPresent(Time now, const Follower& follower) const {
   return follower.greeting.cluster() == news_.delegates().cluster() &&
-         now - follower.heard < kListedWhileSilent + 2 * NewsInterval();
+         now - follower.heard < kListedWhileSilent + 2 * NewsInterval() &&
+         now < follower.answer_due;
+}
+
+PresentAgents Hub::ListAgents(Time now) const {
+  std::map<std::string_view, const pb::AgentRecord*> by_name;
+  // Of two links with one name, the younger's counts.
+  for (const auto& [name, started, boot, connection] : seniority_) {
+    const Follower& follower = followers_.at(connection);
+    if (IsPresent(now, follower)) by_name[name] = &follower.greeting.offer();
+  }
+  by_name[own_.offer().machine().name()] = &own_.offer();
+  PresentAgents agents;
+  for (const auto& [name, agent] : by_name) agents.push_back(agent);
+  return agents;
 }
 
 void Hub::SendRoster(Time now, ConnectionId connection) {
   pb::ClusterMessage message;
   pb::Roster& roster = *message.mutable_roster();
   roster.set_cluster(news_.delegates().cluster());
-  for (const auto& [link, follower] : followers_) {
-    if (IsPresent(now, follower)) *roster.add_agents() = follower.greeting.offer();
-  }
-  *roster.add_agents() = own_.offer();
+  for (const pb::AgentRecord* agent : ListAgents(now)) *roster.add_agents() = *agent;
   SendCluster(network_, connection, message);
 }
 

@@ -8,6 +8,7 @@
 #include "base/jitter.h"
 #include "cluster/agent/slow_frames.h"
 #include "cluster/records/cluster_frames.h"
+#include "cluster/sharing/division.h"
 
 namespace nightjar {
 
@@ -27,6 +28,8 @@ class Hub {
   void SetMaster(const std::string& name, const std::string& address);
 
   size_t followers() const { return followers_.size(); }
+  // This agent and its followers, by name. Valid until the next message or closure.
+  PresentAgents ListAgents(Time now) const;
   bool AnyFollowerMisses(const std::string& master) const;
 
  private:
@@ -34,6 +37,7 @@ class Hub {
     pb::Greeting greeting;
     Time heard;
     Time news_due;
+    Time answer_due = Time::max();
     uint64_t stream = 0;
     std::set<ConnectionId> awaiting_receipts;
   };

@@ -104,11 +104,13 @@ void JobSession::Report(Time now, bool describe) {
   carrier_.Dispatch(now, message);
   if (describe) {
     pb::AgentReport& report = *message.mutable_agent_report() = machine_;
+    if (recalled_) report.set_draining(true);
     report.set_disk_answered(std::exchange(disk_answered_, false));
     report.set_link_answered(std::exchange(link_answered_, false));
     report.set_written_us(now.time_since_epoch() / 1us);
     if (store_mark_.has_saves()) *message.mutable_kept_mark() = store_mark_;
     launcher_.Describe(report);
+    reported_replicas_ = !report.server_disks().empty();
     processes_.FillReport(report);
     described_ = now;
     // The model's report takes its CPU time from the last one, so a short job needs fresh ones.
@@ -147,6 +149,10 @@ void JobSession::Drain() {
   machine_.set_draining(true);
   launcher_.WindDown();
   next_description_ = {};
+}
+
+void JobSession::SetRecalled(bool recalled) {
+  if (std::exchange(recalled_, recalled) != recalled) next_description_ = {};
 }
 
 // This also holds after the master has announced the end. Only the current record, which comes

@@ -28,6 +28,11 @@ class JobSession {
 
   // Asks the master to move everything off this machine.
   void Drain();
+  // Likewise, for an agent that is lent to another job. This can be called off.
+  void SetRecalled(bool recalled);
+  bool recalled() const { return recalled_; }
+  // Like HoldsReplicas, but as of the last report, and so without cost.
+  std::optional<bool> reported_replicas() const { return reported_replicas_; }
   // Whether a server has files here that the master has not yet called spent.
   bool HoldsReplicas();
   // Lets custom workers finish for a moment, and kills the other workers and the servers.
@@ -63,6 +68,8 @@ class JobSession {
   const bool custom_worker_;
   const Time started_;
 
+  bool recalled_ = false;
+  std::optional<bool> reported_replicas_;
   pb::StoreMark store_mark_;
   bool store_mark_is_new_ = false;
   ConnectionId connection_ = 0;

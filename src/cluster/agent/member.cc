@@ -11,21 +11,23 @@ namespace nightjar {
 namespace {
 
 constexpr Duration kCheckInRetry = 2s;
+constexpr Duration kDialledWithin = 2s;
 
 }  // namespace
 
 Member::Member(MemberSetup setup, pb::AgentRecord offer, uint64_t seed,
-               const CurrentRecord& current, Network& network, Background& background,
-               AgentHost& host)
+               const CurrentRecord& current, const pb::CurrentJob& job, Network& network,
+               Background& background, AgentHost& host)
     : setup_(std::move(setup)),
       current_(current),
+      job_(job),
       network_(network),
       background_(background),
       host_(host),
       jitter_(seed),
       uplinks_(network, greeting_, setup_.remembered, setup_.seeds, jitter_.Next()),
       hub_(network, greeting_, jitter_.Next()),
-      seating_(greeting_, uplinks_, setup_.store_has_login, jitter_.Next()) {
+      seating_(greeting_, uplinks_, current.job, setup_.store_has_login, jitter_.Next()) {
   *greeting_.mutable_offer() = std::move(offer);
   greeting_.set_boot(jitter_.Next());
   greeting_.set_started_unix_ms(setup_.started_unix_ms);
@@ -128,13 +130,34 @@ void Member::OnClosed(Time now, ConnectionId connection) {
 }
 
 void Member::OnCurrent(Time now, bool is_mine) {
-  const pb::CurrentJob& job = current_.job;
   has_current_ = stale_ = true;
-  if (!job.address().empty() && std::exchange(master_, NameOfMaster(job)) != NameOfMaster(job)) {
-    uplinks_.Revive(now, job.agent());
+  if (!job_.address().empty() && std::exchange(master_, NameOfMaster(job_)) != NameOfMaster(job_)) {
+    uplinks_.Revive(now, job_.agent());
   }
-  runs_master_now_ = is_mine && !job.ended();
-  hub_.SetMaster(is_mine ? NameOfMaster(job) : "", runs_master_now_ ? job.address() : "");
+  runs_master_now_ = is_mine && !job_.ended();
+  hub_.SetMaster(is_mine ? NameOfMaster(job_) : "", runs_master_now_ ? job_.address() : "");
+}
+
+bool Member::SetWork(const std::string& job, const std::set<std::string>& holds) {
+  pb::AgentRecord& offer = *greeting_.mutable_offer();
+  if (offer.job() == job && std::ranges::equal(offer.holds(), holds)) return false;
+  offer.set_job(job);
+  offer.mutable_holds()->Assign(holds.begin(), holds.end());
+  uplinks_.GreetAgain();
+  return true;
+}
+
+bool Member::KnowsAgents(Time now) const {
+  return seated() && hub_.followers() > 0 &&
+         now - seating_.seated_since() >= kDialledWithin + uplinks_.Spread();
+}
+
+bool Member::IsFirstDelegate(Time now) const {
+  for (const pb::Seat& seat : uplinks_.known().record.seats()) {
+    if (seat.agent() == greeting_.offer().machine().name()) return true;
+    if (uplinks_.ContactWith(now, seat) == Uplinks::Contact::kFirstHand) return false;
+  }
+  return false;
 }
 
 void Member::Drain() {
@@ -145,15 +168,16 @@ void Member::Drain() {
 
 bool Member::KnowsUntriedAgent() const {
   const auto untried = [this](const pb::Seat& seat) {
-    return seat.agent() != greeting_.offer().machine().name() &&
-           std::ranges::count(current_.job.failed_on(), seat.agent()) == 0;
+    const pb::CurrentJob* borrower = BorrowerOf(current_.job, seat.agent());
+    return seat.agent() != greeting_.offer().machine().name() && borrower != nullptr &&
+           borrower->job() == job_.job() && std::ranges::count(job_.failed_on(), seat.agent()) == 0;
   };
   return std::ranges::any_of(uplinks_.known().record.seats(), untried) ||
          std::ranges::any_of(uplinks_.reserves(), untried);
 }
 
 bool Member::HearsStray() const {
-  return current_.job.stranded() && hub_.AnyFollowerMisses(NameOfMaster(current_.job));
+  return job_.stranded() && hub_.AnyFollowerMisses(NameOfMaster(job_));
 }
 
 Time Member::SeenWithoutSeat(const std::string& agent) const {
@@ -190,14 +214,13 @@ void Member::UpdateGreeting() {
 }
 
 void Member::UpdateComplaint(Time now) {
-  const pb::CurrentJob& job = current_.job;
   const auto is_missed_master = [&](const pb::Seat& seat) {
-    return seat.agent() == job.agent() &&
+    return seat.agent() == job_.agent() &&
            uplinks_.ContactWith(now, seat) == Uplinks::Contact::kNone;
   };
-  const bool misses = job.stranded() && !runs_master_now_ &&
+  const bool misses = job_.stranded() && !runs_master_now_ &&
                       std::ranges::any_of(uplinks_.known().record.seats(), is_missed_master);
-  const std::string master = misses ? NameOfMaster(job) : "";
+  const std::string master = misses ? NameOfMaster(job_) : "";
   if (master == greeting_.misses_master()) return;
   greeting_.set_misses_master(master);
   uplinks_.GreetAgain();
@@ -251,7 +274,7 @@ void Member::OnAnswer(Time now, const absl::StatusOr<DelegatesRecord>& answer) {
   known_since_ = asked_;
   UpdateGreeting();
   looked_up_ = !follows_store() && current_.version != 0;
-  const bool stranded = current_.job.stranded() && !current_.job.ended();
+  const bool stranded = job_.stranded() && !job_.ended();
   std::optional<pb::Delegates> next = seating_.Observe(asked_, now, hub_.followers(), stranded);
   // A store that refuses writes is not asked again at once.
   if (next && swapped_ != answer->version) UseStore(now, std::move(next));

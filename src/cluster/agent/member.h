@@ -34,9 +34,10 @@ struct MemberSetup {
 
 class Member {
  public:
-  // The ports and `current`, the agent's record of the job, must outlive this.
+  // `current` is the agent's record of the cluster, and `job` that of the job that it works for.
+  // They and the ports must outlive this.
   Member(MemberSetup setup, pb::AgentRecord offer, uint64_t seed, const CurrentRecord& current,
-         Network& network, Background& background, AgentHost& host);
+         const pb::CurrentJob& job, Network& network, Background& background, AgentHost& host);
 
   // Returns a later record than `current`, if a delegate has sent one.
   std::optional<CurrentRecord> OnMessage(Time now, ConnectionId connection,
@@ -44,15 +45,23 @@ class Member {
   void OnClosed(Time now, ConnectionId connection);
   Time Poll(Time now);
 
-  // `current` is new. `is_mine` says that its master is this agent's.
+  // `current` or `job` is new. `is_mine` says that the job's master is this agent's.
   void OnCurrent(Time now, bool is_mine);
+  // As in AgentRecord. Returns whether that is news.
+  bool SetWork(const std::string& job, const std::set<std::string>& holds);
   void Drain();
   // Leaves its seat to another agent, or wants one again.
   void SetAside(bool aside) { stale_ |= std::exchange(aside_, aside) != aside; }
-  // Some other delegate or reserve has not yet had masters of this job crash.
+  // Some other delegate or reserve of this job has not yet had its masters crash.
   bool KnowsUntriedAgent() const;
   // An agent that cannot reach the stranded master reaches this one.
   bool HearsStray() const;
+
+  // Whether it has been a delegate for so long that the agents have dialled it, and some have.
+  bool KnowsAgents(Time now) const;
+  PresentAgents ListAgents(Time now) const { return hub_.ListAgents(now); }
+  // It hears nothing first-hand from any delegate whose seat comes before its own.
+  bool IsFirstDelegate(Time now) const;
 
   bool seated() const { return seating_.seated(); }
   bool may_have_seat() const { return seated() || swapped_; }
@@ -92,6 +101,7 @@ class Member {
 
   const MemberSetup setup_;
   const CurrentRecord& current_;
+  const pb::CurrentJob& job_;
   Network& network_;
   Background& background_;
   AgentHost& host_;

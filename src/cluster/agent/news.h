@@ -8,10 +8,15 @@
 namespace nightjar {
 
 inline bool SameToAgents(pb::CurrentJob a, pb::CurrentJob b) {
-  for (pb::CurrentJob* job : {&a, &b}) {
-    job->clear_beats();
-    job->clear_fruitless_claims();
-    job->clear_isolated();
+  const auto clear = [](pb::CurrentJob& job) {
+    job.clear_beats();
+    job.clear_fruitless_claims();
+    job.clear_isolated();
+    job.clear_demand();
+  };
+  for (pb::CurrentJob* current : {&a, &b}) {
+    clear(*current);
+    std::ranges::for_each(*current->mutable_earlier(), clear);
   }
   return a.SerializeAsString() == b.SerializeAsString();
 }

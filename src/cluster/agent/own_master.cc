@@ -27,7 +27,10 @@ void OwnMaster::Ensure(Time now, const pb::CurrentJob& current) {
 }
 
 bool OwnMaster::OnProcess(Time now, const pb::ProcessReport& change) {
-  if (change.pid() == predecessor_ && change.state() == pb::ProcessReport::EXITED) predecessor_ = 0;
+  if (change.pid() == predecessor_ && change.state() == pb::ProcessReport::EXITED) {
+    predecessor_ = 0;
+    if (!change.last_words().empty()) last_crash_ = change.last_words();
+  }
   if (change.pid() != pid_) return false;
   if (change.state() == pb::ProcessReport::EXITED) {
     NoteEnd(now, change.last_words());
@@ -43,8 +46,8 @@ void OwnMaster::NoteEnd(Time now, std::string_view last_words) {
   pid_ = 0;
   state_ = Observation::kNone;
   if (now - started_ > kHealthyMasterLife) crashes_ = 0;
-  last_crash_ = last_words;
   if (last_words.empty()) return;
+  last_crash_ = last_words;
   // A predecessor that is stuck may hold the only free port.
   if (predecessor_ != 0) launcher_.Kill(predecessor_);
   ++crashes_;

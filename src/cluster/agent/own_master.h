@@ -20,8 +20,9 @@ class OwnMaster {
   }
   // Why restarting here is no use, once master after master has crashed here.
   std::optional<std::string> HopelessBecause() const;
-  // Empty unless the master that ended last did so by crashing.
+  // The last words of a master that has crashed here, replaced or not, since ForgetCrash.
   const std::string& last_crash() const { return last_crash_; }
+  void ForgetCrash() { last_crash_.clear(); }
   void Forgive() { crashes_ = 0; }
 
  private:

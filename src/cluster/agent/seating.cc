@@ -1,6 +1,7 @@
 #include "cluster/agent/seating.h"
 
 #include "cluster/agent/news.h"
+#include "cluster/sharing/loans.h"
 
 namespace nightjar {
 namespace {
@@ -35,10 +36,29 @@ bool Seating::Misses(Time now, const pb::Seat& seat) const {
   return uplinks_.ContactWith(now, seat) < Contact::kDialling;
 }
 
+bool Seating::IsOfSameJob(const pb::Seat& seat) const {
+  return BorrowerOf(current_, seat.agent()) == BorrowerOf(current_, name());
+}
+
+bool Seating::HasFreeSeat(const pb::Delegates& record) const {
+  return std::ranges::count_if(record.seats(), std::bind_front(&Seating::IsOfSameJob, this)) <
+         kSeats;
+}
+
+// An agent brings its seat along when it changes jobs, as all do when theirs ends.
+bool Seating::IsSurplus(Time now, const pb::Delegates& record) const {
+  const pb::CurrentJob* job = BorrowerOf(current_, name());
+  const auto stands_in = [&](const pb::Seat& seat) {
+    return IsOfSameJob(seat) && uplinks_.ContactWith(now, seat) == Contact::kFirstHand;
+  };
+  return (job == nullptr || job->agent() != name()) &&
+         std::ranges::count_if(record.seats(), stands_in) >= kSeats;
+}
+
 bool Seating::IsNeededReserve(Time now) const {
   if (own_.address().empty() || !HasSeatFor(uplinks_.reserves(), name())) return false;
   const auto& seats = uplinks_.known().record.seats();
-  return seats.size() < kSeats ||
+  return HasFreeSeat(uplinks_.known().record) ||
          std::ranges::any_of(seats, [&](const pb::Seat& seat) { return Misses(now, seat); });
 }
 
@@ -104,13 +124,13 @@ std::optional<pb::Delegates> Seating::Observe(Time asked, Time now, size_t follo
   seats.erase(std::remove_if(seats.begin(), seats.end(), is_ousted), seats.end());
   const auto own = std::ranges::find(seats, name(), &pb::Seat::agent);
   if (!std::exchange(saw_own_seat_, own != seats.end())) seated_since_ = now;
-  if (own_.address().empty()) {
+  if (own_.address().empty() || (own != seats.end() && IsSurplus(now, next))) {
     if (own != seats.end()) seats.erase(own);
   } else if (own != seats.end()) {
     Keep(now, followers, stranded, *own, next);
   } else {
-    if (seats.size() >= kSeats) Challenge(now, observed, next);
-    if (seats.size() < kSeats) {
+    if (!HasFreeSeat(next)) Challenge(now, observed, next);
+    if (HasFreeSeat(next)) {
       pb::Seat& seat = *seats.Add();
       seat.set_agent(name());
       seat.set_address(own_.address());

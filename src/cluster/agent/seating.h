@@ -9,13 +9,19 @@
 
 namespace nightjar {
 
+// For each running job, since its master needs a seat among its own agents.
 inline constexpr int kSeats = 3;
 
 class Seating {
  public:
-  // Both must outlive this. The agent wants a seat while its greeting has an address.
-  Seating(const pb::Greeting& own, const Uplinks& uplinks, bool store_has_login, uint64_t seed)
-      : own_(own), uplinks_(uplinks), store_has_login_(store_has_login), jitter_(seed) {}
+  // The references must outlive this. The agent wants a seat while its greeting has an address.
+  Seating(const pb::Greeting& own, const Uplinks& uplinks, const pb::CurrentJob& current,
+          bool store_has_login, uint64_t seed)
+      : own_(own),
+        uplinks_(uplinks),
+        current_(current),
+        store_has_login_(store_has_login),
+        jitter_(seed) {}
 
   // Never, for an ordinary agent that hears a delegate.
   Time NextRead(Time now);
@@ -26,6 +32,7 @@ class Seating {
 
   // As far as this agent knows, and only once it has seen that in the store.
   bool seated() const;
+  Time seated_since() const { return seated_since_; }
   bool first_hand() const { return seated() && store_works_; }
   // It may be seated soon, and should already be timing the master's beats.
   bool challenging() const { return challenging_; }
@@ -33,6 +40,9 @@ class Seating {
  private:
   const std::string& name() const { return own_.offer().machine().name(); }
   bool Misses(Time now, const pb::Seat& seat) const;
+  bool IsOfSameJob(const pb::Seat& seat) const;
+  bool HasFreeSeat(const pb::Delegates& record) const;
+  bool IsSurplus(Time now, const pb::Delegates& record) const;
   bool IsNeededReserve(Time now) const;
   Duration LookupDelay(Time now);
   void Keep(Time now, size_t followers, bool stranded, pb::Seat& seat, pb::Delegates& next);
@@ -41,6 +51,7 @@ class Seating {
 
   const pb::Greeting& own_;
   const Uplinks& uplinks_;
+  const pb::CurrentJob& current_;
   const bool store_has_login_;
   Jitter jitter_;
 

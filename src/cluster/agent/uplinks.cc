@@ -1,6 +1,7 @@
 #include "cluster/agent/uplinks.h"
 
 #include "cluster/agent/news.h"
+#include "cluster/sharing/loans.h"
 
 namespace nightjar {
 namespace {
@@ -45,8 +46,11 @@ std::optional<CurrentRecord> Uplinks::OnNews(Time now, ConnectionId connection,
   link.contact = Contact::kNone;
   link.contact_until = now + news.next_within_ms() * 1ms + kLateNews;
   // The master's agent hears this one's reports.
-  const bool reports = !known.job.ended() && LinkTo(news.current().agent()) == connection;
+  const JobsByRank running = RunningJobs(news.current());
+  const bool reports =
+      !IsShared(news.current()) && !running.empty() && LinkTo(running[0]->agent()) == connection;
   if (now - link.greeted > kGreetingInterval && !reports) Greet(now, link);
+  if (news.wants_answer()) SendCluster(network_, connection, {});
   is_seed_ |= news.boot() == own_.boot();
   if (known_.record.cluster() == 0 && news.delegates_version() > 0) {
     known_ = {news.delegates(), news.delegates_version()};

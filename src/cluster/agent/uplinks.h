@@ -53,6 +53,8 @@ class Uplinks {
   Contact BestContact(Time now) const;
   // A link that has brought news. 0 if there is none.
   ConnectionId LinkTo(const std::string& agent) const;
+  // The time over which the cluster's agents spread their dials.
+  Duration Spread() const;
 
  private:
   struct Link {
@@ -76,7 +78,6 @@ class Uplinks {
   void ProbeAll(Time now);
   void Greet(Time now, Link& link);
   void CollectReserves();
-  Duration Spread() const;
 
   Network& network_;
   const pb::Greeting& own_;

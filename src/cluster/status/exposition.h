@@ -34,6 +34,23 @@ class Exposition {
     Family(name, help);
     Sample("", value);
   }
+  // `counts` has the observations in each range up to one of `bounds`, and then those above all.
+  void Histogram(const char* name, const char* help, const std::string& labels, const auto& bounds,
+                 const auto& counts, double sum) {
+    const std::string family = absl::StrCat("nightjar_", name);
+    absl::StrAppend(&text_, "# HELP ", family, " ", help, "\n# TYPE ", family, " histogram\n");
+    name_ = family + "_bucket";
+    uint64_t total = 0;
+    for (size_t i = 0; i < counts.size(); ++i) {
+      total += counts[i];
+      const std::string bound = i < bounds.size() ? absl::StrCat(bounds[i]) : "+Inf";
+      Sample(absl::StrCat(labels, labels.empty() ? "" : ",", Label("le", bound)), total);
+    }
+    name_ = family + "_sum";
+    Sample(labels, sum);
+    name_ = family + "_count";
+    Sample(labels, total);
+  }
   std::string Take() { return std::move(text_); }
 
  private:

@@ -1,6 +1,7 @@
 #include "cluster/status/metrics.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <vector>
 
 #include "cluster/status/exposition.h"
@@ -44,7 +45,10 @@ void AddTasks(const pb::JobStatus& status, Exposition& out) {
     if (task.finished()) continue;
     absent += task.pid() == 0;
     waiting += task.pid() != 0 && task.waiting();
+    if (task.joining()) continue;
+    // A task that joined late has the others' clocks, though not their number of steps.
     steps.push_back(task.steps());
+    for (const uint64_t clock : task.clocks()) steps.back() = std::max(steps.back(), clock);
   }
   out.Family("tasks", "Tasks, by what they last reported.");
   out.Labelled("state", "working", status.tasks_size() - finished - absent - waiting);
@@ -83,14 +87,26 @@ void AddShards(const pb::JobStatus& status, Exposition& out) {
     out.Labelled("server", server.id(), server.queued_bytes());
 }
 
+void AddClusterJobs(const JobList& jobs, Exposition& out) {
+  out.Family("cluster_job", "1 for each of the cluster's running and waiting jobs.");
+  for (const JobList& job : jobs) {
+    std::string labels = Exposition::Label("id", job.value("job", ""));  // Prometheus sets `job`.
+    for (const char* name : {"state", "owner", "out", "explanation"}) {
+      absl::StrAppend(&labels, ",", Exposition::Label(name, job.value(name, "")));
+    }
+    out.Sample(labels, 1);
+  }
+}
+
 }  // namespace
 
-std::string PrometheusText(const pb::JobStatus& status) {
+std::string PrometheusText(const pb::JobStatus& status, const JobList& jobs) {
   Exposition out;
   AddJob(status, out);
   AddTasks(status, out);
   AddStepTimes(status, out);
   AddShards(status, out);
+  AddClusterJobs(jobs, out);
   return out.Take();
 }
 

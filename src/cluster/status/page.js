@@ -207,7 +207,7 @@ function rankByLag(status, before, matrices) {
   const active = tasks.filter((task) => !task.finished);
   const leads = matrices.map((m) => Math.max(...active.map((task) => task.clocks[m])));
   const values = tasks.map((task) =>
-      task.finished ? 0 : Math.max(...matrices.map((m, i) => leads[i] - task.clocks[m])));
+      task.finished || task.joining ? 0 : Math.max(...matrices.map((m, i) => leads[i] - task.clocks[m])));
   const worst = Math.max(...values);
   const blur = 2 * stepsPerReport(status, before);
   const scale = Math.max(worst, job.staleness + 1 + blur);
@@ -326,13 +326,22 @@ function drawVersions({versions = []}, before) {
      kept.eval?.calibration?.toFixed(3) ?? "–", gateVerdictOn(kept)]]));
 }
 
+function drawJobs({job, jobs = []}, before) {
+  if (JSON.stringify(jobs) === JSON.stringify(before?.jobs)) return;
+  $("sharing").hidden = jobs.every((other) => other.job === job.id);
+  fillTable($("jobs"), jobs.map((other) => [
+    other.job === job.id ? "good" : "",
+    [other.job, other.state, other.owner, other.priority, other.out, other.explanation || "–"]]));
+}
+
 let shown;    // The last confirmed status,
 let earlier;  // and the one before it.
 let confirmedAt;
 
 function draw() {
   if (!shown) return;
-  const parts = [drawSummary, drawHistory, drawTasks, drawShards, drawTimes, drawGate, drawVersions, drawTimeline];
+  const parts = [drawSummary, drawHistory, drawTasks, drawShards, drawTimes, drawJobs, drawGate, drawVersions,
+                 drawTimeline];
   for (const part of parts) part(shown, earlier);
 }
 

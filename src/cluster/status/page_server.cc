@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 #include <atomic>
 #include <deque>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "cluster/status/access.h"
@@ -120,24 +121,25 @@ class PageServerImpl final : public PageServer {
     ticking_ = !viewers_.empty();
     if (!ticking_) return;
     if (!std::exchange(asking_, true)) {
-      query_([this, now](const pb::JobStatus& status) {
-        asio::post(io_, [this, now, status] { OnStatus(status, now); });
+      query_([this, now](const pb::JobStatus& status, const JobList& jobs) {
+        asio::post(io_, [this, now, status, jobs] { OnStatus(status, jobs, now); });
       });
     }
     tick_.expires_after(kQueryGap);
     tick_.async_wait([this](asio::error_code) { Tick(); });
   }
 
-  void OnStatus(const pb::JobStatus& status, Time asked) {
+  void OnStatus(const pb::JobStatus& status, const JobList& jobs, Time asked) {
     asking_ = false;
     HttpResponse json, metrics;
     for (; !viewers_.empty() && viewers_.front().arrived <= asked; viewers_.pop_front()) {
       if (viewers_.front().wants_metrics) {
         if (!metrics)
-          metrics = MakeResponse("200 OK", "text/plain; version=0.0.4", PrometheusText(status));
+          metrics =
+              MakeResponse("200 OK", "text/plain; version=0.0.4", PrometheusText(status, jobs));
         viewers_.front().reply(metrics);
       } else {
-        if (!json) json = MakeResponse("200 OK", "application/json", PageJson(status, job_));
+        if (!json) json = MakeResponse("200 OK", "application/json", PageJson(status, job_, jobs));
         viewers_.front().reply(json);
       }
     }

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "cluster/records/records.pb.h"
+#include "cluster/status/job_list.h"
 #include "core/protocol/agent.pb.h"
 #include "core/protocol/status.pb.h"
 #include "io/os/descriptor.h"
@@ -19,7 +20,7 @@ namespace nightjar {
 class PageServer {
  public:
   // May be called from any thread, but not once the server is destroyed.
-  using Answer = std::function<void(const pb::JobStatus&)>;
+  using Answer = std::function<void(const pb::JobStatus&, const JobList&)>;
   // Called on the server's thread. It must not block, and may never answer.
   using Query = std::function<void(const Answer&)>;
 

@@ -85,6 +85,8 @@ Json CommonJson(const pb::JobStatus& status) {
   for (const pb::ProcessStatus& task : status.tasks()) {
     Json& json = tasks.emplace_back(ProcessJson(task, {{"id", task.id()}}));
     json["finished"] = task.finished();
+    json["joining"] = task.joining();
+    json["leaving"] = task.leaving();
     json["clocks"] = task.clocks();
     json["steps"] = task.steps();
     json["waiting"] = task.waiting();
@@ -148,18 +150,20 @@ std::string Dump(const Json& json) {
 }  // namespace
 
 std::string StatusJson(const pb::JobStatus& status, const std::string& job,
-                       const std::string& page_url) {
+                       const std::string& page_url, const JobList& jobs) {
   Json json = CommonJson(status);
   json["job"] = job;
   json["page"] = page_url.empty() ? Json() : Json(page_url);
+  json["jobs"] = jobs;
   return Dump(json);
 }
 
 std::string TimelineJson(const pb::JobStatus& status) { return Dump(ReplacementsJson(status)); }
 
-std::string PageJson(const pb::JobStatus& status, const pb::JobRecord& job) {
+std::string PageJson(const pb::JobStatus& status, const pb::JobRecord& job, const JobList& jobs) {
   Json json = CommonJson(status);
   json["job"] = JobJson(job);
+  json["jobs"] = jobs;
   json["squared_loss"] = status.squared_loss();
   if (const Json overview = Json::parse(job.overview(), nullptr, false); overview.is_object())
     json.update(overview);

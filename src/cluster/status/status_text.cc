@@ -142,8 +142,11 @@ std::string StatusText(const pb::JobStatus& status, const std::string& page_url)
                   [](const pb::ProcessStatus&) { return std::string(); });
   AppendProcesses(text, "task", {status.tasks().begin(), status.tasks().end()},
                   [](const pb::ProcessStatus& task) {
+                    if (task.joining()) return std::string(", joining");
                     return absl::StrCat(", clock ", LowestClock(task),
-                                        task.finished() ? ", finished" : "");
+                                        task.finished()  ? ", finished"
+                                        : task.leaving() ? ", leaving"
+                                                         : "");
                   });
   const std::vector<pb::Replacement> timeline = ReplacedAndLost(status);
   const size_t listed = std::min(timeline.size(), kListedReplacements);

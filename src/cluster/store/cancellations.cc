@@ -39,9 +39,8 @@ absl::Status UpholdCancellations(const StateFolder& folder, const JobStore& stor
                                  const pb::CurrentJob& seen) {
   for (const pb::CurrentJob& job : JobRecords(seen)) {
     if (!IsJobId(job.job())) continue;
-    const bool is_earlier = job.job() != seen.job();
     // Ending a suspended job gives up the run as which it would have resumed.
-    const uint32_t run = job.run() + (is_earlier && !job.ended() ? 1 : 0);
+    const uint32_t run = job.run() + (IsSuspended(job) ? 1 : 0);
     const std::filesystem::path note = NoteOfCancellation(folder, job.job(), run);
     std::error_code ignored;
     const bool is_noted = exists(note, ignored);
@@ -49,7 +48,7 @@ absl::Status UpholdCancellations(const StateFolder& folder, const JobStore& stor
       NJ_RETURN_IF_ERROR(store.Abandon(job.job(), kCancelledAfterBackup));
       return absl::AbortedError("the cluster's jobs have changed");
     }
-    if (!is_noted && is_earlier && job.abandoned() == kCancelledWithoutMaster) {
+    if (!is_noted && job.suspended() && job.abandoned() == kCancelledWithoutMaster) {
       RemoveOldCancellations(folder);
       ReadOrCreateWord(note, "1").IgnoreError();  // A full disk must not stop the queue.
     }

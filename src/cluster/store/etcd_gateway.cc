@@ -91,6 +91,12 @@ class EtcdGateway::Exchange {
     }
   }
 
+  // Takes the answer to an earlier call's login, if it has come.
+  bool AwaitsLogin() {
+    if (AnyIsAsked(Asked::kLogin)) Collect();
+    return AnyIsAsked(Asked::kLogin);
+  }
+
  private:
   using Asked = Member::Asked;
 
@@ -173,7 +179,8 @@ class EtcdGateway::Exchange {
 
     if (wants_login && token != gateway_.token_) return;  // The next request has the token.
     // Logins crowd out etcd's own heartbeats, so a member that is slow to answer gets few.
-    if (wants_login && !absl::Bernoulli(absl::BitGen(), 1.0 * kPromptAnswer / answered_in)) {
+    if (wants_login && gateway_.defers_logins_ &&
+        !absl::Bernoulli(absl::BitGen(), 1.0 * kPromptAnswer / answered_in)) {
       return Fail(index, absl::UnavailableError("it is too busy to check a password"));
     }
     if (wants_login) return LogIn(index, reply.status());
@@ -314,9 +321,7 @@ absl::StatusOr<EtcdGateway::Reply> EtcdGateway::Call(const char* method, const j
 
 void EtcdGateway::Disconnect() {
   const std::lock_guard lock(call_mutex_);
-  for (const Member& member : members_) {
-    if (member.IsAsked(Member::Asked::kLogin)) return;
-  }
+  if (Exchange(*this, "", "").AwaitsLogin()) return;
   for (Member& member : members_) member.transfer.reset();
   curl_multi_cleanup(std::exchange(multi_, nullptr));
 }

@@ -5,6 +5,7 @@
 // member is asked nothing more until it has answered. See journal/store.md.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -38,6 +39,7 @@ class EtcdGateway {
 
   // Closes the connections, unless a login is in flight. The token stays valid.
   void Disconnect();
+  void NeverDeferLogins() { defers_logins_ = false; }
 
  private:
   struct Member;
@@ -50,6 +52,7 @@ class EtcdGateway {
 
   const EtcdAddress address_;
 
+  std::atomic<bool> defers_logins_ = true;
   std::mutex call_mutex_;  // Held for a whole call. It guards the rest.
   size_t preferred_;       // Random at first, so that the members share the clients.
   std::string token_;

@@ -75,6 +75,7 @@ class EtcdStore final : public Store {
   }
 
   void Disconnect() override { gateway_.Disconnect(); }
+  void NeverDeferLogins() override { gateway_.NeverDeferLogins(); }
 
  private:
   absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,

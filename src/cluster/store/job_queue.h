@@ -1,7 +1,7 @@
 // The commands that wait to submit a job, by priority and then in order of arrival.
 //
-// The queue only makes the order fair. What keeps two jobs apart is the swap of the current record,
-// so a command that wrongly believes it is first does no harm.
+// The queue only makes the order fair. What gives a job its agents is the swap of the current
+// record, so a command that wrongly believes it is first does no harm.
 #pragma once
 
 #include <memory>

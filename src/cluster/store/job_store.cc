@@ -5,8 +5,8 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
+#include "cluster/records/earlier_jobs.h"
 #include "cluster/records/names.h"
-#include "cluster/store/earlier_jobs.h"
 #include "cluster/store/etcd_outage.h"
 #include "cluster/store/record_upgrade.h"
 #include "cluster/store/signed_store.h"
@@ -128,7 +128,7 @@ absl::Status JobStore::EndJob(const std::string& job,
     record->set_ended(true);
     // A suspended job gives up the run as which it would have resumed by itself. That run can then
     // be barred from publishing, without harm to the one that a command starts.
-    if (record != &current) record->set_run(record->run() + 1);
+    if (record->suspended()) record->set_run(record->run() + 1);
     return !record->abandoned().empty();
   });
   return absl::IsAborted(updated) ? absl::OkStatus() : updated;
@@ -170,15 +170,16 @@ absl::Status JobStore::NoteWithdrawn(const pb::CurrentJob& seen) const {
   return absl::IsAborted(updated) ? absl::OkStatus() : updated;
 }
 
-absl::Status JobStore::ResumeIfFree(const pb::CurrentJob& seen) const {
-  pb::CurrentJob next = seen;
-  if (!ResumeSuspended(next)) return absl::OkStatus();
-  NJ_ASSIGN_OR_RETURN(const bool is_restored, HasFoundStoreOutdated(*this, seen.job()));
-  if (is_restored) return Abandon(next.job(), kSuspendedInBackup);
-  const absl::Status updated = UpdateCurrent([&](pb::CurrentJob& current) {
-    return current.job() == seen.job() && ResumeSuspended(current);
-  });
-  return absl::IsAborted(updated) ? absl::OkStatus() : updated;
+absl::Status JobStore::CheckMayResume(const pb::CurrentJob& seen, const std::string& job) const {
+  for (const pb::CurrentJob& later : JobRecords(seen)) {
+    if (later.job() == job) break;
+    if (!later.ended()) continue;
+    NJ_ASSIGN_OR_RETURN(const bool is_restored, HasFoundStoreOutdated(*this, later.job()));
+    if (!is_restored) continue;
+    NJ_RETURN_IF_ERROR(Abandon(job, kSuspendedInBackup));
+    return absl::AbortedError("the cluster's jobs have changed");
+  }
+  return absl::OkStatus();
 }
 
 absl::Status JobStore::Discard(const std::string& job) const {

@@ -1,6 +1,6 @@
 // A cluster's records in the store:
 //
-//   current            pb::CurrentJob; swapping it submits a job or claims its master
+//   current            pb::CurrentJob; swapping it starts a job, claims its master or lends agents
 //   jobs/ID/spec       pb::JobRecord
 //   jobs/ID/plan/N     pb::PlanChunk
 //   jobs/ID/master[/N] pb::MasterRecord
@@ -52,6 +52,7 @@ class JobStore {
   JobQueue queue() const { return JobQueue(store_); }
   JobHistory history() const { return JobHistory(store_); }
   void Disconnect() const { store_->Disconnect(); }
+  void NeverDeferLogins() const { store_->NeverDeferLogins(); }
   absl::Status CheckHasRoom() const { return store_->CheckHasRoom(); }
 
   absl::StatusOr<Stored<pb::CurrentJob>> ReadCurrent() const;
@@ -67,8 +68,8 @@ class JobStore {
   absl::Status Cancel(const std::string& job) const;
   // Records that no master of the run in `seen` can publish any more.
   absl::Status NoteWithdrawn(const pb::CurrentJob& seen) const;
-  // If `seen` has ended, gives the cluster back to the job that it suspended.
-  absl::Status ResumeIfFree(const pb::CurrentJob& seen) const;
+  // Fails, and ends the suspended job, if a later one in `seen` found that the store was restored.
+  absl::Status CheckMayResume(const pb::CurrentJob& seen, const std::string& job) const;
   // Has the agents delete the replicas of an ended job. Aborted if there is no such job.
   absl::Status Discard(const std::string& job) const;
 

@@ -73,6 +73,8 @@ TEST_F(JobStoreTest, AnEarlierReleasesRecordsAreReadInTodaysForm) {
   current = store_.ReadCurrent()->record;
   EXPECT_EQ(current.out(), "http://host/model");
   EXPECT_EQ(current.earlier(0).out(), "s3://bucket/other");
+  EXPECT_TRUE(current.earlier(0).suspended());
+  EXPECT_FALSE(current.suspended());
 }
 
 TEST_F(JobStoreTest, AJobThatIsPublishingCannotBeCancelled) {

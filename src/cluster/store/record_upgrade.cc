@@ -51,7 +51,10 @@ absl::Status UpgradeCurrentJob(const JobStore& store, pb::CurrentJob& current) {
     if (record.ok()) current.set_out(record->spec().out());
   }
   RespellOut(current);
-  for (pb::CurrentJob& earlier : *current.mutable_earlier()) RespellOut(earlier);
+  for (pb::CurrentJob& earlier : *current.mutable_earlier()) {
+    RespellOut(earlier);
+    if (!earlier.has_suspended()) earlier.set_suspended(true);  // Up to 0.3.0, only one job ran.
+  }
   return absl::OkStatus();
 }
 

@@ -45,6 +45,7 @@ class Signing final : public Store {
   }
   absl::Status CheckHasRoom() override { return inner_->CheckHasRoom(); }
   void Disconnect() override { inner_->Disconnect(); }
+  void NeverDeferLogins() override { inner_->NeverDeferLogins(); }
 
  private:
   absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,

@@ -9,9 +9,9 @@
 #include <algorithm>
 #include <fstream>
 
+#include "cluster/records/earlier_jobs.h"
 #include "cluster/records/names.h"
 #include "cluster/store/backends.h"
-#include "cluster/store/earlier_jobs.h"
 #include "cluster/store/job_history.h"
 #include "io/os/files.h"
 #include "io/os/process.h"

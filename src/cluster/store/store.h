@@ -80,6 +80,8 @@ class Store {
 
   // For a process that will not call again soon: the store need not keep its connections.
   virtual void Disconnect() {}
+  // For a process that is not one of a crowd: it logs in even to an etcd that answers slowly.
+  virtual void NeverDeferLogins() {}
 
  private:
   // Returns kAbsent if the key is not at `expected`.

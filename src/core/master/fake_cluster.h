@@ -25,6 +25,7 @@ struct FakeShape {
   uint32_t reports_per_second = kOtherReportsPerSecond;
   bool spread = false;
   uint32_t closing_splits = 0;
+  uint32_t least_workers = 0;
 };
 
 class FakeCluster : private Network, private MasterHost {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <ctime>
 
 #include "core/master/state/cluster.h"
@@ -45,6 +46,7 @@ FakeCluster::FakeCluster(FakeShape shape) : tasks(shape.workers), shape_(shape) 
   setup.reports_per_second = shape.reports_per_second;
   setup.job.set_id("job");
   setup.job.set_workers(shape.workers);
+  setup.job.set_least_workers(shape.least_workers);
   setup.job.set_servers(shape.servers);
   setup.job.set_replicas(std::min(shape.servers, shape.replicas));
   setup.job.set_spread_replicas(shape.spread);
@@ -189,6 +191,7 @@ void FakeCluster::Save(const pb::MasterState& state, std::function<void(bool)> d
   ++saves;
   pending_save_ = [this, &state, done = std::move(done)] {
     if (!store_taken) stored = state;
+    tasks.resize(std::max<size_t>(tasks.size(), state.tasks_size()));
     for_master_.emplace_back([done, saved = !store_taken] { done(saved); });
   };
 }
@@ -338,6 +341,7 @@ void FakeCluster::Launch(size_t index, const pb::Launch& launch) {
     process.has_data = machine.disks_with_data.contains(id.id());
     return;
   }
+  if (IsElastic(setup.job)) process.program = 0;
   if (program_on) process.program = program_on(index);
   for (ShardId shard = 0; shard < shape_.servers && id.attempt() > 1; ++shard) {
     EXPECT_EQ(tasks[id.id()].marks[shard].attempt(), id.attempt()) << "launched before its fence";
@@ -362,7 +366,18 @@ void FakeCluster::Receive(Process& process, const pb::Control& message) {
     EXPECT_LE(mark.attempt(), stored->tasks(static_cast<int>(mark.task())).attempt().number());
     tasks[mark.task()].marks[message.fence().shard()] = mark;
   }
-  if (message.has_fence()) Tell(process, message);
+  if (message.has_fence()) {
+    pb::Control echo = message;
+    for (pb::TaskMark& mark : *echo.mutable_fence()->mutable_tasks()) {
+      if (IsElastic(setup.job)) {
+        const uint64_t granted = GrantCount(TaskIn(*stored, mark.task()));
+        mark.set_splits(
+            std::min<uint64_t>(std::lround(std::ceil(tasks[mark.task()].position)), granted));
+      }
+      if (mark.stage() == pb::HELD) mark.mutable_clocks()->Resize(setup.job.matrices_size(), 0);
+    }
+    Tell(process, std::move(echo));
+  }
   if (message.has_grants()) {
     uint64_t sequence = message.grants().first_sequence();
     for (const std::string& split : message.grants().splits()) {

@@ -150,7 +150,7 @@ class MasterImpl final : public Master {
     } else if (cluster_.view(from).connection == 0 || cluster_.ending()) {
       return;  // It answers an order of an earlier connection.
     } else if (from.is_server() && message.has_fence()) {
-      for (const pb::TaskMark& mark : message.fence().tasks()) reports_.CheckMark(mark);
+      reports_.CheckEcho(message.fence());
       fences_.OnEcho(from.id, message.fence());
     } else if (!from.is_server() && message.has_eval_result()) {
       finish_.OnEvalResult(from.id, message.eval_result());
@@ -159,7 +159,7 @@ class MasterImpl final : public Master {
 
   Time NextReviewTime() const {
     if (!state_.review_wanted()) return reviewed_ + kTick;
-    const int tasks = std::max(0, static_cast<int>(cluster_.job.workers()) - kTasksWithoutGap);
+    const int tasks = std::max(0, cluster_.draft.tasks_size() - kTasksWithoutGap);
     return reviewed_ + std::min(kReviewGapPerTask * tasks + Duration{}, kTick);
   }
 
@@ -176,6 +176,7 @@ class MasterImpl final : public Master {
     }
     OpenOnceAllShardsServe();
     attempts_.Place();
+    attempts_.Resize();
     finish_.Review();
   }
 

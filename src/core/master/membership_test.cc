@@ -413,6 +413,56 @@ TEST(Recovery, ShardsThatNeedEachOthersServersTakeTurns) {
   EXPECT_LT(TimeToBeWhole(cluster), 20s);
 }
 
+// Server 0's machine has been frozen for 10 s, and no other could take the server.
+class SetAside : public testing::Test, protected RunningCluster {
+ protected:
+  SetAside() : RunningCluster({.workers = 1, .servers = 3, .machines = 3, .cores = 8}) {
+    Freeze(away_);
+    FakeCluster::Run(10s);
+  }
+  AttemptNumber attempt() const { return stored->servers(0).attempt().number(); }
+
+  const size_t away_ = Server(0).machine;
+};
+
+TEST_F(SetAside, AServerLeavesItsShardsAndReturnsAsTheSameProcess) {
+  EXPECT_EQ(Config(0).primary().server(), 1);
+  EXPECT_EQ(Config(0).in_sync_size() + Config(0).joining_size(), 2);
+  EXPECT_THAT(Status().DebugString(), HasSubstr("unless it returns, server 0 needs a machine"));
+  joiners_catch_up = false;
+  Freeze(away_, false);
+  Server(0).muted = true;  // Its agent is heard first.
+  FakeCluster::Run(2s);
+  Server(0).muted = false;
+  FakeCluster::Run(2s);
+  EXPECT_EQ(Config(0).joining_size(), 1);
+  joiners_catch_up = true;
+  EXPECT_LT(TimeToBeWhole(*this), 3s);
+  EXPECT_EQ(attempt(), 1);
+}
+
+TEST_F(SetAside, AServerOutlastsAChangeOfMaster) {
+  StopMaster();
+  StartMaster();
+  FakeCluster::Run(30s);
+  Freeze(away_, false);
+  EXPECT_LT(TimeToBeWhole(*this), 3s);
+  EXPECT_EQ(attempt(), 1);
+}
+
+TEST_F(SetAside, AServerIsReplacedOnceAMachineJoins) {
+  AddMachine();
+  EXPECT_LT(TimeToBeWhole(*this), 3s);
+  EXPECT_EQ(attempt(), 2);
+}
+
+TEST_F(SetAside, AServerIsReplacedIfItStaysSilentOnAMachineThatWakes) {
+  Freeze(away_, false);
+  Server(0).muted = true;
+  EXPECT_LT(RunUntil([this] { return Config(0).in_sync_size() == 3; }), 10s);
+  EXPECT_EQ(attempt(), 2);
+}
+
 TEST(Recovery, AllReplicasGoneFailsTheJob) {
   for (const bool machines_return : {true, false}) {
     RunningCluster cluster;

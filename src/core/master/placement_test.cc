@@ -197,6 +197,29 @@ class GrowingCluster : public RunningCluster {
   }
 };
 
+TEST(Placement, RingsShareTheirMachinesWhereEachTakesSeveralServers) {
+  for (uint32_t machines = 7; machines <= 20; ++machines) {
+    for (const uint32_t each : {2, 3}) {
+      SCOPED_TRACE(absl::StrCat(machines, " machines with ", each));
+      FakeCluster cluster(
+          {.servers = machines * each, .machines = machines, .cores = 8, .splits = 100});
+      cluster.setup.job.set_small_rings(true);
+      cluster.StartMaster();
+      ASSERT_LT(cluster.RunUntil([&] { return cluster.Whole(); }), 10s);
+      ExpectCopiesApart(cluster);
+      for (const auto& machine : cluster.machines) EXPECT_EQ(machine.disks.size(), each);
+      std::set<std::set<size_t>> copysets;
+      for (const pb::ShardState& shard : cluster.stored->shards()) {
+        std::set<size_t> holders;
+        for (const pb::Member& member : shard.config().in_sync())
+          holders.insert(cluster.Server(member.server()).machine);
+        copysets.insert(holders);
+      }
+      EXPECT_LE(copysets.size(), machines / 3 + (machines % 3 == 0 ? 0 : 5));
+    }
+  }
+}
+
 TEST(Placement, ASpareReplicaWaitsForAMachineThatFitsItsMeasuredSize) {
   GrowingCluster cluster;
   cluster.GrowShardsTo(kGigabyte);
@@ -204,7 +227,8 @@ TEST(Placement, ASpareReplicaWaitsForAMachineThatFitsItsMeasuredSize) {
   cluster.AddMachine().report.set_disk_bytes(3 * kGigabyte);
   cluster.Freeze(cluster.Server(0).machine);
   cluster.Run(20s);
-  EXPECT_FALSE(cluster.stored->servers(0).attempt().has_machine());
+  EXPECT_EQ(cluster.Config(0).in_sync_size(), 2);
+  for (const size_t small : {3, 4}) EXPECT_TRUE(cluster.machines[small].disks.empty());
   cluster.AddMachine().report.set_memory_bytes(4 * kGigabyte);
   cluster.Run(2s);
   EXPECT_EQ(cluster.Server(0).machine, 5);
@@ -522,6 +546,17 @@ TEST(Placement, TheSearchForALiveMachineDoesNotGrowWithTheCluster) {
     cluster.Run(2s);
     EXPECT_LT(cluster.frames_sent - before, 100);
   }
+}
+
+TEST(Placement, AWorkerThatIsSentToAMachineLostWithItsOldOneSoonMovesOn) {
+  RunningCluster cluster;
+  const auto attempt = [&] { return cluster.stored->tasks(0).attempt(); };
+  cluster.Freeze(cluster.Worker(0).machine);
+  cluster.RunUntil([&] { return attempt().number() == 2 && attempt().has_machine(); });
+  cluster.Freeze(attempt().machine());
+  // The patience of 1.5 s counts from that machine's last report, and not from the launch.
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Running(kWorker, 0) == 3; }), 1500ms);
+  EXPECT_EQ(cluster.Replaced(), 2);
 }
 
 TEST(Placement, OneMachineThatSpeaksUpAfterALossIsPreferred) {

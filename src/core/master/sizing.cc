@@ -1,6 +1,7 @@
 #include "core/master/sizing.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/protocol/shard_map.h"
 #include "core/table/matrix_spec.h"
@@ -44,6 +45,15 @@ uint64_t Needs::ServersOn(const pb::AgentReport& machine) const {
   return std::min({machine.memory_bytes() / std::max<uint64_t>(server_memory, 1),
                    machine.disk_bytes() / std::max<uint64_t>(server_disk, 1),
                    PortsForServers(machine)});
+}
+
+uint32_t SeatsOn(const pb::JobShape& job, const pb::AgentReport& machine) {
+  constexpr double kWorkersShare = 11.0 / 12;  // The rest is for servers.
+  if (!machine.runs_workers()) return 0;
+  const double cores = machine.cpu_quota() > 0
+                           ? std::min<double>(machine.cpu_quota(), machine.cores())
+                           : machine.cores();
+  return std::max<uint32_t>(std::lround(kWorkersShare * cores / CoresOfWorker(job)), 1);
 }
 
 uint64_t MachineRoom::WorkersBeside(uint64_t servers, const Needs& needs) const {

@@ -25,6 +25,8 @@ struct Needs {
 };
 
 inline uint32_t CoresOfWorker(const pb::JobShape& job) { return std::max(job.threads(), 1U); }
+// How many workers an elastic job gives a machine, if its memory allows: as many as fill its cores.
+uint32_t SeatsOn(const pb::JobShape& job, const pb::AgentReport& machine);
 
 inline uint64_t PortsForServers(const pb::AgentReport& machine) {
   return machine.has_server_ports() ? machine.server_ports() : UINT32_MAX;

@@ -70,6 +70,8 @@ constexpr uint32_t kAcknowledge = 1;
 // The read also waits for a turn, which lasts until the task's next step: see core/replica/turns.h.
 constexpr uint32_t kTurn = 2;
 constexpr ShardId kTurnKeeper = 0;
+// Takes a JobShape, or the whole description that it comes from.
+bool AsksForTurns(const auto& job) { return job.rows_in_flight() > 0 && !job.standing_turns(); }
 
 struct RequestHeader {
   ShardId shard = 0;
@@ -118,9 +120,10 @@ struct ReplyHeader {
   StepNumber saved_steps = 0;  // This shard has saved the task's steps below this.
   uint64_t read = 0;           // 0 in a bare acknowledgement.
   uint32_t parked_micros = 0;  // How long this read waited at the bound.
-  uint32_t unused = 0;
-  uint64_t job_rows = 0;      // In all tasks' saved steps.
-  StepNumber mean_steps = 0;  // Of the tasks that have not retired, saved or not.
+  uint32_t workers = 0;        // How many the job has now.
+  uint64_t job_rows = 0;       // In all tasks' saved steps.
+  // Ledger::MeanStepsFor, or with standing turns MostStepsFor. Unsaved steps count too.
+  StepNumber mean_steps = 0;
 };
 
 // Points into a frame or a log entry.

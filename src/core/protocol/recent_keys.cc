@@ -14,6 +14,11 @@ constexpr size_t kBytesForAllWorkers = size_t{128} << 20;
 // Each section of a step is sought among all of these, so a read with more is not kept.
 constexpr size_t kMostSections = 256;
 
+bool HaveSameKeys(const Section& a, const Section& b) {
+  return a.matrix == b.matrix && a.count == b.count && a.form == b.form &&
+         a.wire_keys() == b.wire_keys();
+}
+
 // How many of a section's gradients to leave out: its zeros, if they are worth a mask. Only where
 // the primary would drop them anyway, as it does when it sums a window's gradients.
 size_t OmittedZeros(const pb::JobShape& job, const Section& section) {
@@ -87,11 +92,18 @@ void RecentKeys::Note(const pb::JobShape& job, ByteView read) {
 }
 
 void RecentKeys::Note(const pb::JobShape& job, ByteView read, std::span<const Section> sections) {
-  if (read.size() > kBytesForAllWorkers / reads_.size() / job.workers() ||
+  const std::span reads = std::span(reads_).first(job.has_spans() ? reads_.size() : 2);
+  if (read.size() > kBytesForAllWorkers / reads.size() / job.workers() ||
       sections.size() > kMostSections || CountKeys(sections) < kLeastKeys) {
     return;
   }
-  std::swap(reads_[0], reads_[1]);
+  const auto is_same = [&](const KeptRead& kept) {
+    return std::ranges::equal(kept.sections, sections, HaveSameKeys);
+  };
+  const auto same = std::ranges::find_if(reads, is_same);
+  const auto newest = same != reads.end() ? same : reads.end() - 1;
+  std::rotate(reads.begin(), newest, newest + 1);
+  if (same != reads.end()) return;
   KeptRead& kept = reads_[0];
   kept.id = static_cast<uint32_t>(ByteReader(read).Take<ReadHeader>()->id);
   kept.bytes.Resize(0);
@@ -110,11 +122,7 @@ std::optional<KeyReference> RecentKeys::Find(const Section& section) const {
   if (section.wire_keys().size() <= sizeof(KeyReference)) return std::nullopt;
   for (const KeptRead& read : reads_) {
     for (uint32_t index = 0; index < read.sections.size(); ++index) {
-      const Section& pulled = read.sections[index];
-      if (pulled.matrix == section.matrix && pulled.count == section.count &&
-          pulled.form == section.form && pulled.wire_keys() == section.wire_keys()) {
-        return KeyReference{read.id, index};
-      }
+      if (HaveSameKeys(read.sections[index], section)) return KeyReference{read.id, index};
     }
   }
   return std::nullopt;

@@ -1,6 +1,6 @@
-// The keys of the last two reads on one connection. A worker mostly pushes to the keys that it has
-// pulled, so a step's section may name a read's section and leave its keys out. If many of its
-// gradients are 0, as in a thinned push, it leaves those out too, and a mask says which.
+// The keys of the last few different reads on one connection. A worker mostly pushes to the keys
+// that it has pulled, so a step's section may name a read's section and leave its keys out. If many
+// of its gradients are 0, as in a thinned push, it leaves those out too, and a mask says which.
 //
 // Both ends note the same reads in the same order, and so agree without a word. A new connection
 // starts with none, so steps that are sent again after a failure carry their keys.
@@ -36,8 +36,10 @@ class RecentKeys {
   std::optional<KeyReference> Find(const Section& section) const;
   const Section* Resolve(KeyReference reference) const;
 
-  std::array<KeptRead, 2> reads_;  // The newer first.
-  std::vector<Bytes> subsets_;     // The keys of the last step's masked sections.
+  // The newest first. Only spans need more than two: between a slow pull and its push come the fast
+  // pulls of two spans, and the next slow one.
+  std::array<KeptRead, 4> reads_;
+  std::vector<Bytes> subsets_;  // The keys of the last step's masked sections.
 };
 
 }  // namespace nightjar

@@ -182,16 +182,24 @@ bool BackupLink::PrefersDelta(LogIndex common) const {
              std::max(2 * *bytes, storage_.checkpointer().budget().ShortLog());
 }
 
-// Sending and replaying a long log costs more than a fresh checkpoint. But a shard that has one
-// replica in sync commits nothing, so there the copy starts at once.
+// Sending and replaying a long log costs more than a fresh checkpoint.
 void BackupLink::RefreshCheckpoints() {
-  if (storage_.replicas_in_sync() < 2 || !storage_.can_checkpoint()) return;
+  if (!storage_.can_checkpoint()) return;
   Checkpointer& checkpointer = storage_.checkpointer();
-  const uint64_t log_bytes = storage_.LogBytesAfter(storage_.state().checkpoint_index);
-  if (!checkpointer.busy() &&
-      log_bytes > std::max(checkpointer.NextBytes() / 2, checkpointer.budget().ShortLog())) {
-    checkpointer.Demand();
+  const ReplicaState& state = storage_.state();
+  const uint64_t log_bytes = storage_.LogBytesAfter(state.checkpoint_index);
+  if (checkpointer.busy() || state.applied() == state.checkpoint_index ||
+      log_bytes <= checkpointer.budget().ShortLog()) {
+    return;
   }
+  if (storage_.replicas_in_sync() >= 2) {
+    if (log_bytes > checkpointer.NextBytes() / 2) checkpointer.Demand();
+    return;
+  }
+  // The shard commits nothing, so the copy must start at once. Only a snapshot is sent as it is
+  // written.
+  const uint64_t stored = state.stored_snapshot_bytes + state.StoredDeltaBytes() + log_bytes;
+  if (stored > state.weights->SnapshotBytes() * 3 / 2) checkpointer.DemandSnapshot();
 }
 
 void BackupLink::StartCheckpoints(std::optional<LogIndex> held) {
@@ -264,19 +272,42 @@ void BackupLink::Poll(bool held) {
   }
 }
 
+// False if the files to send are not there yet.
+bool BackupLink::ChooseSource() {
+  progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
+  Checkpointer& checkpointer = storage_.checkpointer();
+  ReplicaStorage::OpenFiles source;
+  if (!deltas_after_ && storage_.can_checkpoint()) source.draft = checkpointer.draft();
+  if (!source.draft) {
+    source.names = storage_.state().CheckpointsAfter(deltas_after_);
+    const bool at_once = storage_.replicas_in_sync() < 2 && !source.names.empty() &&
+                         !checkpointer.snapshot_demanded();
+    if (storage_.checkpoint_underway() && !at_once) {
+      checkpointer.Hurry();
+      return false;
+    }
+    if (!storage_.checkpoints_settled()) return false;
+    if (source.names.empty()) {
+      Disconnect();
+      return false;
+    }
+  }
+  sent_ = source.draft.value_or(storage_.state().checkpoint_index);
+  source_ = std::make_shared<ReplicaStorage::OpenFiles>(std::move(source));
+  return true;
+}
+
 void BackupLink::SendCheckpoints() {
-  if (reading_ || snapshot_sent_ - snapshot_written_ >= context_.setup.limits.unacknowledged_bytes)
-    return;
-  if (!source_) {
-    progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
-    std::vector<CheckpointName> names = storage_.state().CheckpointsAfter(deltas_after_);
-    const bool at_once = storage_.replicas_in_sync() < 2 && !names.empty();
-    if (storage_.checkpoint_underway() && !at_once) return storage_.checkpointer().Hurry();
-    if (!storage_.checkpoints_settled()) return;
-    if (names.empty()) return Disconnect();
-    sent_ = storage_.state().checkpoint_index;
-    source_ = std::make_shared<ReplicaStorage::OpenFiles>();
-    source_->names = std::move(names);
+  const uint64_t window = context_.setup.limits.unacknowledged_bytes;
+  if (reading_ || snapshot_sent_ - snapshot_written_ >= window) return;
+  if (!source_ && !ChooseSource()) return;
+  if (source_->draft) {
+    source_->written_bytes =
+        storage_.checkpointer().Supply(*source_->draft, snapshot_sent_ + window);
+    if (source_->written_bytes <= snapshot_sent_) {
+      if (snapshot_written_ == snapshot_sent_) progressed_at_ = context_.now;
+      return;
+    }
   }
   storage_.ReadCheckpoints(source_, context_.setup.limits.disk_read_bytes,
                            WhileOpen([this](std::optional<ReplicaStorage::CheckpointRun> run) {
@@ -289,9 +320,17 @@ void BackupLink::SendCheckpoints() {
                            }));
 }
 
+// Where it can, a piece ends with a record, so that the backup need not copy it to join its parts.
 void BackupLink::SendPieces(ByteView records, bool last) {
+  const size_t most = context_.setup.limits.PieceBytes();
+  size_t whole = 0;  // Up to the end of a record.
   do {
-    const ByteView data = records.substr(0, context_.setup.limits.PieceBytes());
+    while (const std::optional<ByteView> next = FirstRecord(records.substr(whole))) {
+      if (whole > 0 && whole + next->size() > most) break;
+      whole += next->size();
+    }
+    const ByteView data = records.substr(0, std::min(whole, most));
+    whole -= data.size();
     records.remove_prefix(data.size());
     pb::Replication message;
     pb::SnapshotPiece& piece = *message.mutable_snapshot();

@@ -59,6 +59,7 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   void RefreshCheckpoints();
   void SendKeepThrough(LogIndex common, const pb::TermHistory& history, bool wants_checkpoint);
   void StartCheckpoints(std::optional<LogIndex> held);
+  bool ChooseSource();
   void SendCheckpoints();
   void SendPieces(ByteView records, bool last);
   void SendEntries();

@@ -3,15 +3,29 @@
 #include <absl/strings/str_cat.h>
 
 #include "core/protocol/packed_rows.h"
+#include "core/protocol/worker_range.h"
 
 namespace nightjar {
 namespace {
 
 struct ChangeHeader {
   // A kStepAndSums holds a whole kStep change, and then what a kSums does.
-  enum Kind : uint32_t { kStep = 1, kFence = 2, kSums = 3, kStepAndSums = 4, kRowSums = 5 };
+  enum Kind : uint32_t {
+    kStep = 1,
+    kFence = 2,
+    kSums = 3,
+    kStepAndSums = 4,
+    kRowSums = 5,
+    kJoin = 12
+  };
   uint32_t kind;
   uint32_t size;
+};
+
+// The clocks follow it.
+struct JoinHeader {
+  uint32_t task;
+  int32_t stage;
 };
 
 std::optional<std::pair<uint32_t, ByteView>> TakeChange(ByteReader& reader) {
@@ -51,6 +65,8 @@ class Player {
         return PlayStep(bytes) && PlayPushes(step_.sections, step_.header.summary.rows);
       case ChangeHeader::kFence:
         return PlayFence(bytes);
+      case ChangeHeader::kJoin:
+        return PlayJoin(bytes);
       case ChangeHeader::kSums:
         return ParseSums(job_, bytes, sums_) && PlayPushes(sums_, 0);
       case ChangeHeader::kStepAndSums:
@@ -68,6 +84,16 @@ class Player {
     const auto fence = ByteReader(bytes).Take<TaskFence>();
     if (!fence || fence->task >= ledger_.tasks()) return false;
     ledger_.Record(*fence);
+    return true;
+  }
+
+  bool PlayJoin(ByteView bytes) {
+    ByteReader reader(bytes);
+    const auto join = reader.Take<JoinHeader>();
+    if (!join || !MayHaveTask(job_, join->task) || !pb::JoinStage_IsValid(join->stage))
+      return false;
+    ledger_.Record(TaskJoin{join->task, static_cast<pb::JoinStage>(join->stage),
+                            AsSpan<uint64_t>(reader.rest())});
     return true;
   }
 
@@ -155,6 +181,13 @@ void AddChange(Bytes& entry, const Step& step, PushMerger& sums) {
 
 void AddChange(Bytes& entry, const TaskFence& fence) {
   AddChange(entry, ChangeHeader::kFence, [&] { entry.Put(fence); });
+}
+
+void AddChange(Bytes& entry, const TaskJoin& join) {
+  AddChange(entry, ChangeHeader::kJoin, [&] {
+    entry.Put(JoinHeader{join.task, join.stage});
+    for (const uint64_t clock : join.clocks) entry.Put(clock);
+  });
 }
 
 absl::Status PlayEntry(const pb::JobShape& job, ByteView entry, Ledger& ledger, Weights* weights,

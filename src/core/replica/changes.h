@@ -13,6 +13,7 @@ namespace nightjar {
 
 void AddChange(Bytes& entry, const Step& step);
 void AddChange(Bytes& entry, const TaskFence& fence);
+void AddChange(Bytes& entry, const TaskJoin& join);
 // Moves the merger's sums into the entry, and leaves the merger empty.
 void AddChange(Bytes& entry, PushMerger& sums);
 void AddChange(Bytes& entry, RowMerger& sums, Weights& weights);

@@ -79,6 +79,7 @@ absl::Status CheckpointLoader::TakeHead(ByteView payload) {
     name_ = DeltaSpan{head.delta_from(), next.last()};
     next.weights = std::move(state_->weights);
     next.deltas = std::move(state_->deltas);
+    next.stored_snapshot_bytes = state_->stored_snapshot_bytes;
     next.weights->PrepareForDelta();
   } else {
     name_ = kTheSnapshot;
@@ -90,8 +91,8 @@ absl::Status CheckpointLoader::TakeHead(ByteView payload) {
 }
 
 absl::Status CheckpointReceiver::Take(ByteView piece) {
-  partial_.Append(piece);
-  ByteView rest = partial_.view();
+  if (!partial_.empty()) partial_.Append(piece);
+  ByteView rest = partial_.empty() ? piece : partial_.view();
   const char* unwritten = rest.data();
   const auto write = [&] {
     return files_.Write({std::exchange(unwritten, rest.data()), rest.data()});
@@ -106,7 +107,7 @@ absl::Status CheckpointReceiver::Take(ByteView piece) {
     NJ_RETURN_IF_ERROR(files_.Finish(loader_.name()));
   }
   if (unwritten != rest.data()) NJ_RETURN_IF_ERROR(write());
-  if (rest.size() < partial_.size()) partial_ = Bytes(rest);
+  if (rest.size() != partial_.size()) partial_ = Bytes(rest);
   return absl::OkStatus();
 }
 

@@ -134,6 +134,77 @@ TEST_F(LargeShardTest, SnapshotIsSpreadOutUnlessAJoinerWaitsForIt) {
   EXPECT_TRUE(HasFile(2, "shard-0.snapshot"));
 }
 
+TEST_F(LargeShardTest, ALonePrimarySendsANewSnapshotWhileItWritesIt) {
+  Puppet& worker = Join(0);
+  const auto writing = [&](ServerId id) { return HasFile(id, "shard-0.snapshot-draft"); };
+  StepNumber steps = 0;
+  for (; steps < 16 || !writing(0); ++steps) {
+    ASSERT_LT(steps, 100);
+    SendLargeStep(worker, steps);
+    world_.RunFor(steps < 16 ? 5s : 200ms);
+  }
+  processes_[0]->extra_work_delay = 400ms;
+  for (const ServerId id : {1, 2}) processes_[id]->Kill();
+  disks_[2].Restore({});
+  Start(2);
+  size_t bytes = 0;
+  processes_[2]->on_frame = [&](sim::Process&, FrameType, ByteView frame) {
+    bytes += frame.size();
+  };
+  Place(0, {0}, {2});
+  Settle();
+  EXPECT_TRUE(writing(0) && writing(2));
+  world_.RunFor(30s);
+  processes_[2]->on_frame = nullptr;
+  ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
+  EXPECT_TRUE(disks_[2].Image()["shard-0.snapshot"] == disks_[0].Image()["shard-0.snapshot"]);
+  // The old snapshot and its log would be half as much again.
+  EXPECT_LT(bytes, size_t{kRows} * kWidth * sizeof(int64_t) * 9 / 8);
+}
+
+// A backup has just begun a snapshot of the full shard.
+class CrawlingSnapshotTest : public LargeShardTest {
+ protected:
+  static constexpr uint32_t kFewRows = 128;
+
+  CrawlingSnapshotTest() {
+    while (sent_ <= kRows / kFewRows || (!IsWriting() && sent_ < 400)) {
+      SendLargeStep(worker_, sent_++, kRows, kFewRows);
+      world_.RunFor(sent_ == kRows / kFewRows ? 5s : 50ms);  // The filling's snapshots end first.
+    }
+  }
+
+  bool IsWriting() { return HasFile(1, "shard-0.snapshot-draft"); }
+
+  Puppet& worker_ = Join(0);
+  StepNumber sent_ = 0;
+};
+
+TEST_F(CrawlingSnapshotTest, DiskHoldsUnderThreeShardsAndStepsGoOn) {
+  processes_[1]->extra_work_delay = 3s;
+  size_t peak = 0;
+  for (Time saved_at = world_.now(); IsWriting();) {
+    const StepNumber saved = Saved(worker_);
+    while (sent_ < saved + 8) SendLargeStep(worker_, sent_++, kRows, kFewRows);
+    world_.RunFor(100ms);
+    if (Saved(worker_) > saved) saved_at = world_.now();
+    ASSERT_LT(world_.now() - saved_at, 15s);
+    peak = std::max(peak, disks_[1].UsedBytes());
+  }
+  constexpr size_t kShardBytes = size_t{kRows} * kWidth * sizeof(int64_t);
+  EXPECT_GT(peak, 5 * kShardBytes / 2);
+  EXPECT_LT(peak, 3 * kShardBytes);
+}
+
+TEST_F(CrawlingSnapshotTest, ALogThatWaitsLongIsReportedAsASlowDisk) {
+  processes_[1]->extra_work_delay = 700ms;  // No single write counts as slow.
+  while (IsWriting()) {
+    while (sent_ < Saved(worker_) + 2) SendLargeStep(worker_, sent_++);
+    world_.RunFor(100ms);
+  }
+  EXPECT_THAT(master_.since_slow_write_ms, testing::ElementsAre(testing::Key(1)));
+}
+
 class FullShardTest : public WideRowsTest<2048> {
  protected:
   static constexpr size_t kShardBytes = size_t{kRows} * kWidth * sizeof(int64_t);
@@ -218,6 +289,36 @@ TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAJoinerLoads) {
   Place(0, {0, 1}, {2});
   Train(2 * kStepsInShard, kRows);
   EXPECT_LT(peak_disk_, 3 * kShardBytes);
+}
+
+TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileACheckpointHangs) {
+  world_.RunFor(5s);  // Any snapshot that has begun ends.
+  while (!HasFile(1, "shard-0.snapshot-draft")) Train(1, kRows);
+  world_.RunFor(50ms);
+  processes_[1]->hangs = 1;  // No step is under way, so this strikes the snapshot's next piece.
+  Settle();
+  ASSERT_EQ(processes_[1]->hangs, 0);
+  const StepNumber before = next_step_;
+  for (size_t i = 0; i < 3 * kStepsInShard; ++i) {
+    if (Saved(worker_) == next_step_) SendLargeStep(worker_, next_step_++, kRows, kFewRows);
+    world_.RunFor(3s);
+  }
+  EXPECT_GT(Saved(worker_), before);
+  EXPECT_LT(disks_[1].UsedBytes(), 3 * kShardBytes);
+}
+
+TEST_F(FullShardTest, AReadForAJoinerThatHangsIsReported) {
+  LoseBackup();
+  disks_[2].Restore({});
+  world_.RunFor(5s);  // Any snapshot that has begun ends.
+  on_piece_ = [this](const pb::SnapshotPiece& piece) {
+    if (piece.offset() == 0) processes_[0]->hangs = 1;
+  };
+  processes_[0]->extra_work_delay = 50ms;
+  BringBackupBack();
+  world_.RunFor(5s);
+  EXPECT_FALSE(HasFile(0, "shard-0.snapshot-draft"));
+  EXPECT_GT(master_.disk_wait_ms[0], 4000);
 }
 
 TEST_F(FullShardTest, WhileFewRowsChangeSnapshotsAreRare) {

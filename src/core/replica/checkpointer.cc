@@ -53,6 +53,20 @@ void Checkpointer::DemandDelta(LogIndex from) {
   demanded_from_ = std::min(from, demanded_from_.value_or(from));
 }
 
+std::optional<LogIndex> Checkpointer::draft() const {
+  if (!underway_ || underway_->name != kTheSnapshot || finishing()) return std::nullopt;
+  return underway_->index;
+}
+
+uint64_t Checkpointer::Supply(LogIndex index, uint64_t wanted) {
+  if (!underway_ || underway_->name != kTheSnapshot || underway_->index != index) {
+    return CheckpointReader::kAllWritten;
+  }
+  hurried_ = demanded_;  // Outrunning the joiner would only slow training down.
+  underway_->wanted_bytes = std::max(underway_->wanted_bytes, wanted);
+  return underway_->written_bytes;
+}
+
 // A server's replicas take turns, as far as their budgets allow.
 bool Checkpointer::IsDue() const {
   const StorageBudget limits = budget();
@@ -86,22 +100,35 @@ bool Checkpointer::PieceIsDue() const {
   if (!underway_ || underway_->all_queued || underway_->unwritten_pieces == kMostUnwrittenPieces) {
     return false;
   }
-  return hurried_ || context_.now >= underway_->next_piece_at ||
-         underway_->pieces * kPieceBytes / StorageBudget::kPace < PacedLogBytes() ||
+  return hurried_ || underway_->bytes < underway_->wanted_bytes ||
+         context_.now >= underway_->next_piece_at ||
+         underway_->pieces * kLogBytesPerPiece < PacedLogBytes() ||
          state_.weights->UndoBytes() > budget().OldRows() * 3 / 4;
 }
 
 // A step that changes a row before the checkpoint has reached it leaves the old row in memory.
 bool Checkpointer::IsBehind() const {
-  return underway_ && (state_.weights->UndoBytes() > budget().OldRows() ||
-                       PacedLogBytes() > underway_->pieces * kPieceBytes / StorageBudget::kPace +
-                                             budget().LogLead());
+  return LogIsAhead() || (underway_ && state_.weights->UndoBytes() > budget().OldRows());
+}
+
+bool Checkpointer::LogIsAhead() const {
+  return underway_ && PacedLogBytes() > underway_->pieces * kLogBytesPerPiece + budget().LogLead();
+}
+
+// A log that is ahead gets no further ahead: each write must be matched before the next begins.
+void Checkpointer::OnLogWrite(uint64_t bytes) {
+  const uint64_t pieces = (bytes + kLogBytesPerPiece - 1) / kLogBytesPerPiece;
+  pieces_to_match_ = std::max(LogIsAhead() ? pieces_to_match_ + pieces : 0, pieces_written_ + 1);
 }
 
 // A gradient may be an eighth of its row, and all that one write holds is applied together.
 uint64_t Checkpointer::LargestLogWrite() const {
   const bool near_limit = underway_ && state_.weights->UndoBytes() > budget().OldRows() / 2;
-  return near_limit ? std::max<uint64_t>(budget().OldRows() / 32, kPieceBytes) : UINT64_MAX;
+  const uint64_t most =
+      near_limit ? std::max<uint64_t>(budget().OldRows() / 32, kPieceBytes) : UINT64_MAX;
+  if (!LogIsAhead()) return most;
+  const uint64_t spare_pieces = pieces_written_ - std::min(pieces_written_, pieces_to_match_);
+  return std::min(most, (spare_pieces + 1) * kLogBytesPerPiece);
 }
 
 void Checkpointer::Begin() {
@@ -132,8 +159,9 @@ void Checkpointer::WritePiece(Bytes head) {
     if (last) break;
     // A chunk of untouched rows is tiny but takes time to scan, so it counts as a minimum size.
     work += std::max(chunk->size(), kPieceBytes / 8);
-    underway_->bytes += chunk->size();
-    if (!chunk->empty()) chunks->push_back(*std::move(chunk));
+    if (chunk->empty()) continue;
+    underway_->bytes += kRecordHeaderBytes + chunk->size();
+    chunks->push_back(*std::move(chunk));
   }
   underway_->bytes += head.size();
   underway_->all_queued = last;
@@ -154,7 +182,9 @@ void Checkpointer::WritePiece(Bytes head) {
         NJ_RETURN_IF_ERROR(files.Write(pieces));
         return last ? files.Finish(name) : absl::OkStatus();
       },
-      [this, last] {
+      [this, last, bytes = underway_->bytes] {
+        underway_->written_bytes = bytes;
+        ++pieces_written_;
         --underway_->unwritten_pieces;
         if (last) Finish();
       });

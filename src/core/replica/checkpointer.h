@@ -28,6 +28,14 @@ class Checkpointer {
   // A delta of all that changed after entry `from`. It may turn out as a snapshot.
   void DemandDelta(LogIndex from);
 
+  // A joiner is sent a snapshot while it is written. This is the last entry of one that it can
+  // still begin to follow, if any.
+  std::optional<LogIndex> draft() const;
+  // How much of the snapshot through `index` is on the disk. It is written on at full speed, until
+  // that is `wanted`.
+  uint64_t Supply(LogIndex index, uint64_t wanted);
+
+  bool snapshot_demanded() const { return snapshot_demanded_; }
   bool underway() const { return underway_.has_value(); }
   bool busy() const { return underway() || demanded_; }
   // The files are about to change, and ReplicaState does not say so yet.
@@ -37,6 +45,9 @@ class Checkpointer {
   bool IsBehind() const;
   // A write to the log should take no more entries once it has this many bytes.
   uint64_t LargestLogWrite() const;
+  void OnLogWrite(uint64_t bytes);
+  // Since the log's last write began, it has written a piece, and enough of them to keep its pace.
+  bool HasMatchedLog() const { return pieces_written_ >= pieces_to_match_; }
 
   // About how much Demand would write.
   uint64_t NextBytes() const;
@@ -48,6 +59,8 @@ class Checkpointer {
   }
 
  private:
+  static constexpr uint64_t kLogBytesPerPiece = kPieceBytes / StorageBudget::kPace;
+
   struct Underway {
     CheckpointName name;
     LogIndex index = 0;
@@ -55,6 +68,8 @@ class Checkpointer {
     uint64_t pieces = 0;
     uint64_t unwritten_pieces = 0;
     uint64_t bytes = 0;
+    uint64_t written_bytes = 0;
+    uint64_t wanted_bytes = 0;
     bool all_queued = false;
     Time next_piece_at;
   };
@@ -63,6 +78,7 @@ class Checkpointer {
   uint64_t BacklogBytes() const { return state_.StoredDeltaBytes() + NewLogBytes(); }
   // The log with which the checkpoint under way must keep pace.
   uint64_t PacedLogBytes() const { return underway_->late_bytes + NewLogBytes(); }
+  bool LogIsAhead() const;
   bool IsDue() const;
   bool DeltaPays() const;
   bool PieceIsDue() const;
@@ -80,6 +96,8 @@ class Checkpointer {
 
   std::optional<Underway> underway_;
   uint64_t applied_bytes_at_start_ = 0;  // Of the latest checkpoint.
+  uint64_t pieces_written_ = 0;          // Of all checkpoints.
+  uint64_t pieces_to_match_ = 0;         // What that must reach for HasMatchedLog.
   bool hurried_ = false;
   bool demanded_ = false;  // Another is to begin as soon as it can.
   bool snapshot_demanded_ = false;

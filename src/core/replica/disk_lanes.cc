@@ -4,8 +4,6 @@
 
 namespace nightjar {
 
-constexpr Duration kSlowWrite = 1s;
-
 void DiskLanes::Run(Files files, Work work, std::function<void()> done) {
   waiting_.push_back(
       std::make_shared<DiskJob>(DiskJob{files, std::move(work), std::move(done), era_, {}}));
@@ -46,7 +44,7 @@ void DiskLanes::Start(const std::shared_ptr<DiskJob>& job) {
 
 void DiskLanes::Watch(bool advanced) {
   if (advanced) waiting_since_ = {};
-  for (const Files files : {kLog, kCheckpoints, kAll}) {
+  for (const Files files : {kLog, kCheckpoints, kOpened, kAll}) {
     std::optional<Time>& since = waiting_since_[LaneOf(files)];
     if (started_[files] > 0 && !since) since = context_.now;
   }

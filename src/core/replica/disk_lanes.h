@@ -11,6 +11,8 @@ namespace nightjar {
 
 class DiskLanes {
  public:
+  static constexpr Duration kSlowWrite = 1s;
+
   enum Files {
     kLog,
     kCheckpoints,

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/protocol/worker_range.h"
+
 namespace nightjar {
 namespace {
 
@@ -22,7 +24,7 @@ std::vector<uint32_t> Ticked(std::span<const Section> sections) {
 absl::Status ParseStep(const pb::JobShape& job, ByteView bytes, Step& step, SectionKind kind) {
   ByteReader reader(bytes);
   const auto header = reader.Take<StepHeader>();
-  if (!header || header->task >= job.workers()) {
+  if (!header || !MayHaveTask(job, header->task)) {
     return absl::InvalidArgumentError("a step names no task of this job");
   }
   step.header = *header;
@@ -30,13 +32,17 @@ absl::Status ParseStep(const pb::JobShape& job, ByteView bytes, Step& step, Sect
 }
 
 Ledger::Ledger(const pb::JobShape& job)
-    : lines_(job.workers(), Line{.clocks = std::vector<TaskClock>(job.matrices_size())}),
-      lowest_(job.matrices_size(), Lowest{0, job.workers()}) {}
+    : lines_(LeastWorkers(job), Line{.clocks = std::vector<TaskClock>(job.matrices_size())}),
+      lowest_(job.matrices_size()) {
+  Recount();
+}
 
 absl::StatusOr<Ledger> Ledger::Load(const pb::JobShape& job, const pb::SnapshotHead& head) {
   const absl::Status misfit = absl::DataLossError("its ledger does not fit the job");
   Ledger ledger(job);
-  if (static_cast<size_t>(head.tasks_size()) != ledger.tasks()) return misfit;
+  const auto tasks = static_cast<size_t>(head.tasks_size());
+  if (!MayHaveTasks(job, tasks)) return misfit;
+  ledger.lines_.resize(tasks);
   for (TaskIndex task = 0; task < ledger.tasks(); ++task) {
     const pb::LedgerLine& saved = head.tasks(static_cast<int>(task));
     const pb::Welcome& progress = saved.progress();
@@ -53,10 +59,10 @@ absl::StatusOr<Ledger> Ledger::Load(const pb::JobShape& job, const pb::SnapshotH
     }
     line.span = ByteReader(progress.open_span()).Take<OpenSpan>().value_or(OpenSpan());
     if (line.recent.size() > line.steps) return misfit;
-    ledger.retired_tasks_ += line.retired ? 1 : 0;
-    ledger.active_steps_ += line.retired ? 0 : line.steps;
+    line.stage = saved.stage();
+    line.missed_steps = saved.missed_steps();
   }
-  for (MatrixId matrix = 0; matrix < ledger.lowest_.size(); ++matrix) ledger.FindLowest(matrix);
+  ledger.Recount();
   ledger.totals_ = {head.rows(), head.skipped(), head.loss(), head.counters()};
   // Release 0.3.0 kept no first loss. A later step's would make a falling loss look diverged.
   if (head.counters().first_loss() == 0 && head.rows() > 0) {
@@ -71,6 +77,8 @@ void Ledger::Save(pb::SnapshotHead& head) const {
   for (TaskIndex task = 0; task < tasks(); ++task) {
     pb::LedgerLine& saved = *head.add_tasks();
     saved.set_attempt(attempt(task));
+    saved.set_stage(lines_[task].stage);
+    saved.set_missed_steps(lines_[task].missed_steps);
     *saved.mutable_progress() = Describe(task);
   }
   head.set_rows(totals_.rows);
@@ -82,6 +90,9 @@ void Ledger::Save(pb::SnapshotHead& head) const {
 }
 
 std::optional<Ledger::Objection> Ledger::JudgeAttempt(TaskIndex task, AttemptNumber attempt) const {
+  if (task >= tasks() || lines_[task].stage != pb::JOINED) {
+    return Objection{pb::Refusal::GAP, absl::StrCat("task ", task, " has not joined")};
+  }
   const AttemptNumber fenced = lines_[task].attempt;
   if (attempt == fenced) return std::nullopt;
   return Objection{attempt < fenced ? pb::Refusal::SUPERSEDED : pb::Refusal::GAP,
@@ -162,11 +173,47 @@ void Ledger::Record(const TaskFence& fence) {
   line.attempt = std::max(line.attempt, fence.attempt);
   if (fence.retired == 0 || line.retired) return;
   line.retired = true;
+  if (line.stage == pb::NUMBERED) return Recount();
   ++retired_tasks_;
-  active_steps_ -= line.steps;
+  --active_tasks_;
+  active_steps_ -= line.steps + line.missed_steps;
   for (MatrixId matrix = 0; matrix < lowest_.size(); ++matrix) {
     LeaveClock(matrix, line.clocks[matrix]);
   }
+}
+
+void Ledger::Record(const TaskJoin& join) {
+  if (join.task >= tasks()) {
+    // Once every task has retired, the weights are final. Only a master whose store was restored
+    // from a backup would add another.
+    lines_.resize(join.task + 1, Line{.retired = retired_tasks_ == tasks(),
+                                      .clocks = std::vector<TaskClock>(lowest_.size()),
+                                      .stage = pb::NUMBERED});
+  }
+  Line& line = lines_[join.task];
+  if (IsBefore(line.stage, join.stage)) {
+    line.stage = join.stage;
+    for (MatrixId matrix = 0; matrix < lowest_.size() && !line.retired; ++matrix) {
+      TaskClock& clock = line.clocks[matrix];
+      clock = std::max(clock, lowest_clock(matrix));
+      if (matrix < join.clocks.size()) clock = std::max<TaskClock>(clock, join.clocks[matrix]);
+      // Most workers tick some matrix in every step.
+      line.missed_steps = std::max<uint64_t>(line.missed_steps, clock);
+    }
+  }
+  Recount();
+}
+
+void Ledger::Recount() {
+  retired_tasks_ = active_tasks_ = 0;
+  active_steps_ = 0;
+  for (const Line& line : lines_) {
+    retired_tasks_ += line.retired ? 1 : 0;
+    if (!line.active()) continue;
+    ++active_tasks_;
+    active_steps_ += line.steps + line.missed_steps;
+  }
+  for (MatrixId matrix = 0; matrix < lowest_.size(); ++matrix) FindLowest(matrix);
 }
 
 void Ledger::LeaveClock(MatrixId matrix, TaskClock clock) {
@@ -175,9 +222,15 @@ void Ledger::LeaveClock(MatrixId matrix, TaskClock clock) {
 }
 
 void Ledger::FindLowest(MatrixId matrix) {
+  if (active_tasks_ == 0 && retired_tasks_ < tasks()) {
+    // A task is still to join, and will start where the furthest one ended.
+    const auto clock = [matrix](const Line& line) { return line.clocks[matrix]; };
+    lowest_[matrix] = {clock(*std::ranges::max_element(lines_, {}, clock)), 0};
+    return;
+  }
   Lowest lowest{kNoTaskLeft, 0};
   for (const Line& line : lines_) {
-    if (line.retired) continue;
+    if (!line.active()) continue;
     if (line.clocks[matrix] < lowest.clock) lowest = {line.clocks[matrix], 0};
     if (line.clocks[matrix] == lowest.clock) ++lowest.tasks;
   }
@@ -211,9 +264,18 @@ pb::TaskMark Ledger::Mark(TaskIndex task) const {
   mark.set_attempt(lines_[task].attempt);
   mark.set_steps(lines_[task].steps);
   mark.set_retired(lines_[task].retired);
+  mark.set_stage(lines_[task].stage);
   // Fast steps train rows of their span's splits before the cursor gets there.
   mark.set_splits(SplitsBegun(std::max(lines_[task].position(), lines_[task].span.end)));
   return mark;
+}
+
+StepNumber Ledger::MostStepsFor(TaskIndex task) const {
+  StepNumber most = lines_[task].missed_steps;
+  for (TaskIndex other = 0; other < tasks(); ++other) {
+    if (IsActive(other)) most = std::max(most, steps(other) + lines_[other].missed_steps);
+  }
+  return most - lines_[task].missed_steps;
 }
 
 }  // namespace nightjar

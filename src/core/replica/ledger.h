@@ -27,6 +27,13 @@ struct TaskFence {
   uint64_t retired = 0;
 };
 
+// Takes a task as far as `stage`, and numbers any below it that the ledger lacks.
+struct TaskJoin {
+  TaskIndex task = 0;
+  pb::JoinStage stage = pb::NUMBERED;
+  std::span<const uint64_t> clocks = {};  // For JOINED: where it starts, by matrix.
+};
+
 class Ledger {
  public:
   static constexpr TaskClock kNoTaskLeft = std::numeric_limits<TaskClock>::max();
@@ -62,23 +69,29 @@ class Ledger {
   // The step must be the task's next.
   void Record(const Step& step);
   void Record(const TaskFence& fence);
+  void Record(const TaskJoin& join);
 
   size_t tasks() const { return lines_.size(); }
   AttemptNumber attempt(TaskIndex task) const { return lines_[task].attempt; }
   StepNumber steps(TaskIndex task) const { return lines_[task].steps; }
-  // The lowest clock of any task that has not retired.
+  std::span<const TaskClock> clocks(TaskIndex task) const { return lines_[task].clocks; }
+  // A task is active from when it has clocks until it retires.
+  bool IsActive(TaskIndex task) const { return lines_[task].active(); }
+  uint32_t active_tasks() const { return active_tasks_; }
+  // The lowest clock of any active task. It never falls.
   TaskClock lowest_clock(MatrixId matrix) const { return lowest_[matrix].clock; }
   bool IsBelow(TaskIndex task, MatrixId matrix, TaskClock clock) const {
-    return !lines_[task].retired && lines_[task].clocks[matrix] < clock;
+    return IsActive(task) && lines_[task].clocks[matrix] < clock;
   }
   uint32_t retired_tasks() const { return retired_tasks_; }
-  // The mean step count of the tasks that have not retired, rounded down.
-  StepNumber mean_steps() const {
-    return active_steps_ / std::max<size_t>(tasks() - retired_tasks_, 1);
+  // How many steps the task would have if it were level with the mean of the active ones.
+  StepNumber MeanStepsFor(TaskIndex task) const {
+    const StepNumber mean = active_steps_ / std::max(active_tasks_, 1U);
+    return mean - std::min(mean, lines_[task].missed_steps);
   }
-  bool IsBehind(TaskIndex task) const {
-    return !lines_[task].retired && steps(task) < mean_steps();
-  }
+  // Likewise, with the one that is furthest ahead.
+  StepNumber MostStepsFor(TaskIndex task) const;
+  bool IsBehind(TaskIndex task) const { return IsActive(task) && steps(task) < MeanStepsFor(task); }
   const Totals& totals() const { return totals_; }
 
   bool HasSteps() const;
@@ -98,6 +111,9 @@ class Ledger {
     std::vector<TaskClock> clocks;
     std::deque<RecentStep> recent;  // The last of them is step `steps - 1`.
     OpenSpan span;
+    pb::JoinStage stage = pb::JOINED;
+    StepNumber missed_steps = 0;  // Those that the other tasks had taken when it joined.
+    bool active() const { return !retired && stage != pb::NUMBERED; }
     StepNumber first_recent() const { return steps - recent.size(); }
     Position position() const {
       return recent.empty() ? Position() : recent.back().summary.cursor.end;
@@ -108,13 +124,15 @@ class Ledger {
     size_t tasks = 0;  // How many are at that clock. Only the last one's tick needs a scan.
   };
 
+  void Recount();
   void FindLowest(MatrixId matrix);
   void LeaveClock(MatrixId matrix, TaskClock clock);
 
   std::vector<Line> lines_;
   std::vector<Lowest> lowest_;
   uint32_t retired_tasks_ = 0;
-  StepNumber active_steps_ = 0;  // Summed over the tasks that have not retired.
+  uint32_t active_tasks_ = 0;
+  StepNumber active_steps_ = 0;  // Summed over those, with the steps that they missed.
   Totals totals_;
 };
 

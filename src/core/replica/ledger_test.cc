@@ -1,6 +1,6 @@
 #include "core/replica/ledger.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace nightjar {
 namespace {
@@ -26,6 +26,68 @@ TEST(LedgerTest, AMarkCountsTheSplitsOfAnOpenSpan) {
   fast.trailer.span_end = Position{2, 7};
   ledger.Record(fast);
   EXPECT_EQ(ledger.Mark(0).splits(), 3);
+}
+
+class JoinTest : public testing::Test {
+ protected:
+  JoinTest() {
+    job_.set_workers(2);
+    job_.set_least_workers(1);
+    job_.add_matrices();
+    job_.add_matrices();
+    ledger_ = Ledger(job_);
+    for (const uint16_t matrix : {0, 0, 0, 1}) Tick(matrix);
+    ledger_.Record(TaskJoin{1, pb::NUMBERED});
+  }
+
+  void Tick(uint16_t matrix) {
+    Step step;
+    step.sections.emplace_back().matrix = matrix;
+    ledger_.Record(step);
+  }
+  std::vector<uint64_t> Lowest() const {
+    return {ledger_.lowest_clock(0), ledger_.lowest_clock(1)};
+  }
+  void SaveAndLoad() {
+    pb::SnapshotHead head;
+    ledger_.Save(head);
+    ledger_ = Ledger::Load(job_, head).value();
+  }
+
+  pb::JobShape job_;
+  Ledger ledger_{job_};
+};
+
+TEST_F(JoinTest, ATaskHoldsEachMatrixFromTheFirstPhaseAndStepsAfterTheSecond) {
+  SaveAndLoad();
+  Tick(0);
+  EXPECT_THAT(Lowest(), testing::ElementsAre(4, 1));
+  ledger_.Record(TaskJoin{1, pb::HELD});
+  for (const uint16_t matrix : {0, 0, 1}) Tick(matrix);
+  SaveAndLoad();
+  EXPECT_THAT(Lowest(), testing::ElementsAre(4, 1));
+  EXPECT_TRUE(ledger_.JudgeAttempt(1, 1));
+
+  ledger_.Record(TaskJoin{1, pb::JOINED, std::vector<uint64_t>{5, 1}});
+  ledger_.Record(TaskJoin{1, pb::HELD});  // A late order changes nothing.
+  SaveAndLoad();
+  EXPECT_THAT(Lowest(), testing::ElementsAre(5, 1));
+  EXPECT_FALSE(ledger_.JudgeAttempt(1, 1));
+  EXPECT_EQ(ledger_.MeanStepsFor(1), 1);
+}
+
+TEST_F(JoinTest, ATaskStartsWhereTheLastOneRetired) {
+  ledger_.Record(TaskFence{0, 1, /*retired=*/1});
+  EXPECT_THAT(Lowest(), testing::ElementsAre(3, 1));
+  ledger_.Record(TaskJoin{1, pb::HELD});
+  EXPECT_THAT(Lowest(), testing::ElementsAre(3, 1));
+}
+
+TEST_F(JoinTest, NoTaskJoinsOnceAllHaveRetired) {
+  for (const uint32_t task : {0, 1}) ledger_.Record(TaskFence{task, 1, /*retired=*/1});
+  ledger_.Record(TaskJoin{2, pb::HELD});
+  EXPECT_EQ(ledger_.retired_tasks(), 3);
+  EXPECT_EQ(ledger_.lowest_clock(0), Ledger::kNoTaskLeft);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "core/replica/primary.h"
 
+#include "core/protocol/worker_range.h"
 #include "core/replica/changes.h"
 
 namespace nightjar {
@@ -48,6 +49,10 @@ void Primary::OnHello(ConnectionId connection, const pb::Hello& hello) {
     found = sessions_.emplace(connection, std::move(fresh)).first;
   }
   const WorkerSession& session = found->second;
+  // The master lets a worker in once every shard has its task, so this primary has been deposed.
+  if (session.task >= committed().tasks()) {
+    return EndSession(session, {pb::Refusal::NOT_PRIMARY, ""});
+  }
   if (session.attempt == tip_.attempt(session.task)) quiet_.Hear(session.task);
   AfterCommit(Barrier(), session, [this](WorkerSession& greeted) {
     if (const auto objection = committed().JudgeAttempt(greeted.task, greeted.attempt)) {
@@ -165,7 +170,16 @@ void Primary::OnClosed(ConnectionId connection) {
 
 void Primary::OnFence(ConnectionId connection, const pb::Fence& fence) {
   Bytes& entry = replicator_.OpenEntry();
+  const auto join = [&](const TaskJoin& change) {
+    AddChange(entry, change);
+    tip_.Record(change);
+    quiet_.OnJoin(change.task);
+  };
+  if (fence.task_count() > tip_.tasks()) join({fence.task_count() - 1, pb::NUMBERED});
   for (const pb::TaskMark& mark : fence.tasks()) {
+    if (IsBefore(tip_.Mark(mark.task()).stage(), mark.stage())) {
+      join({mark.task(), mark.stage(), std::span(mark.clocks().data(), mark.clocks_size())});
+    }
     if (mark.attempt() > tip_.attempt(mark.task())) quiet_.Hear(mark.task());
     const TaskFence change{mark.task(), mark.attempt(), mark.retired() ? 1U : 0U};
     AddChange(entry, change);
@@ -175,8 +189,14 @@ void Primary::OnFence(ConnectionId connection, const pb::Fence& fence) {
   AfterCommit(replicator_.open_index(), [this, connection, fence] {
     pb::Control message;
     *message.mutable_fence() = fence;
+    message.mutable_fence()->set_task_count(committed().tasks());
     for (pb::TaskMark& mark : *message.mutable_fence()->mutable_tasks()) {
-      mark.set_splits(committed().Mark(mark.task()).splits());
+      const pb::TaskMark held = committed().Mark(mark.task());
+      if (held.stage() == pb::HELD) {
+        for (const TaskClock clock : committed().clocks(mark.task())) mark.add_clocks(clock);
+      }
+      mark.set_splits(held.splits());
+      mark.set_stage(held.stage());
     }
     context_.Send(connection, message);
     EndSupersededSessions();

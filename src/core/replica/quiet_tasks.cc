@@ -48,7 +48,7 @@ void QuietTasks::Report(std::span<const TaskIndex> holding, std::span<const Task
   std::vector<Time> heard = heard_;
   const auto median = heard.begin() + (std::ssize(heard) - 1) / 2;
   std::ranges::nth_element(heard, median);
-  for (TaskIndex task = 0; task < tip_.tasks(); ++task) {
+  for (TaskIndex task = 0; task < committed_.tasks(); ++task) {
     if (const auto pulse = pulses_.find(task); pulse != pulses_.end() && pulse->second.missed) {
       context_.AddSilence(*report.mutable_silent_tasks(), task, pulse->second.attempt,
                           pulse->second.heard);
@@ -58,7 +58,7 @@ void QuietTasks::Report(std::span<const TaskIndex> holding, std::span<const Task
     // A quiet task that has fallen behind, or is overdue, is reported even before reads wait for
     // it, so that the master can replace it before the job stalls.
     const Duration quiet = QuietFor(task);
-    const bool overdue = quiet > 2 * (context_.now - *median) && !tip_.Mark(task).retired();
+    const bool overdue = quiet > 2 * (context_.now - *median) && tip_.IsActive(task);
     const bool dropping = quiet >= kNotable && (tip_.IsBehind(task) || overdue);
     const bool holds = std::ranges::binary_search(holding, task);
     if (!dropping && !holds) continue;

@@ -19,6 +19,10 @@ class QuietTasks {
 
   // Also call this when a task could not make itself heard until now.
   void Hear(TaskIndex task);
+  void OnJoin(TaskIndex task) {
+    heard_.resize(tip_.tasks(), context_.now);
+    Hear(task);
+  }
   // A task cannot step while its read is parked, so its silence counts from the answer. A waiting
   // worker still sends pulses, so this, unlike Hear, does not excuse a pulse that is overdue.
   void OnReadAnswered(TaskIndex task) { heard_[task] = context_.now; }

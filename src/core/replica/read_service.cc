@@ -4,6 +4,7 @@
 
 #include "base/time_spent.h"
 #include "core/protocol/sparse_reply.h"
+#include "core/protocol/worker_range.h"
 
 namespace nightjar {
 namespace {
@@ -150,14 +151,16 @@ void ReadService::Answer(WorkerSession& session, uint64_t read, Duration parked)
 
 void ReadService::SendReply(const WorkerSession& session, uint64_t read, Duration parked,
                             SharedBytes values) {
-  const ReplyHeader header{storage_.shard(),
-                           static_cast<uint32_t>(gate_.waiting()),
-                           committed().steps(session.task),
-                           read,
-                           static_cast<uint32_t>(std::min<int64_t>(parked / 1us, UINT32_MAX)),
-                           0,
-                           committed().totals().rows,
-                           tip_.mean_steps()};
+  const ReplyHeader header{
+      storage_.shard(),
+      static_cast<uint32_t>(gate_.waiting()),
+      committed().steps(session.task),
+      read,
+      static_cast<uint32_t>(std::min<int64_t>(parked / 1us, UINT32_MAX)),
+      IsElastic(context_.job()) ? tip_.active_tasks() : context_.job().workers(),
+      committed().totals().rows,
+      context_.job().standing_turns() ? tip_.MostStepsFor(session.task)
+                                      : tip_.MeanStepsFor(session.task)};
   context_.network.Send(session.connection, FrameType::kReply, AsBytes(std::span(&header, 1)),
                         std::move(values));
 }

@@ -113,7 +113,7 @@ bool Replica::Poll() {
   backup_.Poll();
   const bool more = primary_ && primary_->Poll();
   if (export_order_ && !exporting_ && !exported_ && primary_ && storage_.ready() &&
-      storage_.state().ledger.retired_tasks() == context_.job().workers()) {
+      storage_.state().ledger.retired_tasks() == storage_.state().ledger.tasks()) {
     Export();
   }
   storage_.Poll();

@@ -55,6 +55,7 @@ void ReplicaState::NoteCheckpoint(const CheckpointName& name, LogIndex index, ui
   checkpoint_index = index;
   std::erase_if(deltas, [&](const StoredDelta& old) { return !name || name->Covers(old.span); });
   if (name) deltas.push_back({*name, bytes});
+  if (!name) stored_snapshot_bytes = bytes;
 }
 
 uint64_t ReplicaState::StoredDeltaBytes() const {

@@ -25,6 +25,7 @@ struct ReplicaState {
   // these deltas.
   LogIndex checkpoint_index = 0;
   std::vector<StoredDelta> deltas;
+  uint64_t stored_snapshot_bytes = 0;
   Generations generations;
   // The most that the entries applied since checkpoints were last loaded take on the disk, where
   // each write is padded to a whole block.

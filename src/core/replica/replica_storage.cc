@@ -5,8 +5,10 @@
 namespace nightjar {
 namespace {
 
-// A checkpoint that is behind slows training down, but never stops it.
-constexpr Duration kLongestLogPause = 2s;
+// While a checkpoint is behind, the log's writes are this far apart, or further if the checkpoint
+// needs longer to match them. If it stands still, the master finds the disk hung, and the log has
+// not outgrown its budget meanwhile.
+constexpr Duration kLogPause = 2s;
 constexpr Duration kLoadRetryDelay = 1s;
 
 }  // namespace
@@ -165,16 +167,22 @@ void ReplicaStorage::Poll() {
 
 void ReplicaStorage::WriteLog() {
   if (writing_through_ || synced_ >= state_->last()) return;
-  if (can_checkpoint() && checkpointer_->IsBehind() &&
-      context_.now - log_written_at_ < kLongestLogPause) {
-    return;
+  if (can_checkpoint() && checkpointer_->IsBehind()) {
+    if (context_.now - log_written_at_ < kLogPause) return;
+    if (!checkpointer_->HasMatchedLog()) {
+      // The master is to judge the disk's writes, and not take a backup that waits for a hung one.
+      if (lanes_.Wait() < DiskLanes::kSlowWrite) context_.slow_write_ended = context_.now;
+      return;
+    }
   }
   std::vector<SharedBytes> entries;
   const uint64_t most_bytes = checkpointer_->LargestLogWrite();
   LogIndex index = synced_;
-  for (uint64_t bytes = 0; index < state_->last() && bytes < most_bytes;) {
+  uint64_t bytes = 0;
+  while (index < state_->last() && bytes < most_bytes) {
     bytes += entries.emplace_back(state_->TailEntry(++index))->size();
   }
+  checkpointer_->OnLogWrite(bytes);
   writing_through_ = index;
   lanes_.Run(
       DiskLanes::kLog, [this, entries = std::move(entries)] { return log_files_.Append(entries); },
@@ -241,12 +249,14 @@ void ReplicaStorage::ReadCheckpoints(std::shared_ptr<OpenFiles> source, size_t m
       is_open ? DiskLanes::kOpened : DiskLanes::kCheckpoints,
       [this, source = std::move(source), max_bytes, run]() -> absl::Status {
         if (!source->checkpoints) {
-          NJ_ASSIGN_OR_RETURN(source->checkpoints, checkpoint_files_.Open(source->names));
+          NJ_ASSIGN_OR_RETURN(source->checkpoints, source->draft
+                                                       ? checkpoint_files_.OpenDraft()
+                                                       : checkpoint_files_.Open(source->names));
         }
+        source->checkpoints->SetWritten(source->written_bytes);
         run->records.Reserve(max_bytes + max_bytes / 2);
-        while (run->records.size() < max_bytes && !run->last) {
-          NJ_ASSIGN_OR_RETURN(const Bytes record, source->checkpoints->Next());
-          run->records.Append(record.view());
+        while (run->records.size() < max_bytes && source->checkpoints->has_next()) {
+          NJ_RETURN_IF_ERROR(source->checkpoints->AppendNext(run->records));
           run->last = source->checkpoints->done();
         }
         return absl::OkStatus();

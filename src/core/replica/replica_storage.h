@@ -12,6 +12,8 @@ class ReplicaStorage {
   // The files that are being read for one backup. While a read is under way, they are its lane's.
   struct OpenFiles {
     std::vector<CheckpointName> names;
+    std::optional<LogIndex> draft;  // In place of names: see Checkpointer::draft.
+    uint64_t written_bytes = CheckpointReader::kAllWritten;
     std::unique_ptr<CheckpointReader> checkpoints;
     std::optional<LogReader> log;
   };

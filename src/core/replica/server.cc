@@ -7,6 +7,7 @@
 
 #include "base/time_spent.h"
 #include "core/protocol/report_rates.h"
+#include "core/protocol/worker_range.h"
 #include "core/replica/replica.h"
 #include "core/replica/standbys.h"
 
@@ -184,8 +185,11 @@ class ServerNode final : public Server {
     if (message.has_fence()) {
       const pb::Fence& fence = message.fence();
       Replica* replica = Find(fence.shard());
-      const auto names_task = [&](const pb::TaskMark& mark) { return IsTask(mark.task()); };
-      if (replica == nullptr || !std::ranges::all_of(fence.tasks(), names_task)) return false;
+      const uint32_t tasks = std::max(fence.task_count(), LeastWorkers(context_.job()));
+      const auto names_task = [&](const pb::TaskMark& mark) { return mark.task() < tasks; };
+      if (replica == nullptr || !MayHaveTasks(context_.job(), tasks) ||
+          !std::ranges::all_of(fence.tasks(), names_task))
+        return false;
       replica->OnFence(master_, fence);
     } else if (message.has_export_order()) {
       Replica* replica = Find(message.export_order().shard());
@@ -203,7 +207,7 @@ class ServerNode final : public Server {
     return true;
   }
 
-  bool IsTask(TaskIndex task) const { return task < context_.job().workers(); }
+  bool IsTask(TaskIndex task) const { return MayHaveTask(context_.job(), task); }
 
   void OnPlacement(const pb::Placement& placement) {
     for (const pb::ServerAddress& server : placement.servers()) {

@@ -32,6 +32,9 @@ struct Puppet : Node {
     }
     silent_servers += last.server_report().silent_servers_size();
     most_queued_bytes = std::max(most_queued_bytes, last.server_report().queued_bytes());
+    disk_wait_ms[server] = last.server_report().disk_wait_ms();
+    if (last.server_report().has_since_slow_write_ms())
+      since_slow_write_ms[server] = last.server_report().since_slow_write_ms();
     reports[server] = last.server_report().replicas(0);
   }
   void OnClosed(Time, ConnectionId) override { closed = true; }
@@ -53,6 +56,8 @@ struct Puppet : Node {
   std::map<ServerId, pb::ReplicaReport> reports;  // Of shard 0.
   std::map<ServerId, std::vector<TaskIndex>> silent_tasks;
   int silent_servers = 0;  // Summed over all reports.
+  std::map<ServerId, uint32_t> disk_wait_ms;
+  std::map<ServerId, uint32_t> since_slow_write_ms;
   uint64_t most_queued_bytes = 0;
   bool closed = false;
 };

@@ -4,7 +4,7 @@
 //
 // A trainer asks one shard for a turn before it reads. No promise depends on turns: a new primary
 // knows of none, and a task that redoes a step takes none, since their holders may be waiting for
-// it.
+// it. Where the limit has room for every task, their turns stand, which spares each step a trip.
 #pragma once
 
 #include <algorithm>
@@ -22,7 +22,11 @@ class Turns {
       : context_(context), tip_(tip), committed_(committed) {}
 
   // Whether the committed weights lack too many rows to be read. Every shard checks this.
-  bool WeightsLag() const { return limit() > 0 && uncommitted() > limit(); }
+  bool WeightsLag() const {
+    const pb::JobShape& job = context_.job();
+    const uint64_t standing = job.standing_turns() ? uint64_t{job.workers()} * job.step_rows() : 0;
+    return limit() > 0 && uncommitted() > limit() - std::min(limit(), standing);
+  }
   // Whether this shard has yet to commit a whole window that the keeper had when it gave a turn. A
   // network's rate allows for no such extra delay. NeedCommit then holds, so the wait will end.
   bool TrailsKeeper(uint64_t turn_rows) const {
@@ -38,7 +42,8 @@ class Turns {
   // Whether to stop gathering steps into the open entry. Their rows use up turns until it commits.
   bool NeedCommit() const {
     const bool only_commits_free_one = holders_.empty() && !HasRoom();
-    return limit() > 0 && (uncommitted() >= context_.job().window_rows() || only_commits_free_one);
+    return limit() > 0 &&
+           (uncommitted() >= context_.job().window_rows() || only_commits_free_one || WeightsLag());
   }
 
   void Give(uint64_t session, TaskIndex task) {

@@ -19,6 +19,24 @@ class TurnTest : public ServerTest {
     return id;
   }
 
+  uint64_t ReadAfter(Puppet& reader, uint64_t turn_rows) {
+    const ReadHeader header{world_.NewId(), turn_rows};
+    Bytes read;
+    read.Put(header);
+    read.Put(SectionHeader{0, 0, 0, Encoding::kInt64});
+    Request(reader, {}, read);
+    return header.id;
+  }
+
+  // They then know the changes to `job_`.
+  void RestartServers() {
+    for (ServerId id = 0; id < 3; ++id) {
+      processes_[id]->Kill();
+      Start(id);
+    }
+    Place(0, {0, 1, 2});
+  }
+
   Puppet& first_ = Join(0);
   Puppet& second_ = Join(1);
 };
@@ -51,28 +69,33 @@ TEST_F(TurnTest, ATaskAtTheBoundDoesNotKeepOneFromTheTaskThatItWaitsFor) {
   EXPECT_FALSE(Answered(first_, ahead));
 }
 
-TEST_F(TurnTest, ANetworkIsReadOnlyOnceItHasTheWindowsThatTheKeeperHad) {
-  job_.mutable_matrices(1)->set_rule(pb::MatrixSpec::WINDOW_ADAM);
-  for (ServerId id = 0; id < 3; ++id) {
-    processes_[id]->Kill();
-    Start(id);
-  }
-  Place(0, {0, 1, 2});
+TEST_F(TurnTest, StandingTurnsLeaveTheRestOfTheLimitToUncommittedRows) {
+  job_.set_standing_turns(true);
+  job_.set_rows_in_flight((job_.workers() + 1UL) * job_.step_rows());
+  RestartServers();
   Puppet& pusher = Join(0);
   Puppet& reader = Join(1);
-  const auto read_after = [&](uint64_t turn_rows) {
-    const ReadHeader header{world_.NewId(), turn_rows};
-    Bytes read;
-    read.Put(header);
-    read.Put(SectionHeader{0, 0, 0, Encoding::kInt64});
-    Request(reader, {}, read);
-    return header.id;
-  };
-  EXPECT_TRUE(Answered(reader, read_after(10)));  // That step may never come.
+  processes_[2]->Pause();
+  Push(pusher, {0, 1, 0, 0, {.rows = job_.step_rows()}}, 5);
+  EXPECT_TRUE(Answered(reader, ReadAfter(reader, 0)));
+  Push(pusher, {0, 1, 1, 0, {.rows = 1}}, 5);
+  const uint64_t waiting = ReadAfter(reader, 0);
+  EXPECT_FALSE(Answered(reader, waiting));
+  processes_[2]->Resume();
+  Settle();
+  EXPECT_TRUE(Answered(reader, waiting));
+}
+
+TEST_F(TurnTest, ANetworkIsReadOnlyOnceItHasTheWindowsThatTheKeeperHad) {
+  job_.mutable_matrices(1)->set_rule(pb::MatrixSpec::WINDOW_ADAM);
+  RestartServers();
+  Puppet& pusher = Join(0);
+  Puppet& reader = Join(1);
+  EXPECT_TRUE(Answered(reader, ReadAfter(reader, 10)));  // That step may never come.
   processes_[2]->Pause();
   Push(pusher, {0, 1, 0, 0, {.rows = 10}}, 5);
-  EXPECT_TRUE(Answered(reader, read_after(0)));
-  const uint64_t waiting = read_after(10);
+  EXPECT_TRUE(Answered(reader, ReadAfter(reader, 0)));
+  const uint64_t waiting = ReadAfter(reader, 10);
   EXPECT_FALSE(Answered(reader, waiting));
   processes_[2]->Resume();
   Settle();

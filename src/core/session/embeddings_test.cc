@@ -385,5 +385,39 @@ TEST(EmbeddingsTest, RefuseWhatTheyCannotDo) {
   EXPECT_FALSE(passes(16, "\x80\x7f"));  // An infinite scale.
 }
 
+// How far 100 pushes move a row along the unit vector `direction`, if all of them saw it 0.1 short
+// of its best. Each has 256 rows at even odds: a curvature of 64, and a deviation of 8 by chance.
+float MovedByLatePushes(const std::vector<float>& direction, bool damped) {
+  constexpr int kLatePushes = 100;
+  pb::MatrixSpec matrix = Embeddings(direction.size(), 1, false);
+  matrix.set_bias_values(1);
+  matrix.set_learning_rate(0.15F);
+  matrix.mutable_schedule()->set_late_rows(damped ? kLatePushes : 0);  // A push counts as one row.
+  ShardedTable table(1, matrix);
+  const auto keys = table.Route({7});
+  const auto push = [&](float slope) {
+    std::vector<float> gradient = direction;
+    for (float& value : gradient) value *= slope;
+    table.Push(*keys, gradient);
+  };
+  const auto position = [&] {
+    const std::vector<float> row = table.Pull(keys);
+    return std::inner_product(row.begin(), row.end(), direction.begin(), 0.0F);
+  };
+  for (int i = 0; i < 1000; ++i) push(i % 2 == 0 ? 8.0F : -8.0F);
+  const float before = position();
+  for (int i = 0; i < kLatePushes; ++i) push(64 * -0.1F);
+  return position() - before;
+}
+
+TEST(EmbeddingsTest, LatePushesOvershootUnlessTheyAreDamped) {
+  const std::vector<float> bias = {1, 0, 0, 0, 0};
+  const std::vector<float> others = {0, 0.5F, -0.5F, 0.5F, 0.5F};
+  for (const std::vector<float>& direction : {bias, others}) {
+    EXPECT_GT(MovedByLatePushes(direction, false), 0.3);
+    EXPECT_NEAR(MovedByLatePushes(direction, true), 0.1, 0.02);
+  }
+}
+
 }  // namespace
 }  // namespace nightjar

@@ -131,6 +131,16 @@ TEST_F(RecentKeysTest, AStepLeavesOutPulledKeysAndGetsThemBack) {
   EXPECT_EQ(restored.view(), whole.view());
 }
 
+TEST_F(RecentKeysTest, RepeatsOfOneReadPushNoOtherOut) {
+  Pull(1, keys_);
+  for (uint64_t id = 2; id < 9; ++id) Pull(id, ScatteredKeys(100, 1000, 1));
+  for (const std::vector<Key>& keys : {keys_, ScatteredKeys(100, 1000, 1)}) {
+    const Bytes shorter = recent_.Shorten(job_, Step(keys).view()).value();
+    std::vector<Section> sections = SectionsOf(job_, shorter);
+    EXPECT_TRUE(recent_.Recall(sections));
+  }
+}
+
 TEST_F(RecentKeysTest, OtherKeysAndForgottenOnesAreNeverReferredTo) {
   Pull(1, keys_);
   EXPECT_FALSE(recent_.Shorten(job_, Step(ScatteredKeys(100, 1000, 1)).view()));

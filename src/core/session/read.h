@@ -47,6 +47,7 @@ class Read {
   uint64_t parked_micros() const { return parked_micros_; }
   uint64_t job_rows() const { return job_rows_; }
   StepNumber mean_steps() const { return mean_steps_; }
+  uint32_t workers() const { return workers_; }
 
  private:
   struct Share {
@@ -79,6 +80,7 @@ class Read {
   uint64_t job_rows_ = 0;
   uint64_t turn_rows_ = 0;
   StepNumber mean_steps_ = 0;
+  uint32_t workers_ = 1;
   bool wants_kept_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/prefetch.h"
 #include "base/vectorize.h"
 #include "core/protocol/embedding_sections.h"
 #include "core/protocol/packed_rows.h"
@@ -69,6 +70,9 @@ void SortByShard(std::span<const WireKey> keys, const uint32_t* shard_of, Routed
   auto* origins = reinterpret_cast<uint32_t*>(routed.origins.Extend(keys.size() * 4));
   for (uint32_t index = 0; index < keys.size(); ++index) {
     const uint32_t place = next[shard_of[index]]++;
+    // Two streams for each shard are more than the processor can follow.
+    Prefetch(wire + place, kCacheLine / sizeof *wire);
+    Prefetch(origins + place, kCacheLine / sizeof *origins);
     wire[place] = keys[index];
     origins[place] = index;
   }

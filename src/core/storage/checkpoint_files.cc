@@ -8,11 +8,26 @@
 
 namespace nightjar {
 
+constexpr uint64_t kBytesBetweenSyncs = uint64_t{4} << 20;
+
 absl::StatusOr<Bytes> CheckpointReader::Next() {
-  NJ_ASSIGN_OR_RETURN(auto record, files_.front().Next());
-  if (!record) return absl::DataLossError("it is cut short");
-  if (EndsCheckpoint(record->view())) files_.pop_front();
-  return *std::move(record);
+  Bytes record;
+  NJ_RETURN_IF_ERROR(AppendNext(record));
+  return record;
+}
+
+absl::Status CheckpointReader::AppendNext(Bytes& out) {
+  const size_t before = out.size();
+  NJ_ASSIGN_OR_RETURN(const bool found, files_.front().AppendNext(out));
+  if (!found) return absl::DataLossError("it is cut short");
+  if (EndsCheckpoint(out.view().substr(before))) files_.pop_front();
+  taken_ += out.size() - before;
+  return absl::OkStatus();
+}
+
+void CheckpointReader::SetWritten(uint64_t bytes) {
+  written_ = std::max(bytes, taken_);
+  files_.front().SetEnd(files_.front().offset() + (written_ - taken_));
 }
 
 std::string CheckpointFiles::FileName(const CheckpointName& name) const {
@@ -51,6 +66,13 @@ absl::StatusOr<std::unique_ptr<CheckpointReader>> CheckpointFiles::Open(
   return std::make_unique<CheckpointReader>(std::move(files));
 }
 
+absl::StatusOr<std::unique_ptr<CheckpointReader>> CheckpointFiles::OpenDraft() {
+  NJ_ASSIGN_OR_RETURN(auto file, disk_.OpenToRead(DraftName()));
+  std::deque<RecordReader> files;
+  files.emplace_back(std::move(file), BadBlocks::kFail, owner_.HeaderRecord().size());
+  return std::make_unique<CheckpointReader>(std::move(files));
+}
+
 absl::Status CheckpointFiles::Remove(std::span<const CheckpointName> names) {
   draft_.reset();
   NJ_ASSIGN_OR_RETURN(const auto files, disk_.List());
@@ -68,10 +90,14 @@ absl::Status CheckpointFiles::Begin() {
 // Syncing as it goes keeps one huge flush from holding up the log.
 absl::Status CheckpointFiles::Write(std::span<const ByteView> pieces) {
   NJ_RETURN_IF_ERROR(draft_->Append(pieces));
+  for (const ByteView piece : pieces) unsynced_bytes_ += piece.size();
+  if (unsynced_bytes_ < kBytesBetweenSyncs) return absl::OkStatus();
+  unsynced_bytes_ = 0;
   return draft_->Sync();
 }
 
 absl::Status CheckpointFiles::Finish(const CheckpointName& name) {
+  NJ_RETURN_IF_ERROR(draft_->Sync());
   draft_.reset();
   NJ_RETURN_IF_ERROR(disk_.Rename(DraftName(), FileName(name)));
   NJ_RETURN_IF_ERROR(disk_.SyncNames());

@@ -26,13 +26,21 @@ inline bool EndsCheckpoint(ByteView record) { return record.size() == kRecordHea
 // Reads some checkpoints in turn. Newer ones do not disturb it.
 class CheckpointReader {
  public:
+  static constexpr uint64_t kAllWritten = INT64_MAX;
+
   explicit CheckpointReader(std::deque<RecordReader> files) : files_(std::move(files)) {}
   bool done() const { return files_.empty(); }
   // Also returns the record that ends each file. A damaged or short file gives DataLoss.
   absl::StatusOr<Bytes> Next();
+  absl::Status AppendNext(Bytes& out);
+  // For a draft: how many bytes of its records have been written so far.
+  void SetWritten(uint64_t bytes);
+  bool has_next() const { return !done() && taken_ < written_; }
 
  private:
   std::deque<RecordReader> files_;
+  uint64_t taken_ = 0;
+  uint64_t written_ = kAllWritten;
 };
 
 class CheckpointFiles {
@@ -43,6 +51,8 @@ class CheckpointFiles {
   absl::StatusOr<std::vector<CheckpointName>> List();
   absl::StatusOr<std::unique_ptr<CheckpointReader>> Open(std::span<const CheckpointName> names,
                                                          BadBlocks bad_blocks = BadBlocks::kFail);
+  // The unfinished checkpoint. The reader follows it until it is finished.
+  absl::StatusOr<std::unique_ptr<CheckpointReader>> OpenDraft();
   // Also removes an unfinished checkpoint. A power loss does not bring them back.
   absl::Status Remove(std::span<const CheckpointName> names);
   absl::Status SyncNames() { return disk_.SyncNames(); }
@@ -61,6 +71,7 @@ class CheckpointFiles {
   Disk& disk_;
   FileOwner owner_;
   std::unique_ptr<AppendFile> draft_;
+  uint64_t unsynced_bytes_ = 0;
 };
 
 }  // namespace nightjar

@@ -148,32 +148,43 @@ absl::StatusOr<ByteView> RecordReader::Peek(size_t size) {
     absl::StatusOr<Bytes> read = file_->Read(offset_, size + kReadAheadBytes);
     if (absl::IsDataLoss(read.status())) read = ReadBlockByBlock(size);
     NJ_ASSIGN_OR_RETURN(buffer_, std::move(read));
+    buffer_.Resize(std::min(buffer_.size(), end_ - offset_));
     buffer_offset_ = offset_;
   }
   return buffer_.view().substr(offset_ - buffer_offset_, size);
 }
 
-absl::StatusOr<Bytes> RecordReader::Copy(size_t size) {
-  Bytes bytes;
-  bytes.Reserve(std::min(size, 4 * kReadAheadBytes));  // A damaged header may claim any size.
-  bytes.Append(buffer_.view().substr(offset_ - buffer_offset_, size));
-  offset_ += bytes.size();
-  const absl::StatusOr<ByteView> rest = Peek(size - bytes.size());
-  offset_ -= bytes.size();
+absl::Status RecordReader::Copy(size_t size, Bytes& out) {
+  // A damaged header may claim any size.
+  if (out.empty()) out.Reserve(std::min(size, 4 * kReadAheadBytes));
+  const ByteView held = buffer_.view().substr(offset_ - buffer_offset_, size);
+  const size_t copied = held.size();
+  out.Append(held);
+  offset_ += copied;
+  const absl::StatusOr<ByteView> rest = Peek(size - copied);
+  offset_ -= copied;
   NJ_RETURN_IF_ERROR(rest.status());
-  bytes.Append(*rest);
-  return bytes;
+  out.Append(*rest);
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::optional<Bytes>> RecordReader::Next() {
+  Bytes record;
+  NJ_ASSIGN_OR_RETURN(const bool found, AppendNext(record));
+  if (!found) return std::nullopt;
+  return record;
+}
+
+absl::StatusOr<bool> RecordReader::AppendNext(Bytes& out) {
   NJ_ASSIGN_OR_RETURN(const ByteView start, Peek(kRecordHeaderBytes));
-  if (start.find_first_not_of('\0') == ByteView::npos) return std::nullopt;
+  if (start.find_first_not_of('\0') == ByteView::npos) return false;
   const auto header = ByteReader(start).Take<RecordHeader>();
   if (header && header->size <= kMaxFrameBytes) {
-    NJ_ASSIGN_OR_RETURN(Bytes record, Copy(kRecordHeaderBytes + PadTo8(header->size)));
-    if (IsIntactRecord(record.view())) {
-      offset_ += record.size();
-      return record;
+    const size_t before = out.size();
+    NJ_RETURN_IF_ERROR(Copy(kRecordHeaderBytes + PadTo8(header->size), out));
+    if (IsIntactRecord(out.view().substr(before))) {
+      offset_ += out.size() - before;
+      return true;
     }
   }
   return absl::DataLossError(absl::StrCat("damaged record at byte ", offset_));

@@ -56,21 +56,26 @@ class RecordReader {
 
   // Returns the next record, or nothing at the end of the file. Damage gives DataLoss.
   absl::StatusOr<std::optional<Bytes>> Next();
+  // The same, but appends the record to `out`. False at the end of the file.
+  absl::StatusOr<bool> AppendNext(Bytes& out);
   // Where the next record starts.
   uint64_t offset() const { return offset_; }
   // Up to `size` bytes from offset().
   absl::StatusOr<ByteView> Peek(size_t size);
   // Moves on to the next place at which a record could start.
   void Slide() { offset_ += 8; }
+  // For a file that is still being written: it is not read beyond `end`, where a record ends.
+  void SetEnd(uint64_t end) { end_ = end; }
 
  private:
   absl::StatusOr<Bytes> ReadBlockByBlock(size_t size);
   // Like Peek, but reads nothing from the file that the buffer holds.
-  absl::StatusOr<Bytes> Copy(size_t size);
+  absl::Status Copy(size_t size, Bytes& out);
 
   std::unique_ptr<ReadFile> file_;
   BadBlocks bad_blocks_;
   uint64_t offset_;
+  uint64_t end_ = UINT64_MAX;
   Bytes buffer_;
   uint64_t buffer_offset_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "base/vectorize.h"
 #include "core/table/arithmetic.h"
 #include "core/table/rate_schedule.h"
@@ -51,13 +52,21 @@ NJ_VECTORIZED void Adam::Fold(const float* __restrict sums, float share, float* 
   float* __restrict momenta = state + 2 * width;
   // The means of short windows fade slowly, so their sums are cut lower.
   const float largest_sum = 1e15F * share;
-  for (size_t i = 0; i < width; ++i) {
-    const float sum = Saturate(sums[i], largest_sum);
-    const float square = WithoutDust(squares_kept * squares[i] + (1 - kSquaresDecay) * sum * sum);
-    const float momentum = WithoutDust(momentum_kept * momenta[i] + (1 - kMomentumDecay) * sum);
-    values[i] = Saturate(values[i] - rate * momentum / (std::sqrt(square) + epsilon));
-    squares[i] = square;
-    momenta[i] = momentum;
+  // Rows lie end to end, and have left the cache since the last window. The processor's own
+  // prefetching does not follow their three short runs.
+  constexpr size_t kRun = 64;
+  const size_t ahead = 3 * std::max<size_t>(width, 512);
+  for (size_t first = 0; first < width; first += kRun) {
+    const size_t end = std::min(first + kRun, width);
+    Prefetch(state + 3 * first, ahead, 3 * (end - first));
+    for (size_t i = first; i < end; ++i) {
+      const float sum = Saturate(sums[i], largest_sum);
+      const float square = WithoutDust(squares_kept * squares[i] + (1 - kSquaresDecay) * sum * sum);
+      const float momentum = WithoutDust(momentum_kept * momenta[i] + (1 - kMomentumDecay) * sum);
+      values[i] = Saturate(values[i] - rate * momentum / (std::sqrt(square) + epsilon));
+      squares[i] = square;
+      momenta[i] = momentum;
+    }
   }
 }
 

@@ -4,8 +4,6 @@
 // they came, and every replica counts and admits for itself, from the same counts to the same end.
 // Rows are dropped only between jobs. See journal/embedding-table.md.
 
-#include <numeric>
-
 #include "core/table/id_counts.h"
 #include "core/table/key_index.h"
 #include "core/table/noise.h"
@@ -42,12 +40,7 @@ class EmbeddingTable final : public Table {
 
   void Apply(const Section& section) override {
     UpdateRows(section);
-    if (spec_.min_count() > 1) {
-      counts_.Count({newcomers_.keys.data(), newcomers_.count}, newcomers_.marks.data(), admitted_);
-    } else {
-      admitted_.resize(newcomers_.count);
-      std::iota(admitted_.begin(), admitted_.end(), 0);
-    }
+    CountNewcomers();
     AddNewcomers(section);
   }
 
@@ -81,7 +74,10 @@ class EmbeddingTable final : public Table {
             index_.bytes() + tracked_.bytes() + counts_.bytes() + counts_.tracked().bytes()};
   }
 
-  void SetJobRows(uint64_t rows) override { rule_.SetShare(ShareOfRate(spec_.schedule(), rows)); }
+  void SetJobRows(uint64_t rows) override {
+    rule_.SetShare(ShareOfRate(spec_.schedule(), rows));
+    rule_.SetLateShare(ShareOfLateRows(spec_.schedule(), rows));
+  }
 
   void StartGeneration(Generation generation) override {
     tracked_.StartGeneration(generation);
@@ -116,7 +112,7 @@ class EmbeddingTable final : public Table {
   }
 
   uint64_t SnapshotBytes() const override {
-    return index_.size() * (sizeof(Key) + row_bytes_) + counts_.bytes();
+    return index_.size() * (sizeof(Key) + row_bytes_) + counts_.SnapshotBytes();
   }
 
   uint64_t DeltaBytes(Generation since) const override {
@@ -184,6 +180,7 @@ class EmbeddingTable final : public Table {
   static_assert(kBatch == 64, "a batch fills one word of a reply's mask");
   static_assert(kBatch <= RowwiseAdagrad::kMostUpdates);
   static constexpr size_t kAhead = 32;
+  static constexpr size_t kCachedNewcomers = 4096;
 
   // A batch of a section's keys that have rows. Those with gradients come first.
   struct FoundRows {
@@ -193,8 +190,9 @@ class EmbeddingTable final : public Table {
     RowwiseAdagrad::Update updates[kBatch];
   };
 
-  // A section's keys that had no row.
+  // A section's keys that had no row: those that were admitted, and then those not yet counted.
   struct Newcomers {
+    size_t admitted = 0;
     size_t count = 0;
     std::vector<Key> keys;
     std::vector<uint8_t> marks;
@@ -224,7 +222,7 @@ class EmbeddingTable final : public Table {
   void UpdateRows(const Section& section) {
     const EmbeddingPush push(section);
     const auto gradient_bytes = static_cast<uint32_t>(GradientBytes(spec_, section.encoding));
-    newcomers_.count = 0;
+    newcomers_.count = newcomers_.admitted = 0;
     if (newcomers_.keys.size() < section.count) {
       newcomers_.keys.resize(section.count);
       newcomers_.marks.resize(section.count);
@@ -236,6 +234,7 @@ class EmbeddingTable final : public Table {
     Search(section, row_bytes_, [&](const KeyIndex::Search& search) {
       Update(section, found);
       const uint8_t* const marks = &push.marks[search.first];
+      nightjar::Prefetch(marks, 2 * kBatch);
       uint32_t offsets[kBatch];
       uint32_t offset = next;
       uint64_t with_gradient = 0;
@@ -249,6 +248,7 @@ class EmbeddingTable final : public Table {
       const auto note = [&, first_row = index_.RowAt(0), row_bytes = row_bytes_](size_t i) {
         const KeyIndex::Place place = found.places[count] = search.places[i];
         tracked_.Prefetch(place);
+        __builtin_prefetch(push.gradients.data() + offsets[i]);
         found.updates[count++] = {first_row + place * row_bytes, push.gradients.data() + offsets[i],
                                   search.keys[i]};
       };
@@ -265,8 +265,25 @@ class EmbeddingTable final : public Table {
         *gradient++ = offsets[i];
       });
       newcomers_.count += search.count - count;
+      if (newcomers_.count - newcomers_.admitted >= kCachedNewcomers) CountNewcomers();
     });
     Update(section, found);
+  }
+
+  void CountNewcomers() {
+    if (spec_.min_count() > 1) {
+      const size_t first = newcomers_.admitted;
+      const size_t end = std::exchange(newcomers_.count, first);
+      counts_.Count(std::span(newcomers_.keys).subspan(first, end - first),
+                    newcomers_.marks.data() + first, admitted_);
+      for (const uint32_t i : admitted_) {
+        const size_t to = newcomers_.count++;
+        newcomers_.keys[to] = newcomers_.keys[first + i];
+        newcomers_.marks[to] = newcomers_.marks[first + i];
+        newcomers_.gradients[to] = newcomers_.gradients[first + i];
+      }
+    }
+    newcomers_.admitted = newcomers_.count;
   }
 
   void Update(const Section& section, const FoundRows& found) {
@@ -281,9 +298,7 @@ class EmbeddingTable final : public Table {
   // Gives the admitted ones their rows, and applies their pushes.
   void AddNewcomers(const Section& section) {
     const EmbeddingPush push(section);
-    for (size_t i = 0; i < admitted_.size(); ++i)
-      newcomers_.keys[i] = newcomers_.keys[admitted_[i]];
-    const std::span<const Key> keys(newcomers_.keys.data(), admitted_.size());
+    const std::span<const Key> keys(newcomers_.keys.data(), newcomers_.admitted);
     index_.ForEachSearch(keys, kBatch, 0, [&](KeyIndex::Search& search) {
       index_.FindOrAdd(search);
       tracked_.Grow(index_.size());
@@ -291,7 +306,7 @@ class EmbeddingTable final : public Table {
       RowwiseAdagrad::Update updates[kBatch];
       size_t count = 0;
       for (size_t i = 0; i < search.count; ++i) {
-        const uint32_t newcomer = admitted_[search.first + i];
+        const size_t newcomer = search.first + i;
         if ((newcomers_.marks[newcomer] & kHasGradient) == 0) continue;
         updates[count++] = {index_.RowAt(search.places[i]),
                             push.gradients.data() + newcomers_.gradients[newcomer], search.keys[i]};
@@ -355,7 +370,7 @@ class EmbeddingTable final : public Table {
   IdCounts counts_;
 
   Newcomers newcomers_;             // These three are scratch space.
-  std::vector<uint32_t> admitted_;  // Indexes among the newcomers.
+  std::vector<uint32_t> admitted_;  // Indexes among those counted.
   std::vector<float> fresh_;
 };
 

@@ -32,6 +32,8 @@ void FrozenView::Remember(size_t row, ByteView contents) {
   kept_bytes_ += sizeof place + row_bytes_;
   std::memcpy(record, &place, sizeof place);
   std::memcpy(record + sizeof place, contents.data(), row_bytes_);
+  // Thousands of pages fill side by side, which is too many streams for the processor to follow.
+  if (old.room > 0) PrefetchFar(record + 2 * (sizeof place + row_bytes_) - 1);
 }
 
 void FrozenView::RewindBlock(char* block) {

@@ -25,6 +25,9 @@ class FrozenView {
     return row >= next_ && row < end_ &&
            (changed_.data<uint64_t>()[row / 64] >> (row % 64) & 1) == 0;
   }
+  void Prefetch(size_t row) const {
+    if (!done()) PrefetchFar(changed_.data() + std::min(row, end_) / 8);
+  }
   void BeforeChange(size_t row, const void* contents) {
     if (Awaits(row)) Remember(row, {static_cast<const char*>(contents), row_bytes_});
   }

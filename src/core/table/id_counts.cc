@@ -1,8 +1,11 @@
 #include "core/table/id_counts.h"
 
+#include <numeric>
+
 #include "base/vectorize.h"
 #include "core/protocol/embedding_sections.h"
 #include "core/table/key_index.h"
+#include "core/table/position_order.h"
 
 namespace nightjar {
 namespace {
@@ -19,7 +22,8 @@ constexpr int kHomeBits = 12;
 
 constexpr uint32_t kLineEntries = kCacheLine / sizeof(uint32_t);
 constexpr uint32_t kPageLines = 63;
-constexpr uint32_t kFullPage = kPageLines * kLineEntries * 7 / 8;
+constexpr uint32_t kPageEntries = kPageLines * kLineEntries;
+constexpr uint32_t kFullPage = kPageEntries * 7 / 8;
 constexpr int kDeepestPage = 26;
 
 constexpr int BitsOfEntry(uint32_t entry) { return 31 - std::countr_zero(entry & ~kCountMask); }
@@ -55,32 +59,54 @@ template <bool kMatch>
   }
 }
 
-constexpr uint64_t Unmix64(uint64_t x) {
-  x = (x ^ (x >> 31) ^ (x >> 62)) * 0x319642b2d24d8ec3;
-  x = (x ^ (x >> 27) ^ (x >> 54)) * 0x96de1b173f119089;
-  return x ^ (x >> 30) ^ (x >> 60);
+// An export leaves out two of an entry's bits. So an import loses none, and can still leave two
+// splits undone, which lets the table shrink.
+constexpr int kExportedEntryBits = kMostEntryBits - 2;
+
+// How often a slot's counts have faded by this age. The slots take turns, so that the table has the
+// same size every night.
+constexpr uint32_t FadesOf(uint64_t order, uint32_t age) {
+  return static_cast<uint32_t>((order >> (64 - kSlotBits)) + age) / IdCounts::kDaysToFade;
 }
-static_assert(Unmix64(Mix64(0x0123456789abcdef)) == 0x0123456789abcdef);
 
-// What the key of an exported row stands for. It is the key whose hash spells this, so that the row
-// goes to the shard of its ids.
-struct CountsLabel {
-  static constexpr int kPrefixBits = kSlotBits + kDeepestPage;
-
-  static CountsLabel Of(Key key) {
-    const uint64_t bits = std::rotr(Mix64(key), kSlotBits);
-    return {bits & ~(UINT64_MAX >> kPrefixBits), static_cast<uint8_t>(bits >> 16),
-            static_cast<uint16_t>(bits)};
+// By their three highest bytes.
+void SortEntries(std::vector<uint32_t>& entries, std::vector<uint32_t>& scratch) {
+  scratch.resize(entries.size());
+  for (const int shift : {8, 16, 24}) {
+    std::array<uint16_t, 256> next = {};
+    for (const uint32_t entry : entries) ++next[entry >> shift & 255];
+    std::exclusive_scan(next.begin(), next.end(), next.begin(), uint16_t{0});
+    for (const uint32_t entry : entries) scratch[next[entry >> shift & 255]++] = entry;
+    entries.swap(scratch);
   }
-  Key key() const {
-    return Unmix64(std::rotl(prefix | uint64_t{page_bits} << 16 | age, kSlotBits));
-  }
-  int known() const { return std::max<int>(page_bits, kSlotBits); }
+}
 
-  uint64_t prefix;    // The first known() bits of its ids' hashes, slot first. The entries go on.
-  uint8_t page_bits;  // How many of them all ids of their page shared.
-  uint16_t age;       // The matrix's, at the export.
-};
+// Pages are 44 to 88% full, and a line fills from its start. So a block's values are a byte for
+// each line, with its number of words up to the last that is not 0, then padding, then those words.
+NJ_VECTORIZED void AppendCountLines(const RowBlock& block, Bytes& out) {
+  const size_t lines = block.rows.keys.size();
+  const uint32_t* const words = AsSpan<uint32_t>(block.rows.values).data();
+  std::vector<uint8_t> lengths(PadTo8(lines));
+  size_t total = 0;
+  for (size_t line = 0; line < lines; ++line) {
+    uint32_t length = 0;
+#pragma GCC unroll 1  // Or it is not vectorized.
+    for (uint32_t i = 0; i < kLineEntries; ++i) {
+      length = std::max(length, (i + 1) & -uint32_t{words[line * kLineEntries + i] != 0});
+    }
+    total += lengths[line] = static_cast<uint8_t>(length);
+  }
+  char* to = ExtendRowBlock(block, lengths.size() + total * sizeof(uint32_t), out);
+  to = std::ranges::copy(AsBytes<uint8_t>(lengths), to).out;
+  for (size_t line = 0; line < lines; ++line) {
+    const uint32_t* const from = words + line * kLineEntries;
+    const size_t bytes = lengths[line] * sizeof(uint32_t);
+    // A whole line is quicker to copy, and the next overwrites its end.
+    total >= kLineEntries ? std::memcpy(to, from, kCacheLine) : std::memcpy(to, from, bytes);
+    to += bytes;
+    total -= lengths[line];
+  }
+}
 
 }  // namespace
 
@@ -91,20 +117,23 @@ struct IdCounts::Page {
   } header;
   Entry lines[kPageLines][kLineEntries];
 
-  template <typename Visit>
-  void ForEachCounted(Visit visit) const {
+  // Copies the entries that have a count, and returns their number. A branch would miss in each
+  // line.
+  size_t ListCounted(Entry (&counted)[kPageEntries]) const {
+    size_t count = 0;
     for (const auto& line : lines) {
       for (const Entry entry : line) {
-        if ((entry & kCountMask) != 0) visit(entry);
+        counted[count] = entry;
+        count += (entry & kCountMask) != 0 ? 1 : 0;
       }
     }
+    return count;
   }
 };
 
 struct IdCounts::Batch {
   static constexpr size_t kMostKeys = 64;
-  static_assert(kFullPage + kMostKeys < size_t{kPageLines} * kLineEntries,
-                "splits wait for its end");
+  static_assert(kFullPage + kMostKeys < kPageEntries, "splits wait for its end");
 
   size_t count;
   uint32_t pages[kMostKeys];
@@ -113,9 +142,7 @@ struct IdCounts::Batch {
 };
 
 IdCounts::IdCounts(const Slice& slice)
-    : matrix_(slice.matrix),
-      min_count_(slice.spec.min_count()),
-      age_(static_cast<uint16_t>(slice.spec.age())) {
+    : matrix_(slice.matrix), min_count_(slice.spec.min_count()), age_(slice.spec.age()) {
   const auto first_slot = [shards = slice.map.shards()](uint64_t shard) {
     return ((shard << kSlotBits) + shards - 1) / shards;
   };
@@ -126,13 +153,20 @@ IdCounts::IdCounts(const Slice& slice)
   AddPages(1);
 }
 
-IdCounts::Page& IdCounts::PageAt(size_t page) const { return pages_.data<Page>()[page]; }
+[[gnu::always_inline]] inline IdCounts::Page& IdCounts::PageAt(size_t page) const {
+  return pages_.data<Page>()[page];
+}
 
 uint64_t IdCounts::bytes() const {
   return used_.size() * sizeof(Page) + directory_.size() * sizeof(Link);
 }
 
-// Takes the first of `keys`, and asks for their memory.
+// Besides its entries, a page takes its header's two numbers, and two bytes for each line.
+uint64_t IdCounts::SnapshotBytes() const {
+  return entries_ * sizeof(Entry) + used_.size() * (2 * sizeof(uint64_t) + size_t{2} * kPageLines);
+}
+
+// Takes the first of `keys`.
 NJ_VECTORIZED void IdCounts::Locate(std::span<const Key> keys, Batch& batch) const {
   const size_t count = batch.count = std::min(keys.size(), Batch::kMostKeys);
   Code codes[Batch::kMostKeys];
@@ -143,25 +177,30 @@ NJ_VECTORIZED void IdCounts::Locate(std::span<const Key> keys, Batch& batch) con
     batch.fresh[i] = MakeCountEntry(codes[i] << link.depth, kMostEntryBits, 0);
   }
   for (size_t i = 0; i < count; ++i) batch.lines[i] = HomeLine(batch.fresh[i]);
-  for (size_t i = 0; i < count; ++i) {
-    const Entry* line = PageAt(batch.pages[i]).lines[batch.lines[i]];
-    PrefetchFar(line);
-    // In a page that is nearly full, many lines overflow into the next.
-    if (used_[batch.pages[i]] > kFullPage * 3 / 4) PrefetchFar(line + kLineEntries);
-    tracked_.Prefetch(LineAt(line));
-  }
+}
+
+[[gnu::always_inline]] inline void IdCounts::Prefetch(const Batch& batch, size_t key) const {
+  const Entry* line = PageAt(batch.pages[key]).lines[batch.lines[key]];
+  PrefetchFar(line);
+  // In a page that is nearly full, many lines overflow into the next.
+  PrefetchFar(line + size_t{used_[batch.pages[key]] > kFullPage * 3 / 4} * kLineEntries);
+  tracked_.Prefetch(LineAt(line));
 }
 
 // Returns a bit for each key that is admitted. All entries are found before any is changed, because
-// a search's loads would wait for the address of the store before them.
-NJ_VECTORIZED uint64_t IdCounts::CountBatch(const Batch& batch, const uint8_t* marks) {
+// a search's loads would wait for the address of the store before them. It asks for the memory of
+// `next` a key at a time, since asking for all at once would wait for it.
+NJ_VECTORIZED uint64_t IdCounts::CountBatch(const Batch& batch, const uint8_t* marks,
+                                            const Batch& next) {
   const auto seek = [&](size_t i) __attribute__((always_inline)) {
     return &SeekEntry<true>(PageAt(batch.pages[i]).lines, batch.lines[i], batch.fresh[i]);
   };
   Entry* entries[Batch::kMostKeys];
   for (size_t i = 0; i < batch.count; ++i) entries[i] = seek(i);
   uint64_t admitted = 0;
+  size_t added = 0;
   for (size_t i = 0; i < batch.count; ++i) {
+    if (i < next.count) Prefetch(next, i);
     Entry* entry = entries[i];
     // An earlier key has taken the free entry.
     if (((*entry ^ batch.fresh[i]) & CodeMaskOf(*entry)) != 0) [[unlikely]]
@@ -173,8 +212,10 @@ NJ_VECTORIZED uint64_t IdCounts::CountBatch(const Batch& batch, const uint8_t* m
     if (admits && old == 0) continue;
     BeforeChange(entry);
     used_[batch.pages[i]] += old == 0 ? 1 : 0;
+    added += old == 0 ? 1 : 0;
     *entry = (old == 0 ? batch.fresh[i] : old & ~kCountMask) | (admits ? 0 : count);
   }
+  entries_ += added;
   return admitted;
 }
 
@@ -185,10 +226,12 @@ void IdCounts::Count(std::span<const Key> keys, const uint8_t* marks,
   Batch* batch = &batches[0];
   Batch* next = &batches[1];
   Locate(keys, *batch);
+  for (size_t i = 0; i < batch->count; ++i) Prefetch(*batch, i);
   for (size_t first = 0; first < keys.size(); first += batch->count, std::swap(batch, next)) {
     const std::span<const Key> later = keys.subspan(first + batch->count);
     Locate(later, *next);
-    ForEachBit(CountBatch(*batch, marks + first), [&](size_t i) { admitted.push_back(first + i); });
+    ForEachBit(CountBatch(*batch, marks + first, *next),
+               [&](size_t i) { admitted.push_back(first + i); });
     const size_t pages = used_.size();
     for (const uint32_t page : std::span(batch->pages, batch->count)) {
       if (used_[page] >= kFullPage) Split(page);
@@ -217,8 +260,10 @@ void IdCounts::Enter(uint32_t page) {
 
 // Entries whose ids have been admitted are dropped here.
 NJ_VECTORIZED void IdCounts::Split(uint32_t page) {
-  const Page old = PageAt(page);
-  const auto depth = static_cast<int>(old.header.depth);
+  const Page::Header old = PageAt(page).header;
+  Entry counted[kPageEntries];
+  const size_t count = PageAt(page).ListCounted(counted);
+  const auto depth = static_cast<int>(old.depth);
   if (depth == kDeepestPage) FailOutOfMemory();
   for (size_t at = 0; at < sizeof(Page); at += kCacheLine) {
     BeforeChange(pages_.data() + page * sizeof(Page) + at);
@@ -228,29 +273,39 @@ NJ_VECTORIZED void IdCounts::Split(uint32_t page) {
   for (const uint64_t bit : {0, 1}) {
     Page& half = PageAt(halves[bit]);
     std::memset(&half, 0, sizeof half);
-    half.header.first = old.header.first | bit << (63 - depth);
+    half.header.first = old.first | bit << (63 - depth);
     half.header.depth = depth + 1;
-    used_[halves[bit]] = 0;
+    entries_ -= std::exchange(used_[halves[bit]], 0);
     Enter(halves[bit]);
   }
+  Entry moved[kPageEntries];
+  uint32_t homes[kPageEntries];
+  for (size_t i = 0; i < count; ++i) {  // In a loop of their own, these are vectorized.
+    moved[i] = (counted[i] & ~kCountMask) << 1 | (counted[i] & kCountMask);
+    homes[i] = HomeLine(moved[i]);
+  }
+  Page* const targets[] = {&PageAt(halves[0]), &PageAt(halves[1])};
   uint8_t filled[2][kPageLines] = {};
   std::vector<Entry> short_ones;
-  old.ForEachCounted([&](Entry entry) {
-    if (BitsOfEntry(entry) <= kHomeBits) return short_ones.push_back(entry);
-    const uint32_t bit = entry >> 31;
-    const Entry moved = (entry & ~kCountMask) << 1 | (entry & kCountMask);
-    uint32_t line = HomeLine(moved);
+  for (size_t i = 0; i < count; ++i) {
+    if (BitsOfEntry(counted[i]) <= kHomeBits) {
+      short_ones.push_back(counted[i]);
+      continue;
+    }
+    const uint32_t bit = counted[i] >> 31;
+    uint32_t line = homes[i];
     while (filled[bit][line] == kLineEntries) line = (line + 1) % kPageLines;
-    PageAt(halves[bit]).lines[line][filled[bit][line]++] = moved;
-  });
+    targets[bit]->lines[line][filled[bit][line]++] = moved[i];
+  }
   for (const uint32_t bit : {0, 1}) {
     for (const uint8_t entries : filled[bit]) used_[halves[bit]] += entries;
+    entries_ += used_[halves[bit]];
   }
   for (const uint32_t half : halves) {
     if (used_[half] >= kFullPage) Split(half);
   }
   for (const Entry entry : short_ones) {
-    ImportOne(old.header.first | CodeOfEntry(entry) >> depth, depth + BitsOfEntry(entry),
+    ImportOne(old.first | CodeOfEntry(entry) >> depth, depth + BitsOfEntry(entry),
               entry & kCountMask);
   }
 }
@@ -265,20 +320,31 @@ NJ_VECTORIZED void IdCounts::ImportOne(Code code, int known_bits, uint32_t count
   }
   const Entry entry = MakeCountEntry(code << link.depth, bits, count);
   SeekEntry<false>(PageAt(link.page).lines, HomeLine(entry), entry) = entry;
+  ++entries_;
   if (++used_[link.page] >= kFullPage) Split(link.page);
 }
 
-RowArray IdCounts::Lines() const { return {matrix_, kCountLines, pages_.data(), kCacheLine}; }
+RowArray IdCounts::Lines() const {
+  return {matrix_, kCountLines, pages_.data(), kCacheLine, nullptr, AppendCountLines};
+}
 
 bool IdCounts::Restore(const RowBatch& lines) {
   constexpr size_t kLines = sizeof(Page) / kCacheLine;
-  if (lines.values.size() != lines.keys.size() * kCacheLine) return false;
+  ByteReader reader(lines.values);
+  const std::optional<ByteView> lengths = reader.TakePadded(lines.keys.size());
+  if (!lengths) return false;
+  ByteView words = reader.rest();
   for (size_t i = 0; i < lines.keys.size(); ++i) {
     const uint64_t page = lines.keys[i] / kLines;
     if (page > used_.size()) return false;
     if (page == used_.size()) AddPages(1);
     char* const line = pages_.data() + lines.keys[i] * kCacheLine;
-    const ByteView stored = lines.values.substr(i * kCacheLine, kCacheLine);
+    const size_t bytes = AsSpan<uint8_t>(*lengths)[i] * sizeof(Entry);
+    if (bytes > std::min<size_t>(kCacheLine, words.size())) return false;
+    Entry whole[kLineEntries] = {};
+    std::memcpy(whole, words.data(), bytes);
+    words.remove_prefix(bytes);
+    const ByteView stored = AsBytes<Entry>(whole);
     const bool is_header = lines.keys[i] % kLines == 0;
     if (is_header) {
       const auto header = *ByteReader(stored).Take<Page::Header>();
@@ -289,88 +355,68 @@ bool IdCounts::Restore(const RowBatch& lines) {
         return entry != 0 && BitsOfEntry(entry) < kHomeBits;
       };
       if (std::ranges::any_of(entries, too_short)) return false;
-      used_[page] += std::ranges::count(AsSpan<Entry>({line, kCacheLine}), 0U) -
-                     std::ranges::count(entries, 0U);
+      const auto added = std::ranges::count(AsSpan<Entry>({line, kCacheLine}), 0U) -
+                         std::ranges::count(entries, 0U);
+      used_[page] += added;
+      entries_ += added;
     }
     std::memcpy(line, stored.data(), kCacheLine);
     if (is_header) Enter(page);
   }
-  return true;
+  return words.empty();
 }
 
 absl::Status IdCounts::Export(const RowVisitor& visit) const {
   std::vector<Key> keys;
-  std::vector<Entry> values;
+  std::vector<uint8_t> values;
   std::vector<Entry> entries;
+  std::vector<Entry> scratch;
   for (size_t i = 0; i < directory_.size();) {
     const Page& page = PageAt(directory_[i].page);
     const auto depth = static_cast<int>(page.header.depth);
-    entries.clear();
-    page.ForEachCounted([&](Entry entry) { entries.push_back(entry); });
-    // A row's ids must share their slot.
-    if (depth + spared_bits_ < kSlotBits) std::ranges::sort(entries);
-    CountsLabel label{0, static_cast<uint8_t>(depth + spared_bits_), age_};
-    const int known = label.known();
-    size_t room = 0;
-    for (const Entry entry : entries) {
-      const uint64_t order = OrderOfCode(page.header.first | CodeOfEntry(entry) >> depth);
-      const uint64_t prefix = order & ~(UINT64_MAX >> known);
-      if (std::exchange(label.prefix, prefix) != prefix || room == 0) {
-        keys.push_back(label.key());
-        room = kCountsInRow;
-        values.resize(values.size() + room);
+    Entry counted[kPageEntries];
+    entries.assign(counted, counted + page.ListCounted(counted));
+    for (Entry& entry : entries) {
+      const int bits = std::min(BitsOfEntry(entry), kExportedEntryBits);
+      entry = MakeCountEntry(CodeOfEntry(entry), bits, entry & kCountMask);
+    }
+    SortEntries(entries, scratch);
+    for (auto entry = entries.begin(); entry != entries.end();) {
+      const Entry marked = *entry & ~kCountMask;
+      uint32_t count = 0;
+      for (; entry != entries.end() && (*entry & ~kCountMask) == marked; ++entry) {
+        count = std::max(count, *entry & kCountMask);
       }
-      values[values.size() - room--] = MakeCountEntry(
-          order << known, spared_bits_ + depth + BitsOfEntry(entry) - known, entry & kCountMask);
+      const uint64_t order = OrderOfCode(page.header.first | uint64_t{marked} << 32 >> depth);
+      keys.push_back(KeyAtPosition(order));
+      values.push_back(static_cast<uint8_t>(count + FadesOf(order, age_)));
     }
     i += size_t{1} << (directory_bits_ - depth);
-    // The next page may need a row for each of its entries.
-    if (i < directory_.size() &&
-        keys.size() + kFullPage <= RowsPerBlock(kCountsInRow * sizeof(Entry))) {
-      continue;
-    }
-    NJ_RETURN_IF_ERROR(visit({matrix_, keys, AsBytes<Entry>(values)}));
+    if (i < directory_.size() && keys.size() + kFullPage <= RowsPerBlock(sizeof(Key))) continue;
+    NJ_RETURN_IF_ERROR(visit({matrix_, keys, AsBytes<uint8_t>(values)}));
     keys.clear();
     values.clear();
   }
   return absl::OkStatus();
 }
 
-bool IdCounts::IsPossible(const RowBatch& rows) {
-  const auto entries = AsSpan<Entry>(rows.values);
-  for (size_t row = 0; row < rows.keys.size(); ++row) {
-    const CountsLabel label = CountsLabel::Of(rows.keys[row]);
-    if (label.page_bits > CountsLabel::kPrefixBits || label.prefix << label.known() != 0) {
-      return false;
-    }
-    for (const Entry entry : entries.subspan(row * kCountsInRow, kCountsInRow)) {
-      const int bits = BitsOfEntry(entry);
-      if (entry != 0 && (bits < kMostEntryBits - kSlotBits)) return false;
-    }
-  }
-  return true;
+NJ_VECTORIZED bool IdCounts::IsPossible(const RowBatch& rows) {
+  uint64_t too_short = 0;
+  for (const Key key : rows.keys) too_short |= PositionOf(key) << kExportedEntryBits == 0 ? 1 : 0;
+  return too_short == 0;
 }
 
 void IdCounts::Import(const RowBatch& rows) {
-  const auto entries = AsSpan<Entry>(rows.values);
+  const auto values = AsSpan<uint8_t>(rows.values);
   for (size_t row = 0; row < rows.keys.size(); ++row) {
-    const CountsLabel label = CountsLabel::Of(rows.keys[row]);
-    // The slots take turns to fade, so that the table has the same size every night.
-    const uint64_t slot = label.prefix >> (64 - kSlotBits);
-    const auto days = static_cast<uint16_t>(age_ - label.age);
-    const auto faded =
-        static_cast<uint32_t>(((slot + label.age) % kDaysToFade + days) / kDaysToFade);
-    // Rows come in order, so a page would otherwise be split many times just after it was filled,
-    // and its entries would lose as many bits. Two splits are left undone, to let the table shrink.
-    const Code first = CodeOfOrder(label.prefix);
-    while (static_cast<int>(LinkOf(first).depth) + 2 < label.page_bits - spared_bits_) {
-      Split(LinkOf(first).page);
-    }
-    for (const Entry entry : entries.subspan(row * kCountsInRow, kCountsInRow)) {
-      if ((entry & kCountMask) <= faded) continue;
-      ImportOne(CodeOfOrder(label.prefix | CodeOfEntry(entry) >> label.known()),
-                label.known() + BitsOfEntry(entry) - spared_bits_, (entry & kCountMask) - faded);
-    }
+    const uint64_t marked = PositionOf(rows.keys[row]);
+    const auto count = static_cast<uint8_t>(values[row] - FadesOf(marked, age_));
+    if (count == 0 || count > kCountMask) continue;  // It has faded.
+    const Code code = CodeOfOrder(marked & (marked - 1));
+    const int known = 63 - std::countr_zero(marked) - spared_bits_;
+    const int least_depth = std::min(known - kMostEntryBits, kDeepestPage);
+    while (static_cast<int>(LinkOf(code).depth) < least_depth) Split(LinkOf(code).page);
+    ImportOne(code, known, count);
   }
 }
 

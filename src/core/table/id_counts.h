@@ -26,13 +26,16 @@ class IdCounts {
 
   uint64_t bytes() const;
 
-  // Snapshots and deltas hold the pages' cache lines, as rows.
+  // Snapshots and deltas hold the pages' cache lines, as rows, without their free entries.
+  uint64_t SnapshotBytes() const;
   TrackedRows& tracked() { return tracked_; }
   const TrackedRows& tracked() const { return tracked_; }
   RowArray Lines() const;
   bool Restore(const RowBatch& lines);
 
-  // As Plane::kCounts, by ascending slot. A row is a CountsLabel and 14 entries.
+  // As Plane::kCounts, with a row for each entry, by ascending position. The position is the known
+  // bits of the id's hash, slot first, and then a 1. The value is the count plus the slot's fades
+  // so far, modulo 256. So a row stays the same from job to job until its id occurs, or it goes.
   absl::Status Export(const RowVisitor& visit) const;
   static bool IsPossible(const RowBatch& rows);
   void Import(const RowBatch& rows);
@@ -56,7 +59,8 @@ class IdCounts {
   Page& PageAt(size_t page) const;
 
   void Locate(std::span<const Key> keys, Batch& batch) const;
-  uint64_t CountBatch(const Batch& batch, const uint8_t* marks);
+  void Prefetch(const Batch& batch, size_t key) const;
+  uint64_t CountBatch(const Batch& batch, const uint8_t* marks, const Batch& next);
   size_t LineAt(const void* address) const {
     return (static_cast<const char*>(address) - pages_.data()) / kCacheLine;
   }
@@ -70,14 +74,15 @@ class IdCounts {
 
   const MatrixId matrix_;
   const uint32_t min_count_;
-  const uint16_t age_;
+  const uint32_t age_;
   uint64_t first_order_;
   int spared_bits_;
 
   ZeroedMemory pages_;
   TrackedRows tracked_{kCacheLine};
-  // These three follow from the pages.
+  // These four follow from the pages.
   std::vector<uint16_t> used_;  // Each page's entries.
+  uint64_t entries_ = 0;
   std::vector<Link> directory_ = {Link{0, 0}};
   int directory_bits_ = 0;
 };

@@ -39,5 +39,31 @@ TEST(IdCounts, AnImportOfMillionsKeepsTheirCountsAndTheirSize) {
   EXPECT_LT(admitted_from(counts, kIds), keys.size() / 100);
 }
 
+TEST(IdCounts, ASnapshotHoldsNoFreeEntriesAndRefusesWrongLengths) {
+  pb::MatrixSpec matrix = TestMatrix(pb::MatrixSpec::ROWWISE_ADAGRAD, 0, 1);
+  matrix.set_min_count(5);
+  const Slice slice{matrix, 0, 0, ShardMap(TestJob(1, {matrix}))};
+  std::vector<Key> keys(65'000);  // All pages have just been split.
+  std::iota(keys.begin(), keys.end(), 0);
+  IdCounts counts(slice), restored(slice);
+  std::vector<uint32_t> admitted;
+  counts.Count(keys, std::vector<uint8_t>(keys.size(), 1).data(), admitted);
+
+  Bytes snapshot;
+  RowCollector collector;
+  counts.tracked().BeginSnapshot();
+  while (counts.tracked().ContinueSnapshot(counts.Lines(), collector, snapshot)) continue;
+  EXPECT_LT(snapshot.size(), counts.bytes() * 6 / 10);
+  EXPECT_NEAR(static_cast<double>(counts.SnapshotBytes()) / static_cast<double>(snapshot.size()), 1,
+              0.01);
+  for (ByteReader reader(snapshot.view()); !reader.done();) {
+    RowBatch lines = TakeRowBlock(reader, keys)->rows;
+    ASSERT_TRUE(restored.Restore(lines));
+    lines.values.remove_suffix(sizeof(uint32_t));
+    EXPECT_FALSE(restored.Restore(lines));
+  }
+  EXPECT_EQ(restored.SnapshotBytes(), counts.SnapshotBytes());
+}
+
 }  // namespace
 }  // namespace nightjar

@@ -29,6 +29,11 @@ NJ_VECTORIZED void KeyIndex::Hash(Search& search) {
   for (size_t i = 0; i < count; ++i) search.hashes[i] = Mix64(search.keys[i]);
 }
 
+NJ_VECTORIZED void KeyIndex::TakeAndHash(const Key* __restrict keys, Search& search) {
+  const size_t count = search.count;
+  for (size_t i = 0; i < count; ++i) search.hashes[i] = Mix64(search.keys[i] = keys[i]);
+}
+
 NJ_VECTORIZED void KeyIndex::Guess(Search& search, size_t bytes, const Search& next) const {
   const Bucket* const first = buckets();
   const Key* const keys = keys_.data<Key>();
@@ -47,7 +52,9 @@ NJ_VECTORIZED void KeyIndex::Guess(Search& search, size_t bytes, const Search& n
     PrefetchFar(first + later_homes[i]);
     const Bucket* bucket = first + own_homes[i];
     const uint32_t matches = bucket->Matches(search.hashes[i]);
-    const Place place = bucket->places[std::countr_zero(matches | 1U << (kSlots - 1))];
+    // Without a match the guess is row 0, which is in cache.
+    const Place place =
+        bucket->places[std::countr_zero(matches | 1U << (kSlots - 1))] & -Place{matches != 0};
     const uint32_t full = (bucket->count + 16 - kSlots) / 16;
     search.places[i] = place;
     absent |= uint64_t{(matches | full) == 0} << i;

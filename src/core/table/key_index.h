@@ -85,6 +85,8 @@ class KeyIndex {
     uint64_t absent = 0;  // A bit for each key that had no row.
   };
   static void Hash(Search& search);
+  // Copies the keys in the same pass. Loads just after a memcpy would wait for all earlier stores.
+  static void TakeAndHash(const Key* keys, Search& search);
   // Asks for the first `bytes` of the likely rows, and for the buckets of the hashed `next`.
   void Guess(Search& search, size_t bytes, const Search& next) const;
   // These correct the guesses. Keys may have been added meanwhile only before the second.
@@ -98,8 +100,14 @@ class KeyIndex {
     const auto take = [&](size_t first, Batch& batch) {
       batch.first = first;
       batch.count = std::min(batch_keys, keys.size() - first);
-      std::copy_n(keys.data() + first, batch.count, batch.keys);
-      Hash(batch);
+      // Among so many scattered reads, the processor does not see that these follow each other.
+      nightjar::Prefetch(keys.data() + first, 2 * batch_keys, batch.count);
+      if constexpr (sizeof keys[0] == sizeof(Key)) {
+        TakeAndHash(keys.data() + first, batch);
+      } else {
+        std::copy_n(keys.data() + first, batch.count, batch.keys);
+        Hash(batch);
+      }
     };
     Batch batches[3];
     Batch* now = &batches[0];

@@ -73,7 +73,7 @@ bool HasPlane(const pb::MatrixSpec& matrix, Plane plane) {
 }
 
 size_t RowBytes(const pb::MatrixSpec& matrix, Plane plane) {
-  if (plane == Plane::kCounts) return kCountsInRow * sizeof(uint32_t);
+  if (plane == Plane::kCounts) return sizeof(uint8_t);
   if (plane == Plane::kRowState)
     return IsEmbedding(matrix) ? sizeof(EmbeddingState) : sizeof(uint16_t);
   if (matrix.bfloat16()) return matrix.width() * sizeof(uint16_t);

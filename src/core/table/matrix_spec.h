@@ -9,7 +9,6 @@ namespace nightjar {
 constexpr int kMaxMatrices = 1 << 16;  // Frames and files number them in 16 bits.
 
 constexpr uint32_t kMaxMinCount = 127;  // A push has 7 bits for a key's count.
-constexpr size_t kCountsInRow = 14;     // Of Plane::kCounts.
 
 // What can be exported about a row. The first three are `width` floats, or integers under
 // INTEGER_SUM, or bfloat16 if the matrix says so. Only tables look into the others.
@@ -18,8 +17,8 @@ enum class Plane : uint8_t {
   kUnshrunk = 1,  // AdaGrad with L1 only: the values before L1 pulls them towards zero.
   kSquares = 2,   // AdaGrad only: the sum of squared window gradients.
   kRowState = 3,  // The row's stamp, after an embedding's sums of squares.
-  // How often the ids without a row have occurred. Its keys are not ids, and may repeat, but
-  // ShardMap deals them like ids.
+  // How often the ids without a row have occurred. Its keys are not ids, but ShardMap deals them
+  // like ids.
   kCounts = 4,
 };
 

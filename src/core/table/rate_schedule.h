@@ -20,4 +20,10 @@ inline float ShareOfRate(const pb::RateSchedule& schedule, uint64_t rows) {
   return std::max(share, kLeastShare);
 }
 
+// The share of all rows so far that a gradient has not seen when it is applied.
+inline float ShareOfLateRows(const pb::RateSchedule& schedule, uint64_t rows) {
+  const auto late = static_cast<float>(schedule.late_rows());
+  return late / (late + static_cast<float>(schedule.earlier_rows() + rows + 1));
+}
+
 }  // namespace nightjar

@@ -3,11 +3,12 @@
 #include "base/numbers.h"
 #include "base/vectorize.h"
 #include "core/table/arithmetic.h"
+#include "core/table/position_order.h"
 
 namespace nightjar {
 namespace {
 
-enum class KeyCoding : uint8_t { kPlain = 0, kGaps = 1 };
+enum class KeyCoding : uint8_t { kPlain = 0, kGaps = 1, kPositions = 2 };
 
 struct BlockHeader {
   uint16_t matrix = 0;
@@ -49,6 +50,68 @@ void DecodeGaps(Key next, ByteView gaps, std::vector<Key>& keys) {
   keys.resize(count);
 }
 
+// KeyCoding::kPositions starts with this. For each key but the first, `bits` bits follow: how far
+// its position lies after the last one, without the `zeros` lowest bits.
+struct PositionPacking {
+  static constexpr uint32_t kMostBits = 56;  // One load gets a distance, wherever it starts.
+
+  uint32_t zeros = 0;
+  uint32_t bits = 0;
+
+  size_t BytesFor(size_t keys) const {
+    return sizeof(PositionPacking) + (keys - 1) * bits / 8 + sizeof(uint64_t);
+  }
+};
+
+// Gives up if plain keys would be smaller.
+NJ_VECTORIZED std::optional<size_t> EncodePositions(std::span<const Key> keys, uint8_t* out) {
+  if (keys.size() < 2) return std::nullopt;
+  std::vector<uint64_t> distances(keys.size());
+  for (size_t i = 0; i < keys.size(); ++i) distances[i] = PositionOf(keys[i]);
+  uint64_t any = 0;
+  for (size_t i = 0; i + 1 < keys.size(); ++i)
+    any |= distances[i] = distances[i + 1] - distances[i];
+  distances.pop_back();
+  if (any == 0) return std::nullopt;
+  const auto zeros = static_cast<uint32_t>(std::countr_zero(any));
+  const PositionPacking packing{zeros, static_cast<uint32_t>(std::bit_width(any >> zeros))};
+  const size_t size = packing.BytesFor(keys.size());
+  if (packing.bits > PositionPacking::kMostBits || size > keys.size_bytes()) return std::nullopt;
+  std::memcpy(out, &packing, sizeof packing);
+  out += sizeof packing;
+  uint64_t word = 0;
+  uint32_t filled = 0;
+  for (const uint64_t distance : distances) {
+    word |= distance >> zeros << filled;
+    filled += packing.bits;
+    std::memcpy(out, &word, sizeof word);
+    out += filled / 8;
+    word >>= filled & ~7U;
+    filled %= 8;
+  }
+  std::memcpy(out, &word, sizeof word);
+  return size;
+}
+
+// Leaves `keys` empty if the bytes are malformed.
+NJ_VECTORIZED void DecodePositions(Key first, size_t count, ByteView coded,
+                                   std::vector<Key>& keys) {
+  keys.clear();
+  const auto packing = ByteReader(coded).Take<PositionPacking>().value_or(PositionPacking{});
+  if (packing.bits == 0 || packing.bits > PositionPacking::kMostBits || packing.zeros >= 64 ||
+      count == 0 || count > kBlockBytes || packing.BytesFor(count) != coded.size()) {
+    return;
+  }
+  keys.resize(count);
+  uint64_t position = keys[0] = PositionOf(first);
+  for (size_t i = 1, bit = 8 * sizeof packing; i < count; ++i, bit += packing.bits) {
+    uint64_t word;
+    std::memcpy(&word, coded.data() + bit / 8, sizeof word);
+    keys[i] = position += (word >> bit % 8 & ~(UINT64_MAX << packing.bits)) << packing.zeros;
+  }
+  for (Key& key : keys) key = KeyAtPosition(key);
+}
+
 template <typename Word>
 size_t CollectWords(ByteView rows, Key first, Key* keys, char* values) {
   size_t count = 0;
@@ -65,20 +128,26 @@ size_t CollectWords(ByteView rows, Key first, Key* keys, char* values) {
 }  // namespace
 
 void AppendRowBlock(const RowBlock& block, Bytes& out) {
+  const ByteView values = block.rows.values;
+  values.copy(ExtendRowBlock(block, values.size(), out), values.size());
+}
+
+char* ExtendRowBlock(const RowBlock& block, size_t value_bytes, Bytes& out) {
   const std::span<const Key> keys = block.rows.keys;
   Bytes gaps;
-  const auto gap_bytes =
-      EncodeGaps(keys, reinterpret_cast<uint8_t*>(gaps.Extend(keys.size_bytes())));
+  auto* const room = reinterpret_cast<uint8_t*>(gaps.Extend(keys.size_bytes()));
+  const auto gap_bytes = block.by_position ? EncodePositions(keys, room) : EncodeGaps(keys, room);
+  const KeyCoding coding = block.by_position ? KeyCoding::kPositions : KeyCoding::kGaps;
   const ByteView coded = gap_bytes ? gaps.view().substr(0, *gap_bytes) : AsBytes(keys);
   out.Put(BlockHeader{.matrix = static_cast<uint16_t>(block.rows.matrix),
                       .content = block.content,
-                      .coding = gap_bytes ? KeyCoding::kGaps : KeyCoding::kPlain,
+                      .coding = gap_bytes ? coding : KeyCoding::kPlain,
                       .count = static_cast<uint32_t>(keys.size()),
                       .key_bytes = static_cast<uint32_t>(coded.size()),
-                      .value_bytes = static_cast<uint32_t>(block.rows.values.size()),
+                      .value_bytes = static_cast<uint32_t>(value_bytes),
                       .first = keys.empty() ? 0 : keys[0]});
   out.AppendPadded(coded);
-  out.AppendPadded(block.rows.values);
+  return out.ExtendPadded(value_bytes);
 }
 
 size_t RowBlockBytes(ByteView header) {
@@ -95,8 +164,11 @@ absl::StatusOr<RowBlock> TakeRowBlock(ByteReader& reader, std::vector<Key>& keys
   if (header->coding == KeyCoding::kGaps) {
     DecodeGaps(header->first, *coded, keys);
     block.rows.keys = keys;
+  } else if (header->coding == KeyCoding::kPositions) {
+    DecodePositions(header->first, header->count, *coded, keys);
+    block.rows.keys = keys;
   }
-  if (header->coding > KeyCoding::kGaps || block.rows.keys.size() != header->count) {
+  if (header->coding > KeyCoding::kPositions || block.rows.keys.size() != header->count) {
     return absl::DataLossError("a block of rows has malformed keys");
   }
   return block;

@@ -10,6 +10,8 @@ namespace nightjar {
 struct RowBlock {
   RowBatch rows;
   uint8_t content = 0;  // A Plane, or a kind of snapshot state.
+  // For a writer: packs keys that ascend by PositionOf. They cannot be searched in place then.
+  bool by_position = false;
 };
 
 // A block holds one row, or at most this much.
@@ -20,6 +22,8 @@ constexpr size_t RowsPerBlock(size_t row_bytes) {
 }
 
 void AppendRowBlock(const RowBlock& block, Bytes& out);
+// The same, but in place of the block's values it leaves room for `value_bytes`, and returns that.
+char* ExtendRowBlock(const RowBlock& block, size_t value_bytes, Bytes& out);
 
 // The size of the block that starts with these bytes, of which there must be kBlockHeaderBytes.
 constexpr size_t kBlockHeaderBytes = 24;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/prefetch.h"
 #include "base/vectorize.h"
 #include "core/table/arithmetic.h"
 
@@ -33,17 +34,25 @@ template <typename Visit>
   for (; at < width; ++at) visit(at, RunLength<1>());
 }
 
-// GCC converts a vector well only to lanes of half or twice the size.
+// GCC makes one instruction of this, and several of __builtin_convertvector.
+template <typename Narrow, typename Wide, size_t... kLanes>
+[[gnu::always_inline]] inline void WidenLanes(const Narrow& narrow, Wide& wide,
+                                              std::index_sequence<kLanes...> /*lanes*/) {
+  wide = Wide{narrow[kLanes]...};
+}
+
 template <size_t kLength, typename Value>
 [[gnu::always_inline]] inline void LoadRun(const Value* values, RunOf<float, kLength>& run) {
   RunOf<Value, kLength> given;
   std::memcpy(&given, values, sizeof given);
   if constexpr (std::is_same_v<Value, int8_t>) {
-    const auto wider = __builtin_convertvector(given, RunOf<int16_t, kLength>);
-    run = __builtin_convertvector(__builtin_convertvector(wider, RunOf<int32_t, kLength>),
-                                  RunOf<float, kLength>);
+    RunOf<int32_t, kLength> wide;
+    WidenLanes(given, wide, std::make_index_sequence<kLength>());
+    run = __builtin_convertvector(wide, RunOf<float, kLength>);
   } else if constexpr (std::is_same_v<Value, uint16_t>) {
-    const auto bits = __builtin_convertvector(given, RunOf<uint32_t, kLength>) << 16;
+    RunOf<uint32_t, kLength> bits;
+    WidenLanes(given, bits, std::make_index_sequence<kLength>());
+    bits <<= 16;
     std::memcpy(&run, &bits, sizeof run);
   } else {
     run = given;
@@ -137,26 +146,33 @@ RowwiseAdagrad::RowwiseAdagrad(const pb::MatrixSpec& matrix)
   }
 }
 
+void RowwiseAdagrad::SetLateShare(float share) {
+  rate_.damping = share * static_cast<float>(width_ - biases_);  // Its sum is of mean squares.
+  bias_rate_.damping = share;
+}
+
 template <typename Pushed, typename Stored>
-[[gnu::always_inline]] inline void RowwiseAdagrad::ApplyAs(std::span<const Update> updates,
+[[gnu::always_inline]] inline void RowwiseAdagrad::ApplyAs(size_t width, size_t biases,
+                                                           std::span<const Update> updates,
                                                            uint64_t seed) const {
   constexpr bool kScaled = std::is_same_v<Pushed, int8_t>;
   using PushedBias = std::conditional_t<kScaled, uint16_t, Pushed>;
   const RowwiseAdagrad rule = *this;  // A write to a row cannot change a copy.
   const size_t count = updates.size();
-  const size_t others = rule.width_ - rule.biases_;
+  const size_t others = width - biases;
   const auto biases_of = [&](size_t i) {
     return reinterpret_cast<const PushedBias*>(updates[i].gradient);
   };
   const auto others_of = [&](size_t i) {
-    return reinterpret_cast<const Pushed*>(biases_of(i) + rule.biases_ + (kScaled ? 1 : 0));
+    return reinterpret_cast<const Pushed*>(biases_of(i) + biases + (kScaled ? 1 : 0));
   };
   const auto values_of = [&](size_t i) { return reinterpret_cast<Stored*>(updates[i].row); };
   const auto state_of = [&](size_t i) {
-    return reinterpret_cast<EmbeddingState*>(values_of(i) + rule.width_);
+    return reinterpret_cast<EmbeddingState*>(values_of(i) + width);
   };
   const auto step_size = [&](Rate rate, float squares) {
-    return rule.share_ / (rate.beta + std::sqrt(squares) * rate.inverse + rule.l2_);
+    return rule.share_ /
+           (rate.beta + std::sqrt(squares) * rate.inverse + rule.l2_ + squares * rate.damping);
   };
 
   float scales[kMostUpdates];
@@ -164,8 +180,7 @@ template <typename Pushed, typename Stored>
   uint64_t keys[kMostUpdates] = {};
   const float per_other = 1 / static_cast<float>(std::max<size_t>(others, 1));
   for (size_t i = 0; i < count; ++i) {
-    float scale =
-        kScaled ? Saturate(Widened(biases_of(i)[rule.biases_]), rule.largest_gradient_) : 1;
+    float scale = kScaled ? Saturate(Widened(biases_of(i)[biases]), rule.largest_gradient_) : 1;
     float sum = SumOfSquares(others_of(i), others, scale);
     while (sum > kLargestSquares) [[unlikely]] {
         sum = SumOfSquares(others_of(i), others, scale /= 1024);
@@ -183,9 +198,9 @@ template <typename Pushed, typename Stored>
   }
   for (size_t i = 0; i < count; ++i) {
     MoveValues(others_of(i), others, steps[i] * scales[i], steps[i] * rule.l2_, seeds[i],
-               values_of(i) + rule.biases_);
+               values_of(i) + biases);
   }
-  if (rule.biases_ == 0) return;
+  if (biases == 0) return;
 
   float pushed[kMostUpdates] = {};
   for (size_t i = 0; i < count; ++i) pushed[i] = Widened(*biases_of(i));
@@ -213,10 +228,15 @@ NJ_VECTORIZED void RowwiseAdagrad::Apply(std::span<const Update> updates, Encodi
                                          TaskClock clock) const {
   if (updates.empty()) return;
   const uint64_t seed = Mix64(clock.value());
+  // A deep model's usual row. With constant sizes, it has no loops.
+  if (encoding == Encoding::kInt8 && bfloat16_ && width_ == 17 && biases_ == 1) {
+    return ApplyAs<int8_t, uint16_t>(17, 1, updates, seed);
+  }
   const auto apply = [&]<typename Stored>(Stored) __attribute__((always_inline)) {
-    if (encoding == Encoding::kInt8) return ApplyAs<int8_t, Stored>(updates, seed);
-    if (encoding == Encoding::kBfloat16) return ApplyAs<uint16_t, Stored>(updates, seed);
-    ApplyAs<float, Stored>(updates, seed);
+    if (encoding == Encoding::kInt8) return ApplyAs<int8_t, Stored>(width_, biases_, updates, seed);
+    if (encoding == Encoding::kBfloat16)
+      return ApplyAs<uint16_t, Stored>(width_, biases_, updates, seed);
+    ApplyAs<float, Stored>(width_, biases_, updates, seed);
   };
   bfloat16_ ? apply(uint16_t{}) : apply(float{});
 }
@@ -283,6 +303,9 @@ NJ_VECTORIZED void EncodeInt8Rows(const pb::MatrixSpec& matrix, const float* arr
 
 NJ_VECTORIZED void WidenRows(std::span<char* const> rows, size_t width, float* to) {
   for (const char* row : rows) {
+    // Each shard's reply is a stream, and there are more than the processor can follow.
+    Prefetch(row, 2 * kCacheLine);
+    Prefetch(to, 32 * width, width);
     ForEachValueRun(
         width, [&]<size_t kLength>(size_t at, RunLength<kLength>) __attribute__((always_inline)) {
           RunOf<float, kLength> run;

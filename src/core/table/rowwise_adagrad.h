@@ -16,6 +16,11 @@ struct [[gnu::packed]] EmbeddingState {
 // With g a row's gradient, and a its sum once mean(g^2) has been added, the row moves by
 // -(g + l2 * row) / (beta + sqrt(a) / learning_rate + l2). A bias has its unit, as in Adagrad.
 //
+// Pushes that are under way together all correct the same error, so a frequent row overshoots.
+// Under a log likelihood, squared gradients add up to the curvature. The divisor therefore also
+// gets the late rows' share of that, and those pushes together make at most one Newton step. See
+// journal/late-gradients.md.
+//
 // A step is often smaller than the last bit of a bfloat16, so such a value is rounded up or down at
 // random, with no bias. The draw depends only on the key, the push and the row's sum.
 class RowwiseAdagrad {
@@ -32,16 +37,18 @@ class RowwiseAdagrad {
 
   // Of every step, for a rate that has a schedule.
   void SetShare(float share) { share_ = share; }
+  void SetLateShare(float share);
   void Apply(std::span<const Update> updates, Encoding encoding, TaskClock clock) const;
 
  private:
   struct Rate {
     float inverse;
     float beta;
+    float damping = 0;
   };
 
   template <typename Pushed, typename Stored>
-  void ApplyAs(std::span<const Update> updates, uint64_t seed) const;
+  void ApplyAs(size_t width, size_t biases, std::span<const Update> updates, uint64_t seed) const;
 
   size_t width_;
   size_t biases_;

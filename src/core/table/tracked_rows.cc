@@ -1,5 +1,7 @@
 #include "core/table/tracked_rows.h"
 
+#include <numeric>
+
 #include "base/numbers.h"
 
 namespace nightjar {
@@ -74,26 +76,44 @@ bool TrackedRows::ContinueSnapshot(const RowArray& array, RowCollector& collecto
   }
   const size_t first = frozen_.first();
   const size_t count = frozen_.count();
-  block_.Resize(count * state_bytes_);
-  const RowBatch rows = wanted_ ? TakeChangedRows(array) : TakeAllRows(array, collector);
-  if (!rows.keys.empty()) AppendRowBlock({rows, array.content}, out);
+  if (!wanted_ && array.keys != nullptr) {
+    const RowBlock block{{array.matrix, {array.keys + first, count}}, array.content};
+    CopyNextBlock(array, ExtendRowBlock(block, count * state_bytes_, out));
+  } else {
+    block_.Resize(count * state_bytes_);
+    const RowBatch rows = wanted_ ? TakeChangedRows(array) : TakeAllRows(array, collector);
+    const auto append = array.pack != nullptr ? array.pack : AppendRowBlock;
+    if (!rows.keys.empty()) append({rows, array.content}, out);
+  }
   RetireOldStamps(first, count);
   return true;
 }
 
-RowBatch TrackedRows::TakeAllRows(const RowArray& array, RowCollector& collector) {
-  const size_t first = frozen_.first();
-  const size_t count = frozen_.count();
-  const auto copy = [&, from = array.first + first * array.stride, to = block_.data()](auto bytes) {
+void TrackedRows::CopyNextBlock(const RowArray& array, char* to) {
+  const char* const from = array.first + frozen_.first() * array.stride;
+  const auto copy = [&, count = frozen_.count()](auto bytes) {
     for (size_t i = 0; i < count; ++i) std::memcpy(to + i * bytes, from + i * array.stride, bytes);
   };
-  // A call for each of the narrowest rows would cost more than all else here.
-  state_bytes_ == 4   ? copy(std::integral_constant<size_t, 4>())
-  : state_bytes_ == 8 ? copy(std::integral_constant<size_t, 8>())
-                      : copy(state_bytes_);
-  frozen_.RewindBlock(block_.data());
-  if (array.keys != nullptr) return {array.matrix, {array.keys + first, count}, block_.view()};
-  return collector.Collect(array.matrix, block_.view(), state_bytes_, first);
+  if (array.stride == state_bytes_) {
+    std::memcpy(to, from, frozen_.count() * state_bytes_);
+  } else {
+    // A call for each of the narrowest rows would cost more than all else here.
+    state_bytes_ == 4   ? copy(std::integral_constant<size_t, 4>())
+    : state_bytes_ == 8 ? copy(std::integral_constant<size_t, 8>())
+                        : copy(state_bytes_);
+  }
+  frozen_.RewindBlock(to);
+}
+
+// For an array without keys.
+RowBatch TrackedRows::TakeAllRows(const RowArray& array, RowCollector& collector) {
+  const size_t first = frozen_.first();
+  CopyNextBlock(array, block_.data());
+  if (array.pack == nullptr)
+    return collector.Collect(array.matrix, block_.view(), state_bytes_, first);
+  block_keys_.resize(block_.size() / state_bytes_);
+  std::iota(block_keys_.begin(), block_keys_.end(), first);
+  return {array.matrix, block_keys_, block_.view()};
 }
 
 RowBatch TrackedRows::TakeChangedRows(const RowArray& array) {

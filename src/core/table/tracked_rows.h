@@ -16,6 +16,8 @@ struct RowArray {
   size_t stride = 0;
   // For each place. If null, a row's key is its place, and a snapshot leaves out rows of zeros.
   const Key* keys = nullptr;
+  // Stands in for AppendRowBlock, where rows without keys have a shorter form. It gets zeros too.
+  void (*pack)(const RowBlock&, Bytes&) = nullptr;
 };
 
 // A byte for each row, its stamp, says in which generation the row last changed. Stamps are reused,
@@ -34,7 +36,10 @@ class TrackedRows {
   // Call once rows have been dropped, which is allowed only before the first generation.
   void Shrink(size_t rows) { rows_ = rows; }
   size_t bytes() const { return stamped_ ? rows_ : 0; }
-  void Prefetch(size_t place) const { PrefetchFar(stamps_.data() + place); }
+  void Prefetch(size_t place) const {
+    PrefetchFar(stamps_.data() + place);
+    frozen_.Prefetch(place);
+  }
   // Call before every write to a row's state, except in Import and Restore.
   void BeforeChange(size_t place, const void* state) {
     if (frozen_.Awaits(place)) [[unlikely]] {
@@ -68,6 +73,7 @@ class TrackedRows {
   void AddRows(size_t rows);
   void Preserve(size_t place, const void* state);
   void RetireOldStamps(size_t first, size_t count);
+  void CopyNextBlock(const RowArray& array, char* to);
   RowBatch TakeAllRows(const RowArray& array, RowCollector& collector);
   RowBatch TakeChangedRows(const RowArray& array);
 

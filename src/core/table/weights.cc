@@ -15,8 +15,9 @@ namespace nightjar {
 namespace {
 
 constexpr uint32_t kSnapshotVersion = 1;
-constexpr size_t kChunkBytes = size_t{1} << 20;
-constexpr int kBlocksPerChunk = 16;  // Bounds the time of a call that finds few rows to write.
+constexpr size_t kChunkBytes = size_t{512}
+                               << 10;  // With its last block, it fits one message to a joiner.
+constexpr int kBlocksPerChunk = 16;    // Bounds the time of a call that finds few rows to write.
 constexpr uint64_t kLeastRowsToDefer = 1 << 20;  // Fewer stay in cache anyway.
 // In all matrices. A backup that takes over first spends about a tenth of a second on this many.
 constexpr uint64_t kMostUnindexedRows = 8 << 20;

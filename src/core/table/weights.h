@@ -81,7 +81,7 @@ class Weights {
   // Visits every row that differs from a fresh one, as if the window had just closed. The snapshot
   // calls may run meanwhile.
   // Given `only`, it leaves the other matrices out. An embedding table's rows come by ascending
-  // PositionOf, and its counts by ascending slot.
+  // PositionOf, and so do its counts.
   absl::Status Export(Plane plane, const RowVisitor& visit) const {
     return ExportRows(plane, std::nullopt, visit);
   }

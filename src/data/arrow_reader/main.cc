@@ -1,9 +1,11 @@
-// parquet-reader: does for the Nightjar process that started it the parts of reading Parquet that
-// take Apache Arrow, with one thread for each socket. It opens no file. See messages.h.
+// parquet-reader: does for the Nightjar process that started it the parts of reading and writing
+// Parquet that take Apache Arrow, with one thread for each socket. It opens no file. See
+// messages.h.
 #include <thread>
 
 #include "data/arrow_reader/footer.h"
 #include "data/arrow_reader/rare_pages.h"
+#include "data/arrow_reader/table_writer.h"
 #include "io/os/descriptor.h"
 
 namespace nightjar::arrow_reader {
@@ -18,6 +20,8 @@ void Serve(const Descriptor& socket) {
       if (question.topic() == Topic::kFooter) DescribeFooter(question, answer);
       if (question.topic() == Topic::kDecompress) Decompress(question, answer);
       if (question.topic() == Topic::kToPlain) ConvertToPlain(question, answer);
+      if (question.topic() == Topic::kEncodeGroup) EncodeGroup(question, answer);
+      if (question.topic() == Topic::kEncodeFooter) EncodeFooter(question, answer);
     } catch (const std::exception& error) {
       answer.Begin(Topic::kFailure);
       answer.PutArray(std::string_view(error.what()));

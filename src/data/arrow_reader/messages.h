@@ -25,12 +25,16 @@ namespace nightjar::arrow_reader {
 // An array is its length and then its elements. Text is an array of bytes.
 enum class Topic : uint64_t {
   // From Nightjar.
-  kFooter,      // Its bytes. Answered by arrays of each row group's rows, of FieldType, of
-                // StoredType and of each group's ColumnChunk for each field; then by the
-                // offset at which all that it describes ends, and by the names.
-  kDecompress,  // A Codec, the size of the result and the bytes. Answered by the bytes.
-  kToPlain,     // A StoredType, Parquet's number for an encoding, a count of values and their
-                // bytes. Answered by those values in the PLAIN encoding.
+  kFooter,        // Its bytes. Answered by arrays of each row group's rows, of FieldType, of
+                  // StoredType and of each group's ColumnChunk for each field; then by the
+                  // offset at which all that it describes ends, and by the names.
+  kDecompress,    // A Codec, the size of the result and the bytes. Answered by the bytes.
+  kToPlain,       // A StoredType, Parquet's number for an encoding, a count of values and their
+                  // bytes. Answered by those values in the PLAIN encoding.
+  kEncodeGroup,   // A TableShape, keys and the bytes of their values. Answered by an EncodedGroup
+                  // and its bytes.
+  kEncodeFooter,  // A TableShape, the file's EncodedGroups and a job's id. Answered by the bytes
+                  // that end the file.
   // From the reader.
   kAnswer,
   kFailure  // Text for the user.
@@ -83,6 +87,22 @@ struct ColumnChunk {
   uint64_t values = 0;            // With the nulls.
   Codec codec = Codec::kNone;
   bool always_compressed = false;  // Whatever the header of a page of version 2 says.
+};
+
+// An exported matrix is these bytes, its row groups and its footer.
+inline constexpr std::string_view kParquetFileStart = "PAR1";
+
+struct TableShape {
+  uint32_t width = 0;
+  bool integers = false;  // Of 64 bits. Otherwise the values are floats of 32.
+};
+
+// Each array is for the column of keys, and then that of values.
+struct EncodedGroup {
+  int64_t rows = 0;
+  std::array<int64_t, 2> bytes{};
+  std::array<int64_t, 2> plain_bytes{};
+  std::array<int32_t, 2> pages{};
 };
 
 class Message {

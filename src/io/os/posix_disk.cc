@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 // Files bypass the page cache, so offsets, sizes and buffers are multiples of this.
 constexpr size_t kBlockBytes = 4096;
 constexpr size_t kStagingBytes = 1 << 20;
-constexpr size_t kSmallAppendBytes = 256 << 10;
+constexpr size_t kSmallAppendBytes = 64 << 10;
 
 constexpr uint64_t FloorToBlock(uint64_t size) { return size & ~uint64_t{kBlockBytes - 1}; }
 constexpr uint64_t CeilToBlock(uint64_t size) { return FloorToBlock(size + kBlockBytes - 1); }
@@ -120,7 +120,9 @@ class PosixAppendFile final : public AppendFile {
   absl::Status WriteBlocks(std::span<const ByteView> pieces) {
     char* staging = Staging();
     size_t staged = tail_.view().copy(staging, tail_.size());
+    ++appends_;
     for (ByteView piece : pieces) {
+      appended_bytes_ += piece.size();
       while (!piece.empty()) {
         const size_t count = piece.copy(staging + staged, kStagingBytes - staged);
         piece.remove_prefix(count);
@@ -141,15 +143,19 @@ class PosixAppendFile final : public AppendFile {
   }
 
   // A sync that grows the file also writes the file system's metadata, which costs more than a
-  // small write. So a small append that must grow it makes room for the next ones too.
+  // small write. So a small append that must grow it makes room for the next ones too. That
+  // room is written twice, so it pays only if they are small too: see journal/disk.md.
   size_t PaddedSize(size_t staged) const {
     const bool grows = tail_offset_ + staged > file_bytes_;
-    const bool small = staged < kSmallAppendBytes && tail_offset_ <= file_bytes_;
+    const bool small =
+        appended_bytes_ < appends_ * kSmallAppendBytes && tail_offset_ <= file_bytes_;
     return CeilToBlock(grows && small ? std::clamp(tail_offset_, staged, kStagingBytes) : staged);
   }
 
   DirectFile file_;
   uint64_t file_bytes_ = 0;
+  uint64_t appends_ = 0;
+  uint64_t appended_bytes_ = 0;
   uint64_t tail_offset_;
   Bytes tail_;  // The part of the last block that is in use.
   absl::Status failure_;

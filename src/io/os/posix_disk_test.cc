@@ -52,6 +52,20 @@ TEST_F(PosixDiskTest, ReadsFollowAppendsAndCuts) {
   }
 }
 
+TEST_F(PosixDiskTest, WritesZerosAheadOnlyWhileAppendsAreMostlySmall) {
+  const auto file = disk_->OpenToAppend("log", 0).value();
+  size_t appended = 0;
+  const auto zeros_after = [&](size_t size) {
+    EXPECT_TRUE(Append(*file, std::string(size, 'x')).ok());
+    appended += size;
+    return std::filesystem::file_size(folder_ / "log") - appended;
+  };
+  size_t most = 0;
+  for (int i = 0; i < 8; ++i) most = std::max(most, zeros_after(4096));
+  EXPECT_GT(most, 0);
+  for (int i = 0; i < 8; ++i) EXPECT_EQ(zeros_after(i % 4 == 0 ? 1 << 20 : 4096), 0);
+}
+
 TEST_F(PosixDiskTest, ReaderOutlivesTheName) {
   ASSERT_TRUE(Append(*disk_->OpenToAppend("a", 0).value(), "text").ok());
   const auto reader = disk_->OpenToRead("a").value();

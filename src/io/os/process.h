@@ -12,6 +12,9 @@ void LogToStderr();
 // freed buffers in the heap so that frames do not fault their pages in again.
 void TuneProcess();
 
+// How far a worker stands back where servers, for which every worker waits, need its cores.
+constexpr int kCrowdedWorkerNiceness = 5;
+
 // Gives up once none has ended for that long: a user's worker may have left a daemon behind.
 // SIGCHLD must be blocked.
 void AwaitChildren(std::chrono::seconds patience);

@@ -30,9 +30,11 @@ void Pulled::Wait() {
   });
   if (unsent) worker.Flush();
   worker.Await([id](const Session& session) { return session.Answered(id); });
-  state_->read = worker.Use([id](Session& session) { return session.TakeRead(id); });
-  *state_->pace = {state_->read->parked_reads(), state_->read->parked_micros() * 1us,
-                   state_->read->job_rows(), state_->read->mean_steps()};
+  worker.Use([&](Session& session) {
+    const Read& read = state_->read.emplace(session.TakeRead(id));
+    *state_->pace = {read.parked_reads(), read.parked_micros() * 1us, read.job_rows(),
+                     read.mean_steps(), read.workers()};
+  });
 }
 
 void Pulled::Get(size_t index, std::span<float> values) {

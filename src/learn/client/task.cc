@@ -183,6 +183,7 @@ Task::Task(std::shared_ptr<Worker> worker) {
   const Worker& joined = *worker;
   state_ = std::make_unique<State>(
       State{std::move(worker), Describe(joined.job()), StepBuilder(joined.shape())});
+  state_->pace->workers = joined.job().workers();
 }
 
 Task::Task(Task&&) noexcept = default;
@@ -193,7 +194,9 @@ TaskId Task::id() const { return state_->worker->setup().task; }
 Attempt Task::attempt() const { return state_->worker->setup().attempt; }
 const JobInfo& Task::job() const { return state_->job; }
 void Task::KeepNumbers() { state_->input = WithRawNumbers(state_->worker->job().input()); }
-Pace Task::pace() const { return *state_->pace; }
+Pace Task::pace() const {
+  return state_->worker->Use([this](Session&) { return *state_->pace; });
+}
 
 StepNumber Task::step() const { return state_->worker->Use(std::mem_fn(&Session::next_step)); }
 Position Task::position() const { return state_->worker->Use(std::mem_fn(&Session::position)); }

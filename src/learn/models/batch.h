@@ -39,6 +39,7 @@ struct StepContext {
   TaskId task = 0;
   StepNumber number = 0;
   uint64_t job_rows = 0;  // That the pulled weights reflect.
+  uint32_t workers = 0;   // How many the job has now. 0: as many as it may have.
 };
 
 // Use: Add any number of times, Seal, fill the parts with pulled values, then Learn or Score, and

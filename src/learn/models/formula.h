@@ -1,9 +1,9 @@
 // How a trained model scores rows. It is apart from ModelKind so that the scoring library needs
 // none of the training code.
 //
-// Training works on a step's distinct keys. Scoring would gain nothing from finding them, since the
-// cache already holds the frequent weights. It asks for many rows' weights before it reads the
-// first instead, so that their cache misses overlap.
+// Training works on a step's distinct keys. A linear score would gain nothing from finding them,
+// since the cache already holds the frequent weights. It asks for many rows' weights before it
+// reads the first instead, so that their cache misses overlap.
 #pragma once
 
 #include <memory>
@@ -24,7 +24,13 @@ struct Effects {
 // For one thread at a time. Rows must have the model's columns.
 class Formula {
  public:
+  // A caller that can choose passes this many rows at a time.
+  static constexpr size_t kUsualRows = 128;
+
   virtual ~Formula() = default;
+  // Another formula of the same model, which shares the tables that this one has prepared. Null if
+  // there are none. Any thread may call it.
+  virtual std::unique_ptr<Formula> Share() const { return nullptr; }
   // Writes one score for each row.
   virtual void Score(const Rows& rows, std::span<float> scores) = 0;
   virtual absl::StatusOr<Effects> Explain(const Rows& rows, size_t row) = 0;

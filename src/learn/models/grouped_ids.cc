@@ -12,26 +12,51 @@ uint32_t FastLaneCount(const pb::JobSpec& job, int matrix, size_t rows) {
 }
 
 void GroupedIds::Clear() {
-  for (Group& group : groups_) group.features.clear();
+  for (Group& group : groups_) {
+    group.early.Clear();
+    group.early_ids.clear();
+    group.features.clear();
+  }
+}
+
+void GroupedIds::Add(size_t group, std::span<const Feature> features) {
+  constexpr size_t kMostEarly = 512;  // Then all groups' tables stay in cache together.
+  Group& to = groups_[group];
+  while (!features.empty() && to.early.hashes().size() < kMostEarly) {
+    const size_t count = std::min(features.size(), kMostEarly / 4);
+    to.early_ids.resize(to.early_ids.size() + count);
+    to.early.Add(features.first(count), std::span(to.early_ids).last(count).data());
+    features = features.subspan(count);
+  }
+  if (features.empty()) return;
+  if (to.features.empty()) to.features.assign(to.early.hashes().begin(), to.early.hashes().end());
+  to.features.insert(to.features.end(), features.begin(), features.end());
+}
+
+size_t GroupedIds::DistinctAmongFirst(size_t group, size_t count) const {
+  const std::span ids(groups_[group].early_ids);
+  return count == 0 || ids.size() < count ? count : size_t{1} + std::ranges::max(ids.first(count));
 }
 
 void GroupedIds::Seal(uint32_t often, uint32_t often_for_numbers,
                       absl::FunctionRef<uint32_t*(size_t group)> ids_of) {
   found_.clear();
   found_marks_.clear();
-  for (size_t number = 0; Group & group : groups_) {
-    uint32_t* const ids = ids_of(number++);
-    distinct_.Clear(std::min(group.distinct, group.features.size()));
-    distinct_.Add(group.features, ids);
-    group.distinct = distinct_.hashes().size();
-    found_marks_.resize(found_.size() + group.distinct);
-    uint32_t* const counts = found_marks_.data() + found_.size();
-    for (size_t i = 0; i < group.features.size(); ++i) ++counts[ids[i]];
+  for (Group& group : groups_) {
+    group.first_found = found_.size();
+    if (group.features.empty()) {
+      found_.insert(found_.end(), group.early.hashes().begin(), group.early.hashes().end());
+    } else {
+      numbering_.Number(group.features, group.distinct, found_);
+    }
+    group.distinct = found_.size() - group.first_found;
+    found_marks_.resize(found_.size());
+    uint32_t* const counts = found_marks_.data() + group.first_found;
+    for (const uint16_t id : group.early_ids) ++counts[id];
+    for (const Feature id : group.Later()) ++counts[id];
     for (size_t i = 0; group.of_numbers && i < group.distinct; ++i) {
       if (counts[i] >= often_for_numbers) counts[i] = std::max(counts[i], often);
     }
-    group.first_found = found_.size();
-    found_.insert(found_.end(), distinct_.hashes().begin(), distinct_.hashes().end());
   }
 
   repeated_ = static_cast<uint32_t>(found_.size() - std::ranges::count(found_marks_, 1U));
@@ -54,8 +79,9 @@ void GroupedIds::Seal(uint32_t often, uint32_t often_for_numbers,
   }
   const uint32_t* new_ids = found_marks_.data();
   for (size_t number = 0; const Group& group : groups_) {
-    uint32_t* const ids = ids_of(number++);
-    for (uint32_t& id : std::span(ids, group.features.size())) id = new_ids[id];
+    uint32_t* ids = ids_of(number++);
+    for (const uint16_t id : group.early_ids) *ids++ = new_ids[id];
+    for (const Feature id : group.Later()) *ids++ = new_ids[id];
     new_ids += group.distinct;
   }
 }

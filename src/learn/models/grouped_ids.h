@@ -5,6 +5,7 @@
 
 #include "job/job.pb.h"
 #include "learn/models/distinct.h"
+#include "learn/models/key_numbering.h"
 #include "learn/models/plain_vector.h"
 #include "nightjar/rows.h"
 #include "nightjar/types.h"
@@ -23,7 +24,12 @@ class GroupedIds {
   explicit GroupedIds(size_t groups) : groups_(groups) {}
 
   size_t size() const { return groups_.size(); }
+  // A group gets its features in one of these two ways. Add numbers them at once for as long as few
+  // are distinct, which spares most columns a trip through memory.
   std::vector<Feature>& features(size_t group) { return groups_[group].features; }  // To append to.
+  void Add(size_t group, std::span<const Feature> features);
+  // After Add: at most this many of the group's first `count` features are distinct.
+  size_t DistinctAmongFirst(size_t group, size_t count) const;
   void MarkAsNumbers(size_t group) { groups_[group].of_numbers = true; }
   void Clear();
   // Writes the id of each of a group's features to `ids_of(group)`. An id is frequent if it occurs
@@ -44,14 +50,21 @@ class GroupedIds {
 
  private:
   struct Group {
+    Distinct<Feature, uint16_t> early;
+    PlainVector<uint16_t> early_ids;
+    // The distinct ones of `early` if any more follow, and then those. Seal leaves numbers here.
     std::vector<Feature> features;
     bool of_numbers = false;
     size_t distinct = 0;  // These two are of the last Seal.
     size_t first_found = 0;
+
+    std::span<const Feature> Later() const {
+      return std::span(features).subspan(features.empty() ? 0 : early.hashes().size());
+    }
   };
 
   std::vector<Group> groups_;
-  Distinct<Feature, uint32_t> distinct_;
+  KeyNumbering<Feature> numbering_;
   PlainVector<Feature> found_;         // The groups' distinct features, end to end.
   std::vector<uint32_t> found_marks_;  // For each of those: its count, and then its id.
 

@@ -25,6 +25,7 @@ struct MatrixOptions {
   bool bfloat16 = false;
   uint32_t min_count = 0;
   std::optional<uint32_t> expire_after;
+  std::string from;  // The Parquet files that it starts from: an absolute path or a URL.
 
   // These override the job's values.
   std::optional<float> learning_rate;

@@ -1,5 +1,6 @@
 #include "learn/models/served_matrix.h"
 
+#include "base/vectorize.h"
 #include "core/table/arithmetic.h"
 #include "core/table/row_block.h"
 
@@ -8,6 +9,23 @@ namespace nightjar {
 namespace {
 
 constexpr size_t kAhead = 64;
+constexpr size_t kCopiedAtOnce = 256;
+
+// WidenValues for many rows of bfloat16. A row's last vector overlaps the one before it.
+NJ_VECTORIZED void WidenFoundRows(std::span<const float* const> rows, size_t width, float* out) {
+  constexpr size_t kLanes = 16;
+  for (const float* row : rows) {
+    const auto widen = [&](size_t first, size_t count) __attribute__((always_inline)) {
+      const uint16_t* const halves = reinterpret_cast<const uint16_t*>(row) + first;
+      float* const to = out + first;
+#pragma omp simd simdlen(kLanes)
+      for (size_t i = 0; i < count; ++i) to[i] = FromBfloat16(halves[i]);
+    };
+    for (size_t first = 0; first + kLanes < width; first += kLanes) widen(first, kLanes);
+    width < kLanes ? widen(0, width) : widen(width - kLanes, kLanes);
+    out += width;
+  }
+}
 
 }  // namespace
 
@@ -21,13 +39,9 @@ ServedMatrix::ServedMatrix(const pb::MatrixSpec& spec, ShardMap map, Layout layo
       noise_(std::move(noise)),
       zeros_(row_bytes_),
       array_(layout == Layout::kArray ? rows_ * row_bytes_ : 0),
-      index_(row_bytes_) {
-  while (layout == Layout::kSorted && sorted_.size() < map.shards())
-    sorted_.emplace_back(row_bytes_);
-}
+      index_(row_bytes_) {}
 
 void ServedMatrix::Add(const RowBatch& rows, ShardId shard) {
-  if (layout_ == Layout::kSorted) return sorted_[shard].Add(rows);
   std::vector<Key> keys(rows.keys.begin(), rows.keys.end());
   for (const ShardMap map = map_; Key & key : keys) key = map.GlobalKey(spec_, shard, key);
   if (layout_ == Layout::kThin) {
@@ -48,7 +62,6 @@ void ServedMatrix::Add(const RowBatch& rows, ShardId shard) {
 }
 
 void ServedMatrix::Seal() {
-  for (SortedRows& rows : sorted_) rows.Seal();
   if (layout_ != Layout::kThin) return;
   std::erase_if(waiting_, [](const Waiting& some) { return some.keys.empty(); });
   // The shards' blocks then fill each stretch of the array while it is in cache.
@@ -69,21 +82,28 @@ void ServedMatrix::Seal() {
 void ServedMatrix::Copy(std::span<const Key> keys, std::span<float> out,
                         std::span<uint8_t> present) const {
   const auto is_inside = [this](Key key) { return rows_ == 0 || key < rows_; };
-  std::array<const float*, kAhead> found{};
-  for (size_t first = 0; first < keys.size(); first += kAhead) {
-    const auto some = keys.subspan(first, std::min(kAhead, keys.size() - first));
+  std::array<const float*, kCopiedAtOnce> found{};
+  for (size_t first = 0; first < keys.size(); first += kCopiedAtOnce) {
+    const auto some = keys.subspan(first, std::min(kCopiedAtOnce, keys.size() - first));
     if (std::ranges::all_of(some, is_inside)) {
       Prefetch(some);
       Find(some, found.data());
     } else {
       std::ranges::transform(some, found.begin(), [this](Key key) { return Values(key).data(); });
     }
-    for (size_t i = 0; i < some.size(); ++i) {
-      const std::span<float> row = out.subspan((first + i) * width(), width());
-      WidenValues({reinterpret_cast<const char*>(found[i]), row_bytes_}, row);
-      const bool is_absent = found[i] == zeros_.data<float>();
-      if (!present.empty()) present[first + i] = is_absent ? 0 : 1;
-      if (noise_ && is_absent && is_inside(some[i])) noise_->Fill(some[i], row);
+    const std::span rows(found.data(), some.size());
+    const auto row_at = [&](size_t i) { return out.subspan((first + i) * width(), width()); };
+    const float* const zeros = zeros_.data<float>();
+    if (spec_.bfloat16()) {
+      WidenFoundRows(rows, width(), row_at(0).data());
+    } else {
+      for (size_t i = 0; i < rows.size(); ++i) std::memcpy(row_at(i).data(), rows[i], row_bytes_);
+    }
+    for (size_t i = 0; !present.empty() && i < rows.size(); ++i) {
+      present[first + i] = rows[i] != zeros ? 1 : 0;
+    }
+    for (size_t i = 0; noise_ && i < rows.size(); ++i) {
+      if (rows[i] == zeros && is_inside(some[i])) noise_->Fill(some[i], row_at(i));
     }
   }
 }
@@ -101,30 +121,12 @@ void ServedMatrix::Find(std::span<const Key> keys, const float** found) const {
     for (const Key key : keys) *found++ = array + key * floats;
   } else if (thin_) {
     for (const Key key : keys) *found++ = thin_->Find(key);
+  } else if (layout_ == Layout::kRanked) {
+    ranked_.Find(keys, zeros_.data<float>(), found);
   } else if (layout_ == Layout::kSorted) {
-    FindSorted(keys, found);
+    sorted_.Find(keys, zeros_.data<float>(), found);
   } else {
     FindIndexed(keys, found);
-  }
-}
-
-void ServedMatrix::FindSorted(std::span<const Key> keys, const float** found) const {
-  // NOLINTBEGIN(*-member-init)
-  std::array<const SortedRows*, kAhead> parts;
-  std::array<const uint32_t*, kAhead> starts;
-  std::array<SortedRows::Stretch, kAhead> stretches;
-  // NOLINTEND(*-member-init)
-  for (size_t count = 0; !keys.empty(); keys = keys.subspan(count)) {
-    count = std::min(keys.size(), kAhead);
-    for (size_t i = 0; i < count; ++i) {
-      parts[i] = &sorted_[ShardOfSlot(SlotOf(keys[i]), map_.shards())];
-      starts[i] = parts[i]->Locate(keys[i]);
-    }
-    for (size_t i = 0; i < count; ++i) stretches[i] = parts[i]->Narrow(starts[i]);
-    for (size_t i = 0; i < count; ++i) {
-      *found++ =
-          reinterpret_cast<const float*>(parts[i]->Find(keys[i], stretches[i], zeros_.data()));
-    }
   }
 }
 
@@ -146,9 +148,9 @@ void ServedMatrix::FindIndexed(std::span<const Key> keys, const float** found) c
 void ServedMatrix::ForEachRow(const std::function<void(Key, ByteView)>& visit) const {
   std::vector<Key> keys;
   for (size_t place = 0; place < index_.size(); ++place) keys.push_back(index_.KeyAt(place));
-  for (const SortedRows& rows : sorted_)
-    keys.insert(keys.end(), rows.keys().begin(), rows.keys().end());
+  sorted_.AppendKeys(keys);
   std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   const bool indexed = layout_ == Layout::kIndexed || layout_ == Layout::kSorted;
   for (size_t i = 0; i < (indexed ? keys.size() : rows_); ++i) {
     const Key key = indexed ? keys[i] : i;

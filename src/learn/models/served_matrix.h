@@ -11,7 +11,8 @@
 #include "core/table/weights.h"
 #include "core/table/zeroed_memory.h"
 #include "job/job.pb.h"
-#include "learn/models/sorted_rows.h"
+#include "learn/models/layered_rows.h"
+#include "learn/models/ranked_weights.h"
 #include "learn/models/thin_array.h"
 #include "registry/model_io/features.h"
 
@@ -23,8 +24,9 @@ class ServedMatrix {
   enum class Layout {
     kArray,    // Of all rows of a dense matrix. In the others, only stored rows take room.
     kThin,     // For a dense matrix of hashed weights.
+    kRanked,   // For the same, in a mapped file.
     kIndexed,  // For any matrix.
-    kSorted,   // For an embedding table. It takes hardly more room than its files.
+    kSorted,   // For an embedding table, whose rows stay as its files have them.
   };
 
   // Only kIndexed and kSorted can tell a stored row of zeros from an absent one, so `noise` needs
@@ -39,6 +41,9 @@ class ServedMatrix {
   // Several threads may add rows at once, if they add different shards.
   void Add(const RowBatch& rows, ShardId shard);
   void Seal();
+  // For kSorted and for kRanked, in place of Add.
+  void SetRows(LayeredRows rows) { sorted_ = std::move(rows); }
+  void SetRows(RankedMatrix rows) { ranked_ = std::move(rows); }
 
   // Writes the rows end to end, as a pull at the end of training read them. This is the only call
   // that gives an absent row its noise. A key beyond a dense matrix gets zeros.
@@ -57,6 +62,8 @@ class ServedMatrix {
       for (const Key key : keys) PrefetchFar(array_.data() + key * row_bytes_);
     } else if (thin_) {
       for (const Key key : keys) thin_->Prefetch(key);
+    } else if (layout_ == Layout::kRanked) {
+      for (const Key key : keys) ranked_.Prefetch(key);
     } else if (layout_ == Layout::kIndexed) {
       for (const Key key : keys) index_.Prefetch(key);
     }
@@ -75,12 +82,16 @@ class ServedMatrix {
       });
     } else if (thin_) {
       each([&](Key key) { thin_->Prefetch(key); });
+    } else if (layout_ == Layout::kRanked) {
+      each([&](Key key) { ranked_.Prefetch(key); });
     } else if (layout_ == Layout::kSorted) {
       each([](Key) {});  // Find has three steps of its own.
     } else {
       each([&](Key key) { index_.Prefetch(key); });
     }
   }
+  // Whether Find asks for further memory, so that it should come well before the rows are read.
+  bool finds_ahead() const { return layout_ == Layout::kRanked; }
   // In place of Find: copies each row's first value.
   void GetWeights(std::span<const Key> keys, float* weights) const {
     if (layout_ == Layout::kArray) {
@@ -103,7 +114,6 @@ class ServedMatrix {
   };
 
   void FindIndexed(std::span<const Key> keys, const float** found) const;
-  void FindSorted(std::span<const Key> keys, const float** found) const;
 
   pb::MatrixSpec spec_;
   ShardMap map_;
@@ -116,7 +126,8 @@ class ServedMatrix {
   ZeroedMemory array_;
   std::optional<ThinArray> thin_;
   KeyIndex index_;
-  std::vector<SortedRows> sorted_;  // By shard.
+  LayeredRows sorted_;
+  RankedMatrix ranked_;
   std::vector<Waiting> waiting_;
   std::unique_ptr<std::mutex> adding_ = std::make_unique<std::mutex>();
 };

@@ -121,6 +121,7 @@ absl::StatusOr<Rows> ReadParentSample(const pb::JobSpec& job) {
 
 absl::Status WriteExtracts(const pb::JobSpec& job, const BatchMaker& make_batch, TaskId task,
                            const std::stop_token& stop) {
+  if (task >= Extractors(job)) return absl::OkStatus();
   const auto has_share = [&](const pb::Baseline& earlier) {
     return earlier.extracts() && std::cmp_less(task, earlier.model().parts_size());
   };

@@ -92,9 +92,12 @@ absl::Status EarlierWeights::LoadPart(size_t shard, const std::stop_token& stop)
     Take(shard, rows);
     return stop.stop_requested() ? absl::CancelledError("the task has ended") : absl::OkStatus();
   };
-  const PartFile file = source_.is_init() ? FileOfParent(job_, part, PartKind::kWeights)
-                                          : FileOf(job_.out(), part, PartKind::kWeights);
-  return ReadWeightsFile(file, model_, part.shard(), take);
+  const PartLocator files = source_.is_init() ? FilesOfParent(job_) : InModelFolder(job_.out());
+  if (!IsDelta(part)) return ReadWeightsOfPart(files, source_.model(), part.shard(), take);
+  NJ_ASSIGN_OR_RETURN(const Manifest with_bases, source_.is_init()
+                                                     ? ReadParentManifest(job_)
+                                                     : ReadVersionOfJob(job_.out(), model_.id()));
+  return ReadWeightsOfPart(files, with_bases.index, part.shard(), take);
 }
 
 // Named like a part, so that publishing clears away any that a killed task leaves.

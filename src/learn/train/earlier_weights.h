@@ -3,13 +3,21 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <optional>
 #include <stop_token>
 
+#include "core/protocol/worker_range.h"
 #include "core/table/weights.h"
 #include "learn/models/batch.h"
 
 namespace nightjar {
+
+// The tasks below this number share the extracts. An elastic job may be planned for three times
+// the tasks that it ever gets, and a missing extract costs the scorer a whole part.
+inline uint32_t Extractors(const pb::JobSpec& job) {
+  return std::max(LeastWorkers(job), job.workers() / 3);
+}
 
 // Use: NoteKeys, and then WriteExtracts, or Load and Score.
 class EarlierWeights {
@@ -37,7 +45,7 @@ class EarlierWeights {
     std::vector<float> values;
   };
 
-  bool Holds(size_t shard) const { return !extractor_ || shard % job_.workers() == *extractor_; }
+  bool Holds(size_t shard) const { return !extractor_ || shard % Extractors(job_) == *extractor_; }
   // `rows` hold floats or bfloat16.
   void Take(size_t shard, const RowBatch& rows);
   absl::Status LoadPart(size_t shard, const std::stop_token& stop);

@@ -24,6 +24,7 @@ void Pacer::Speed::Add(uint64_t more_rows, Duration time) {
 void Pacer::Observe(const Step& step, const Pace& pace) {
   const uint64_t before = job_rows_.value_or(pace.job_rows);
   const bool first = !job_rows_;
+  if (pace.workers > 0) workers_ = pace.workers;
   job_rows_ = std::max(before, pace.job_rows);
   // The counts are from replies, so their time is that between replies. While steps grow, a step's
   // period is longer, and a slow task would take the others for as slow as itself.
@@ -66,11 +67,12 @@ uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {
   return static_cast<uint32_t>(std::min<StepNumber>(behind, staleness));
 }
 
-uint32_t StepsOfSpan(const pb::JobSpec& job, uint64_t job_rows) {
+uint32_t StepsOfSpan(const pb::JobSpec& job, const Pace& pace) {
+  const uint64_t job_rows = pace.job_rows;
   constexpr uint64_t kSpansToEitherEnd = 3;
   const uint64_t all_rows = job.matrices(0).schedule().job_rows();  // An estimate.
   const uint64_t left = std::max(all_rows, job_rows) - std::min(all_rows, job_rows);
-  const uint64_t steps = std::min(job_rows, left) / job.workers() / job.step_rows();
+  const uint64_t steps = std::min(job_rows, left) / pace.workers / job.step_rows();
   return std::clamp<uint64_t>(steps / kSpansToEitherEnd, 1, job.span_steps());
 }
 

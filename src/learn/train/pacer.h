@@ -67,8 +67,8 @@ class Pacer {
 // with rows cannot close such a gap, since they queue at the servers like everyone's.
 uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness);
 
-// How many fast steps a span should have once the job has trained `job_rows`. Spans are short at
+// How many fast steps a span should have at this point of the job. Spans are short at
 // the start, while every weight changes quickly, and at the end, so that the tasks finish together.
-uint32_t StepsOfSpan(const pb::JobSpec& job, uint64_t job_rows);
+uint32_t StepsOfSpan(const pb::JobSpec& job, const Pace& pace);
 
 }  // namespace nightjar

@@ -39,7 +39,8 @@ void Trader::TradeStep(Lot& lot) {
   const Spending computing(Activity::kComputing);
   AwaitTurn();
   lot.received = Pull(*lot.batch, lot.fast);
-  lot.summary.loss = lot.batch->Learn({task_.id(), task_.step(), task_.pace().job_rows});
+  lot.summary.loss =
+      lot.batch->Learn({task_.id(), task_.step(), task_.pace().job_rows, task_.pace().workers});
   Push(*lot.batch, lot.fast, lot.summary.loss);
   lot.pushed = Time::clock::now();
   task_.CountLabels(lot.labels);
@@ -49,10 +50,12 @@ void Trader::TradeStep(Lot& lot) {
 
 // The slow lane's pull and push take long, so no turn is held during them.
 void Trader::TradeSpan(Lot& lot) {
+  const bool was_pulled = lot.slow_pulled.valid();
+  if (was_pulled) lot.slow_pulled.get();
   const Spending computing(Activity::kComputing);
+  if (!was_pulled) Pull(*lot.batch, lot.slow);
   const uint32_t rows = lot.summary.rows;
   const auto resumed = static_cast<uint32_t>(std::exchange(resumed_rows_, 0));
-  Pull(*lot.batch, lot.slow);
   for (uint32_t done = resumed, count = 0;; done += count) {
     RedoEmptySteps();
     const std::optional<Redo> redo = task_.redo(task_.step());
@@ -76,7 +79,8 @@ void Trader::TradeSpan(Lot& lot) {
 void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows) {
   const Time began = Time::clock::now();
   AwaitTurn();
-  const Time received = Pull(*lot.batch, lot.fast);
+  const Time received = next_pull_ ? lot.fast.Receive(*std::exchange(next_pull_, std::nullopt))
+                                   : Pull(*lot.batch, lot.fast);
   const double loss = lot.batch->LearnRows(first_row, rows);
   Push(*lot.batch, lot.fast, loss);
   const Time pushed = Time::clock::now();
@@ -90,6 +94,9 @@ void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows) {
   task_.CountLabels(sums);
   const Cursor span = lot.summary.cursor;
   task_.MarkFastStep(span.end);
+  if (job_.standing_turns() && first_row + rows < lot.summary.rows && !MustSkip()) {
+    next_pull_ = StartPull(*lot.batch, lot.fast, /*ahead=*/1);
+  }
   Commit({.cursor = {span.begin, span.begin}, .rows = rows, .loss = loss});
 
   const Time done = Time::clock::now();
@@ -117,14 +124,14 @@ void Trader::RedoEmptySteps() {
 }
 
 void Trader::AwaitTurn() {
-  if (job_.rows_in_flight() == 0 || task_.redo(task_.step())) return;
+  if (!AsksForTurns(job_) || task_.redo(task_.step())) return;
   const Spending waiting(Activity::kAwaitingTurn);
   task_.AwaitTurn();
 }
 
-// Returns when the reply came.
-Time Trader::Pull(const Batch& batch, const Exchange& exchange) {
+Pulled Trader::StartPull(const Batch& batch, const Exchange& exchange, uint32_t ahead) {
   PullOptions options;
+  options.ahead = ahead;
   std::vector<KeySet> keys = exchange.keys;
   for (size_t i = 0; i < keys.size(); ++i) {
     const KeyedValues& part = exchange.parts[i];
@@ -132,12 +139,26 @@ Time Trader::Pull(const Batch& batch, const Exchange& exchange) {
     const size_t count = batch.TokenPull().value_or(part.keys.size());
     if (count < part.keys.size()) keys[i] = task_.Route(part.matrix, part.keys.first(count));
   }
-  Pulled pulled = task_.Pull(keys, options);
+  return task_.Pull(keys, options);
+}
+
+Time Trader::Pull(const Batch& batch, const Exchange& exchange) {
+  Pulled pulled = StartPull(batch, exchange, /*ahead=*/0);
   return batch.TokenPull() ? AwaitReply(pulled) : exchange.Receive(std::move(pulled));
 }
 
+// Task::Push refuses gradients that are not finite, so only a refusal is worth a second scan.
 void Trader::Push(Batch& batch, const Exchange& exchange, double loss) {
-  FailIfOverflowed(exchange, loss);
+  if (!std::isfinite(loss)) FailIfOverflowed(exchange, loss);
+  try {
+    PushParts(batch, exchange);
+  } catch (const Error&) {
+    FailIfOverflowed(exchange, loss);
+    throw;
+  }
+}
+
+void Trader::PushParts(Batch& batch, const Exchange& exchange) {
   for (size_t i = 0; i < exchange.parts.size(); ++i) {
     const KeyedValues& part = exchange.parts[i];
     if (const std::optional<KeyedValues> fewer = batch.NarrowedPush(part.matrix)) {
@@ -186,9 +207,12 @@ uint32_t Trader::Behind() const {
 }
 
 // If every task skipped sooner, all clocks would speed up, and the bound would cover less time. A
-// slow one must, or the others would reach the bound during its next step.
+// slow one must, or the others would reach the bound during its next step. With standing turns
+// nothing else keeps tasks level, so each follows the quickest, which then never waits at the
+// bound.
 bool Trader::MustSkip() const {
-  return (pacer_.slow() || Behind() == task_.job().staleness) && !task_.redo(task_.step() + 1);
+  const uint32_t too_many = task_.job().staleness / (job_.standing_turns() ? 3 : 1);
+  return (pacer_.slow() || Behind() >= too_many) && !task_.redo(task_.step() + 1);
 }
 
 void Trader::TickAll() {
@@ -198,6 +222,7 @@ void Trader::TickAll() {
 // Skipped steps tick what an empty batch does, which is how a later attempt would redo them.
 void Trader::Skip(uint32_t steps) {
   for (; steps > 0; --steps) {
+    next_pull_.reset();  // Its clock is this step's.
     TickAll();
     task_.Commit({.cursor = {task_.position(), task_.position()}});
   }

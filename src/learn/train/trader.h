@@ -1,6 +1,8 @@
 // Trades a task's batches with the servers: pulls their weights, and pushes what they learn.
 #pragma once
 
+#include <future>
+
 #include "base/bytes.h"
 #include "learn/models/batch.h"
 #include "learn/models/targets.h"
@@ -26,6 +28,7 @@ struct Lot {
   Bytes sample;
   Exchange fast;  // Everything, unless the lot is a span.
   Exchange slow;
+  std::future<void> slow_pulled;  // Valid if the slow lane is pulled during the span before.
   Time received;
   Time pushed;
 };
@@ -40,13 +43,16 @@ class Trader {
   void TradeStep(Lot& lot);
   // See core/protocol/span.h. It also shows each fast step to the pacer.
   void TradeSpan(Lot& lot);
+  // Returns when the reply came. Another thread may call it while a lot is traded.
+  Time Pull(const Batch& batch, const Exchange& exchange);
   // In a job with spans, the feed leaves these to the trader.
   void RedoEmptySteps();
 
  private:
   void AwaitTurn();
-  Time Pull(const Batch& batch, const Exchange& exchange);
+  Pulled StartPull(const Batch& batch, const Exchange& exchange, uint32_t ahead);
   void Push(Batch& batch, const Exchange& exchange, double loss);
+  void PushParts(Batch& batch, const Exchange& exchange);
   void FailIfOverflowed(const Exchange& exchange, double loss) const;
   void KeepSample(const Lot& lot);
   void Commit(const StepSummary& summary);
@@ -63,6 +69,7 @@ class Trader {
   Pacer& pacer_;
   uint64_t resumed_rows_ = task_.resumed_span_rows();  // Until the first span takes them.
   Time last_fast_step_ = Time::clock::now();
+  std::optional<Pulled> next_pull_;  // With standing turns, it travels with the step before.
   Rows step_targets_;
   bool has_lagged_ = false;  // Only the first time is logged.
 };

@@ -1,6 +1,7 @@
 #include "learn/train/trainer.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <future>
 #include <thread>
@@ -9,6 +10,7 @@
 #include "data/input/read/level_sample.h"
 #include "io/blob/blob.h"
 #include "io/net/lanes.h"
+#include "io/os/process.h"
 #include "job/series.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/client/label_sums.h"
@@ -25,6 +27,13 @@ pb::JobSpec SpecOf(Task& task) {
   pb::JobSpec job;
   if (!job.ParseFromString(task.job().spec)) task.Fail("the job's settings are unreadable");
   return job;
+}
+
+std::future<void> RunInLane(Lanes& lanes, uint32_t lane, std::function<void()> work) {
+  auto task = std::make_shared<std::packaged_task<void()>>(std::move(work));
+  std::future<void> done = task->get_future();
+  lanes.Run(lane, [task] { (*task)(); });
+  return done;
 }
 
 class Trainer {
@@ -49,16 +58,30 @@ class Trainer {
       trader_.Rejoin(now_);
     }
     Feed feed(task_);
-    Lanes trading;
-    bool more = Fill(feed, now_, LotRows(), pacer_.deadline());
+    constexpr uint32_t kTrading = 0;
+    constexpr uint32_t kPullingAhead = 1;
+    Lanes lanes;
+    const auto fill = [&](Lot& lot, size_t rows, Duration deadline) {
+      if (!Fill(feed, lot, rows, deadline)) return false;
+      // Pulling ahead makes rare ids a span older, which only a job with rows to spare can afford.
+      if (!has_spans_ || !job_.standing_turns()) return true;
+      // The lots swap places meanwhile, so the pull has its own copy of the exchange.
+      lot.slow_pulled =
+          RunInLane(lanes, kPullingAhead, [this, batch = lot.batch.get(), slow = lot.slow] {
+            const Spending computing(Activity::kComputing);
+            trader_.Pull(*batch, slow);
+          });
+      return true;
+    };
+    bool more = fill(now_, LotRows(), pacer_.deadline());
     for (Time last = Time::clock::now(); more; std::swap(now_, next_)) {
+      sampler_.SetTasks(task_.pace().workers);
       const size_t rows = LotRows();
       const Duration deadline = pacer_.deadline();
-      auto trade = std::make_shared<std::packaged_task<void()>>(
-          [this] { has_spans_ ? trader_.TradeSpan(now_) : trader_.TradeStep(now_); });
-      std::future<void> traded = trade->get_future();
-      trading.Run(0, [trade] { (*trade)(); });
-      more = Fill(feed, next_, rows, deadline);
+      std::future<void> traded = RunInLane(lanes, kTrading, [this] {
+        has_spans_ ? trader_.TradeSpan(now_) : trader_.TradeStep(now_);
+      });
+      more = fill(next_, rows, deadline);
       const Time filled = Time::clock::now();
       traded.get();
       if (has_spans_) continue;
@@ -148,7 +171,7 @@ class Trainer {
   }
 
   size_t LotRows() const {
-    return pacer_.quota() * (has_spans_ ? StepsOfSpan(job_, task_.pace().job_rows) : 1);
+    return pacer_.quota() * (has_spans_ ? StepsOfSpan(job_, task_.pace()) : 1);
   }
 
   bool Fill(Feed& feed, Lot& lot, size_t most_rows, Duration deadline) {
@@ -197,6 +220,11 @@ class Trainer {
 }  // namespace
 
 void RunTrainer(Task& task, const BatchMaker& make_batch) {
+  // Such a job computes on all cores of a machine at once. Only this thread and those that it
+  // starts stand back, and not the one that serves the task's connections.
+  if (SpecOf(task).standing_turns()) {
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kCrowdedWorkerNiceness);
+  }
   Trainer trainer(task, make_batch);
   const std::jthread extracting = trainer.StartExtracting();
   if (!task.retired()) trainer.Train();

@@ -21,6 +21,7 @@
 #include "registry/gate/slices.h"
 #include "registry/gate/watched_rows.h"
 #include "registry/model_io/input_history.h"
+#include "registry/model_io/version_rows.h"
 
 namespace nightjar {
 namespace {
@@ -154,6 +155,7 @@ absl::Status PlanComparison(const KnownModels& models, const Manifest& previous,
     *piece.mutable_held_out_dialect() = input.spec.dialect();
   }
   *baseline.mutable_model() = previous.index;
+  baseline.mutable_model()->clear_bases();  // They could outgrow the job's record in the store.
   pb::JobSpec& earlier = *baseline.mutable_model()->mutable_job();
   *earlier.mutable_input()->mutable_field_names() = input.spec.field_names();  // Of these files.
   // A column that is spelt otherwise tonight is unseen to it, and must not end the comparison.
@@ -164,8 +166,7 @@ absl::Status PlanComparison(const KnownModels& models, const Manifest& previous,
   NJ_ASSIGN_OR_RETURN(const bool can_score, CanScore(models, earlier, job, baseline.rows()));
   if (!can_score) return absl::OkStatus();
   // An extract costs its writer a pass over the rows, which a small model is not worth.
-  uint64_t model_bytes = 0;
-  for (const pb::ModelPart& part : previous.index.parts()) model_bytes += part.bytes();
+  const uint64_t model_bytes = WholeBytes(previous.index, PartKind::kWeights);
   const uint64_t row_bytes = input.text_bytes() / input.estimated_rows;
   baseline.set_extracts(model_bytes > row_bytes * std::min(rows, input.estimated_rows));
   *job.mutable_baseline() = std::move(baseline);

@@ -6,7 +6,6 @@
 
 #include "io/blob/parallel.h"
 #include "registry/model_io/parent.h"
-#include "registry/model_io/part_file.h"
 #include "registry/model_io/probe.h"
 
 namespace nightjar {
@@ -24,11 +23,29 @@ bool MayRemove(const std::string& name, const IsDead& is_dead) {
 
 std::vector<PartFile> FilesOf(const std::string& folder, const Manifest& version) {
   std::vector<PartFile> files;
-  for (const pb::ModelPart& part : version.index.parts()) {
-    files.push_back(FileOf(folder, part, PartKind::kWeights));
-    files.push_back(FileOf(folder, part, PartKind::kState));
+  for (const LayeredPart& at : PartsOfAllLayers(version.index)) {
+    for (const PartKind kind : kPartKinds) files.push_back(FileOf(folder, at.part, kind));
   }
   return files;
+}
+
+// Whether the file is a part that a later version may build on. Such a part outlives its own
+// version.
+bool MayBeInABase(const ModelFolder& folder, const FolderFile& file) {
+  const uint64_t latest = folder.history().generation;
+  if (file.kind != FolderFile::kPart || file.generation > latest) return false;
+  const Manifest* own = folder.FindJob(file.job);
+  // A kept version that cannot be read may build on any that came before it.
+  for (const auto* kept : {&folder.history().earlier, &folder.history().set_aside}) {
+    for (const uint32_t number : *kept) {
+      if (folder.Find(number) == nullptr && (own == nullptr || own->number < number)) return true;
+    }
+  }
+  return std::ranges::any_of(folder.versions(), [&](const auto& entry) {
+    const Manifest& version = entry.second;
+    return (folder.StateOf(version) || version.job().generation() > latest) &&
+           std::ranges::count(version.index.bases(), file.job, &pb::BaseVersion::job) > 0;
+  });
 }
 
 void WarnOfLeftovers(const absl::Status& status) {
@@ -76,7 +93,14 @@ void RemoveFiles(const ModelFolder& folder, const IsDead& is_dead) {
   for (const auto& [number, version] : folder.versions()) {
     std::ranges::move(FilesOf(folder.url(), version), std::back_inserter(known));
   }
-  RemoveFrom(JoinUrl(folder.url(), kPartsFolder), known, is_dead);
+  // Versions share their bases.
+  std::ranges::sort(known, {}, &PartFile::url);
+  const auto is_same = [](const PartFile& a, const PartFile& b) { return a.url == b.url; };
+  known.erase(std::unique(known.begin(), known.end(), is_same), known.end());
+  RemoveFrom(JoinUrl(folder.url(), kPartsFolder), known,
+             [&](const FolderFile& file, const std::string& name) {
+               return is_dead(file, name) && !MayBeInABase(folder, file);
+             });
   RemoveFrom(JoinUrl(folder.url(), kVersionsFolder), {}, is_dead);
 }
 

@@ -12,10 +12,11 @@
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/model_folder.h"
-#include "registry/model_io/part_file.h"
 #include "registry/model_io/probe.h"
 #include "registry/model_io/storage_patience.h"
+#include "registry/model_io/version_rows.h"
 #include "registry/model_io/warm_start.h"
+#include "registry/model_io/write_parts.h"
 
 namespace nightjar {
 namespace {
@@ -52,9 +53,8 @@ absl::Status PrepareModelFolders(pb::JobSpec& job) {
     job.set_init_job(*parent);
     NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(job.init()));
     job.set_init_version(manifest.number);
-    for (const pb::ModelPart& part : manifest.index.parts()) {
-      parent_bytes += std::max(part.bytes(), part.state_bytes());
-    }
+    parent_bytes = std::max(WholeBytes(manifest.index, PartKind::kWeights),
+                            WholeBytes(manifest.index, PartKind::kState));
   }
   const absl::Status readable = ReadManifest(job.out()).status();
   if (!absl::IsNotFound(readable)) NJ_RETURN_IF_ERROR(readable);
@@ -103,8 +103,12 @@ absl::StatusOr<pb::ModelPart> ExportPart(const pb::JobSpec& job, ShardId shard, 
                                   JobPrefix(job), number, server, attempt, unique));
     number += ShardMap(job).shards();
   }
-  NJ_RETURN_IF_ERROR(OutwaitStorage(absl::StrFormat("exporting shard %d", shard),
-                                    [&] { return WriteParts(job, weights, parts, bias_shift); }));
+  const ShardRows rows{job, weights, parts.size(), bias_shift};
+  absl::StatusOr<std::vector<DeltaPlan>> plans;
+  NJ_RETURN_IF_ERROR(OutwaitStorage(absl::StrFormat("exporting shard %d", shard), [&] {
+    if (!plans.ok()) plans = PlanDeltas(rows, parts);
+    return plans.ok() ? WriteParts(rows, *plans, parts) : plans.status();
+  }));
   pb::ModelPart first = parts.front();
   first.mutable_others()->Add(parts.begin() + 1, parts.end());
   return first;

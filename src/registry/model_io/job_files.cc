@@ -15,14 +15,13 @@ std::string InVersions(const std::string& folder, const std::string& name) {
   return JoinUrl(JoinUrl(folder, kVersionsFolder), name);
 }
 
-// The name that a draft was to get, or any other name as it is.
+}  // namespace
+
 std::string WithoutDraftMarks(const std::string& name) {
   static const std::regex kDraft(R"(\.(.+)\.draft-\d+(-\d+)?)");
   std::smatch match;
   return std::regex_match(name, match, kDraft) ? match.str(1) : name;
 }
-
-}  // namespace
 
 std::string JobPrefix(const pb::JobSpec& job) {
   return absl::StrCat(job.generation(), "-", job.id(), "-");
@@ -36,6 +35,11 @@ std::string InputHistoryUrl(const std::string& folder, const pb::JobSpec& job) {
 
 std::string InitialValuesUrl(const pb::JobSpec& job) {
   return InVersions(job.out(), JobPrefix(job) + "initial.values");
+}
+
+std::string InitialVectorsUrl(const pb::JobSpec& job, uint32_t shard) {
+  return JoinUrl(JoinUrl(job.out(), kPartsFolder),
+                 absl::StrCat(JobPrefix(job), "shard", shard, "-initial.vectors"));
 }
 
 std::string VerdictUrl(const pb::JobSpec& job) {
@@ -57,7 +61,8 @@ std::optional<FolderFile> ParseFolderFile(const std::string& name) {
       R"((\d+)-(\w+)-(?:(shard\d+-server\d+-attempt\d+(?:-[0-9a-f]{16})?\.(?:weights|state)))"
       R"(|(trained\.inputs)|(repeated\.inputs)|from-(\w+)\.hold|run(\d{1,9})\.withdrawn)"
       R"(|initial\.values|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
-      R"(|from\d+\.pieces?|probe|previous|sampled|parent\.(?:weights|state|json))))");
+      R"(|from\d+\.pieces?|initial\.vectors|probe|previous|sampled)"
+      R"(|parent\d*\.(?:weights|state|json))))");
   constexpr int kFirstKind = 3;
   const std::string whole = WithoutDraftMarks(name);
   std::smatch match;

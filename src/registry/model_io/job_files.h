@@ -18,6 +18,9 @@ std::string InputHistoryUrl(const std::string& folder, const pb::JobSpec& job);
 // See initial_values.h.
 std::string InitialValuesUrl(const pb::JobSpec& job);
 
+// See initial_vectors.h.
+std::string InitialVectorsUrl(const pb::JobSpec& job, uint32_t shard);
+
 // Where its master says that its rows were repeats.
 std::string VerdictUrl(const pb::JobSpec& job);
 
@@ -39,6 +42,9 @@ struct FolderFile {
     return generation == spec.generation() && job == spec.id();
   }
 };
+
+// The name that a draft was to get, or any other name as it is.
+std::string WithoutDraftMarks(const std::string& name);
 
 // Takes a name without its folder. Nothing unless the whole of it is one that some release writes.
 std::optional<FolderFile> ParseFolderFile(const std::string& name);

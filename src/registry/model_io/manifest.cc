@@ -18,6 +18,7 @@
 #include "registry/model_io/report_checksum.h"
 #include "registry/model_io/table_size.h"
 #include "registry/model_io/upgrade/convert_report.h"
+#include "registry/model_io/version_rows.h"
 
 namespace nightjar {
 namespace {
@@ -56,6 +57,14 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
   return is_misread ? 4 : 3;
 }
 
+void TrimPart(Json& part) {
+  part.erase("others");
+  part.erase("read_back");
+  if (!part["delta_matrices"].empty()) return;
+  for (const char* field : {"delta_matrices", "spared_bytes", "spared_state_bytes"})
+    part.erase(field);
+}
+
 // Leaves out how the job was run, and its URLs, which may hold secrets.
 Json IndexToJson(const pb::ModelIndex& index) {
   google::protobuf::util::JsonPrintOptions options;
@@ -75,10 +84,14 @@ Json IndexToJson(const pb::ModelIndex& index) {
   }
   if (index.job().cross_layers() > 0) kept["cross_layers"] = job["cross_layers"];
   job = kept;
-  for (Json& part : json["parts"]) {
-    part.erase("others");
-    part.erase("read_back");
+  for (Json& part : json["parts"]) TrimPart(part);
+  for (Json& base : json["bases"]) {
+    for (Json& part : base["parts"]) {
+      TrimPart(part);
+      part.erase("used_by_matrix");
+    }
   }
+  if (index.bases().empty()) json.erase("bases");
   return json;
 }
 
@@ -91,6 +104,26 @@ bool FitsFile(const pb::FileLayout& layout, uint64_t bytes) {
   return layout.head_bytes() <= bytes && layout.directory_bytes() <= bytes - layout.head_bytes();
 }
 
+using PartList = google::protobuf::RepeatedPtrField<pb::ModelPart>;
+
+// `older` is how many parts the next base has, or 0 if there is none.
+bool IsSoundLayer(const pb::JobSpec& job, const PartList& parts, int older) {
+  const auto may_be_delta = [&](uint32_t id) {
+    return older > 0 && std::cmp_less(id, job.matrices_size()) &&
+           (older == parts.size() || IsEmbedding(job.matrices(static_cast<int>(id))));
+  };
+  for (ShardId shard = 0; const pb::ModelPart& part : parts) {
+    if (part.shard() != shard++ || !IsPlainPartName(part.name()) || part.has_read_back() ||
+        !FitsFile(part.layout(), part.bytes()) ||
+        !FitsFile(part.state_layout(), part.state_bytes()) ||
+        !std::ranges::is_sorted(part.delta_matrices()) ||
+        !std::ranges::all_of(part.delta_matrices(), may_be_delta)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 absl::Status CheckIndex(const pb::ModelIndex& index) {
   const pb::JobSpec& job = index.job();
   NJ_RETURN_IF_ERROR(CheckMatrices(ShapeOf(job)));
@@ -99,13 +132,19 @@ absl::Status CheckIndex(const pb::ModelIndex& index) {
     return absl::DataLossError("it does not list one part for each shard");
   }
   const bool has_embeddings = std::ranges::any_of(job.matrices(), IsEmbedding);
-  for (ShardId shard = 0; const pb::ModelPart& part : index.parts()) {
-    if (part.shard() != shard++ || !IsPlainPartName(part.name()) || part.has_read_back() ||
-        part.has_layout() != has_embeddings || part.has_state_layout() != has_embeddings ||
-        !FitsFile(part.layout(), part.bytes()) ||
-        !FitsFile(part.state_layout(), part.state_bytes())) {
-      return absl::DataLossError("it lists a part wrongly");
+  const auto has_right_layout = [&](const pb::ModelPart& part) {
+    return part.has_layout() == has_embeddings && part.has_state_layout() == has_embeddings;
+  };
+  if (index.bases_size() > kMostBases) return absl::DataLossError("it lists too many bases");
+  int older = 0;
+  for (auto base = index.bases().rbegin(); base != index.bases().rend(); ++base) {
+    if (!IsSoundLayer(job, base->parts(), std::exchange(older, base->parts_size()))) {
+      return absl::DataLossError("it lists a base wrongly");
     }
+  }
+  if (!IsSoundLayer(job, index.parts(), older) ||
+      !std::ranges::all_of(index.parts(), has_right_layout)) {
+    return absl::DataLossError("it lists a part wrongly");
   }
   NJ_RETURN_IF_ERROR(CheckEncodings(job.input()));
   if (LinearMatrices(job) < 1) return absl::DataLossError("it lacks a matrix");
@@ -236,9 +275,17 @@ Json TableToJson(const pb::ModelIndex& index) {
 }  // namespace
 
 std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
-                           const Report& report) {
+                           const Report& report, const Manifest* parent) {
   pb::ModelIndex index;
-  index.set_version(ModelVersionFor(job));
+  // A reader of version 3 would take a delta for the whole model.
+  index.set_version(parent != nullptr ? kLatestModelVersion : ModelVersionFor(job));
+  if (parent != nullptr) {
+    pb::BaseVersion& base = *index.add_bases();
+    base.set_version(std::max(parent->number, 1U));
+    base.set_job(parent->job().id());
+    *base.mutable_parts() = parent->index.parts();
+    index.mutable_bases()->MergeFrom(parent->index.bases());
+  }
   *index.mutable_job() = AsPublished(job, report.rows_trained);
   for (const pb::ModelPart& first : parts) {
     (*index.add_parts() = first).clear_others();
@@ -272,6 +319,7 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
   if (!job.params().empty()) {
     json["params"] = std::map<std::string, std::string>(job.params().begin(), job.params().end());
   }
+  for (const pb::BaseVersion& base : index.bases()) json["builds_on"].push_back(base.version());
   if (job.replayed()) json["replayed"] = true;
   if (job.no_publish()) json["no_publish"] = true;
   if (std::ranges::any_of(job.matrices(), IsEmbedding)) json["ids"] = IdsWithRows(index);

@@ -80,8 +80,9 @@ struct Manifest {
   bool withheld() const { return !refusals.empty() || no_publish; }
 };
 
+// `parent` is given if, and only if, any of the parts is a delta.
 std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
-                           const Report& report);
+                           const Report& report, const Manifest* parent = nullptr);
 
 // manifest.text, brought up to date with its number, refusals, promotion and history.
 std::string Reformat(const Manifest& manifest);

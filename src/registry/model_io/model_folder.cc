@@ -5,9 +5,9 @@
 #include <absl/strings/strip.h>
 
 #include "io/blob/parallel.h"
-#include "registry/model_io/part_file.h"
 #include "registry/model_io/read_back.h"
 #include "registry/model_io/swap_file.h"
+#include "registry/model_io/version_rows.h"
 
 namespace nightjar {
 namespace {
@@ -86,11 +86,9 @@ absl::StatusOr<bool> IsOwnFile(const std::string& folder, const std::string& nam
 absl::Status ForEachPartFile(
     const std::string& folder, const Manifest& version,
     absl::FunctionRef<absl::Status(const pb::ModelPart&, PartKind)> visit) {
+  const std::vector<LayeredPart> parts = PartsOfAllLayers(version.index);
   return ForEachInParallel(
-      size_t{2} * version.index.parts_size(),
-      [&](size_t i) {
-        return visit(version.index.parts(static_cast<int>(i / 2)), kPartKinds[i % 2]);
-      },
+      2 * parts.size(), [&](size_t i) { return visit(parts[i / 2].part, kPartKinds[i % 2]); },
       IsRemoteUrl(folder) ? kThreadsForRequests : kUsualThreads);
 }
 

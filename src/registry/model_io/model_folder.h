@@ -21,7 +21,7 @@ inline bool AwaitsPromotion(std::optional<VersionState> state) {
   return state == VersionState::kRefused || state == VersionState::kCandidate;
 }
 
-// DataLoss if a part of the version is missing or has the wrong size.
+// DataLoss if a part of the version, or of one of its bases, is missing or has the wrong size.
 absl::Status CheckWhole(const std::string& folder, const Manifest& version);
 // The same, and if a checksum is wrong. Reads every part that has no `read_back`: see read_back.h.
 absl::Status VerifyChecksums(const std::string& folder, const Manifest& version);

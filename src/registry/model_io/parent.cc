@@ -17,8 +17,9 @@ std::string UrlOfCopiedManifest(const pb::JobSpec& job) {
   return JoinUrl(job.out(), NameOfCopy(job, 0) + ".json");
 }
 
-PartFile CopyOf(const pb::JobSpec& job, pb::ModelPart part, PartKind kind) {
-  part.set_name(NameOfCopy(job, part.shard()));
+PartFile CopyOf(const pb::JobSpec& job, const LayeredPart& at, PartKind kind) {
+  pb::ModelPart part = at.part;
+  part.set_name(NameOfCopy(job, part.shard()) + (at.layer > 0 ? absl::StrCat(at.layer) : ""));
   return FileOf(job.out(), part, kind);
 }
 
@@ -38,10 +39,11 @@ absl::Status CopyPartFile(const PartFile& from, const PartFile& to) {
 
 absl::Status CopyParent(const pb::JobSpec& job) {
   NJ_ASSIGN_OR_RETURN(const Manifest parent, ReadVersionOfJob(job.init(), job.init_job()));
-  NJ_RETURN_IF_ERROR(ForEachInParallel(size_t{2} * parent.index.parts_size(), [&](size_t i) {
-    const pb::ModelPart& part = parent.index.parts(static_cast<int>(i / 2));
+  const std::vector<LayeredPart> parts = PartsOfAllLayers(parent.index);
+  NJ_RETURN_IF_ERROR(ForEachInParallel(2 * parts.size(), [&](size_t i) {
+    const LayeredPart& at = parts[i / 2];
     const PartKind kind = kPartKinds[i % 2];
-    return CopyPartFile(FileOf(job.init(), part, kind), CopyOf(job, part, kind));
+    return CopyPartFile(FileOf(job.init(), at.part, kind), CopyOf(job, at, kind));
   }));
   return WriteBlob(UrlOfCopiedManifest(job), parent.text);
 }
@@ -53,13 +55,15 @@ absl::StatusOr<Manifest> ReadParentManifest(const pb::JobSpec& job) {
   return ParseManifest(UrlOfCopiedManifest(job), text);
 }
 
-PartFile FileOfParent(const pb::JobSpec& job, const pb::ModelPart& part, PartKind kind) {
-  const PartFile original = FileOf(job.init(), part, kind);
-  const PartFile copy = CopyOf(job, part, kind);
-  const bool uses_copy = FolderOf(job.init()) != job.out() &&
-                         absl::IsNotFound(StatBlob(original.url).status()) &&
-                         StatBlob(copy.url).ok();
-  return uses_copy ? copy : original;
+PartLocator FilesOfParent(const pb::JobSpec& job) {
+  return [&job](const LayeredPart& at, PartKind kind) {
+    const PartFile original = FileOf(job.init(), at.part, kind);
+    const PartFile copy = CopyOf(job, at, kind);
+    const bool uses_copy = FolderOf(job.init()) != job.out() &&
+                           absl::IsNotFound(StatBlob(original.url).status()) &&
+                           StatBlob(copy.url).ok();
+    return uses_copy ? copy : original;
+  };
 }
 
 }  // namespace nightjar

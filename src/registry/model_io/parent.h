@@ -2,7 +2,7 @@
 #pragma once
 
 #include "registry/model_io/manifest.h"
-#include "registry/model_io/part_file.h"
+#include "registry/model_io/version_rows.h"
 
 namespace nightjar {
 
@@ -12,6 +12,6 @@ absl::Status CopyParent(const pb::JobSpec& job);
 
 // These give the copy, if there is one and the original has gone. NotFound if there is neither.
 absl::StatusOr<Manifest> ReadParentManifest(const pb::JobSpec& job);
-PartFile FileOfParent(const pb::JobSpec& job, const pb::ModelPart& part, PartKind kind);
+PartLocator FilesOfParent(const pb::JobSpec& job);  // The job must outlive it.
 
 }  // namespace nightjar

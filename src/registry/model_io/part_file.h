@@ -6,7 +6,7 @@
 #include <string>
 
 #include "core/protocol/shard_map.h"
-#include "core/table/weights.h"
+#include "core/table/row_block.h"
 #include "io/blob/blob.h"
 #include "job/job.pb.h"
 
@@ -20,11 +20,29 @@ inline bool IsDealtInTurn(const pb::MatrixSpec& matrix) {
 enum class PartKind { kWeights, kState };
 inline constexpr std::array kPartKinds = {PartKind::kWeights, PartKind::kState};
 
+// In a file's order.
+inline std::span<const Plane> PlanesIn(PartKind kind) {
+  static constexpr std::array kPlanes = {Plane::kValues, Plane::kUnshrunk, Plane::kSquares,
+                                         Plane::kRowState, Plane::kCounts};
+  const std::span<const Plane> all = kPlanes;
+  return kind == PartKind::kWeights ? all.first(1) : all.subspan(1);
+}
+
+// Such a part means something only together with its bases: see version_rows.h.
+inline bool IsDelta(const pb::ModelPart& part) { return !part.delta_matrices().empty(); }
+
+// A delta's blocks of this plane have no values. They list keys that are gone from `plane`.
+constexpr uint8_t kRemovalBit = 128;
+constexpr Plane RemovalsFrom(Plane plane) {
+  return Plane{static_cast<uint8_t>(static_cast<uint8_t>(plane) | kRemovalBit)};
+}
+
 struct PartFile {
   std::string url;
   uint64_t bytes = 0;
   uint64_t checksum = 0;
   std::optional<pb::FileLayout> layout = {};  // Without one, the file is all head.
+  bool is_delta = false;
 
   uint64_t head_bytes() const { return layout ? layout->head_bytes() : bytes; }
 };
@@ -57,7 +75,7 @@ class PartWriter {
 
  private:
   PartWriter(std::string url, std::unique_ptr<BlobWriter> blob);
-  absl::Status Flush();
+  absl::Status Flush(size_t most_bytes = SIZE_MAX);
 
   PartFile file_;
   std::unique_ptr<BlobWriter> blob_;
@@ -66,11 +84,7 @@ class PartWriter {
   Bytes directory_;
 };
 
-// Writes one shard to job.out as `parts`, whose shards and names are set, and fills in the rest.
-// Several parts are laid out as if the job had that many times its shards: for shard s of S, they
-// are s, s + S, s + 2S and so on. `bias_shift` is 0 unless the shard holds a click model's bias.
-absl::Status WriteParts(const pb::JobSpec& job, const Weights& weights,
-                        std::span<pb::ModelPart> parts, float bias_shift = 0);
+absl::Status DamagedPart(const std::string& url, const std::string& why);
 
 // The error names the file if it is missing or has the wrong size.
 absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file);
@@ -81,6 +95,7 @@ absl::Status VerifyPartFile(const PartFile& file, const BlobInfo& blob);
 // It sees only rows that suit the job and shard. They are sound only if the whole read succeeds.
 using PlaneVisitor = std::function<absl::Status(Plane, const RowBatch&)>;
 
+// For a part that is no delta.
 absl::Status ReadPartFile(const PartFile& file, const pb::JobSpec& job, ShardId shard,
                           const PlaneVisitor& visit);
 
@@ -92,13 +107,38 @@ absl::Status ReadWeightsFile(const PartFile& file, const pb::JobSpec& job, Shard
 absl::Status ReadHeadOfPart(const PartFile& file, const pb::JobSpec& job, ShardId shard,
                             const PlaneVisitor& visit);
 
-// The same for those blocks of embedding tables that `wants` picks.
-absl::Status ReadListedBlocks(const PartFile& file, const pb::JobSpec& job, ShardId shard,
-                              absl::FunctionRef<bool(const ListedBlock&)> wants,
-                              const PlaneVisitor& visit);
-
 // ReadPartFile for an open file. Damage is DataLoss.
 absl::Status ParsePart(BlobReader& reader, const PartFile& file, const pb::JobSpec& job,
                        ShardId shard, const PlaneVisitor& visit);
+
+// A block lasts until the next call. Nothing follows the last one.
+using NextBlock = absl::StatusOr<std::optional<RowBlock>>;
+
+// For a reader of several files at once. The blocks suit the job, which must outlive the stream.
+class BlockStream {
+ public:
+  virtual ~BlockStream() = default;
+  virtual NextBlock Next() = 0;
+};
+
+// Its blocks are sound only once it has ended without an error. Without a job, the caller
+// must use CheckBlock.
+absl::StatusOr<std::unique_ptr<BlockStream>> OpenHead(const PartFile& file, const pb::JobSpec* job,
+                                                      ShardId shard);
+
+absl::Status CheckBlock(const pb::JobSpec& job, ShardId shard, const RowBlock& block,
+                        bool is_delta);
+
+struct PartDirectory {
+  PartFile file;
+  BlobInfo blob = {};
+  std::vector<ListedBlock> blocks = {};  // They follow the head, in this order.
+};
+absl::StatusOr<PartDirectory> ReadPartDirectory(const PartFile& file);
+
+// The blocks that `wants` picks. The directory must outlive the stream.
+std::unique_ptr<BlockStream> OpenListedBlocks(const PartDirectory& directory,
+                                              const pb::JobSpec& job, ShardId shard,
+                                              absl::FunctionRef<bool(const ListedBlock&)> wants);
 
 }  // namespace nightjar

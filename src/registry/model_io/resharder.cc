@@ -101,10 +101,7 @@ absl::Status Resharder::WritePieces(const pb::ModelIndex& old, const pb::ModelPa
     }
     return absl::OkStatus();
   };
-  for (const PartKind kind : kPartKinds) {
-    NJ_RETURN_IF_ERROR(
-        ReadHeadOfPart(FileOfParent(job_, part, kind), old.job(), part.shard(), sort));
-  }
+  NJ_RETURN_IF_ERROR(ReadHeadsOfPart(FilesOfParent(job_), old, part.shard(), sort));
   pb::ModelIndex list;
   for (size_t i = 0; i < pieces.size(); ++i) list.add_parts();
   NJ_RETURN_IF_ERROR(ForEachInParallel(pieces.size(), [&](size_t turn) -> absl::Status {
@@ -121,8 +118,8 @@ absl::Status Resharder::WritePieces(const pb::ModelIndex& old, const pb::ModelPa
 
 void Resharder::DoOwnShare(const pb::ModelIndex& old) {
   uint64_t bytes = 0;
-  for (const pb::ModelPart& part : old.parts()) {
-    for (const PartKind kind : kPartKinds) bytes += FileOf(job_.init(), part, kind).head_bytes();
+  for (const LayeredPart& at : PartsOfAllLayers(old)) {
+    for (const PartKind kind : kPartKinds) bytes += FileOf(job_.init(), at.part, kind).head_bytes();
   }
   if (bytes < limits_.least_model_bytes || Dilution(old.job(), job_) < 3) return;
   const uint64_t share = bytes / std::min(old.job().servers(), job_.servers());

@@ -88,20 +88,6 @@ bool RowImporter::NeedsRowsOf(int old_matrix, ShardId old_shard) const {
   return false;
 }
 
-bool RowImporter::NeedsEmbeddings(ShardId old_shard) const {
-  // Shard s of n has the slots from s / n up to (s + 1) / n of all.
-  const uint64_t old_first = uint64_t{old_shard.value()} * map_.shards();
-  const uint64_t first = uint64_t{shard_.value()} * old_map_.shards();
-  return old_first < first + old_map_.shards() && first < old_first + map_.shards();
-}
-
-bool RowImporter::NeedsBlock(const ListedBlock& block) const {
-  const auto shard_at = [this](uint64_t position) {
-    return ShardOfSlot(position >> (64 - kSlotBits), map_.shards());
-  };
-  return shard_at(block.lowest) <= shard_.value() && shard_.value() <= shard_at(block.highest);
-}
-
 absl::Status RowImporter::Import(ShardId old_shard, Plane plane, const RowBatch& rows) {
   // Growth multiplies a batch, so it is taken in pieces.
   constexpr size_t kPickedRows = 1 << 16;
@@ -122,7 +108,6 @@ RowBatch RowImporter::Pick(ShardId old_shard, Plane plane, const RowBatch& rows)
   const pb::MatrixSpec& matrix = HeirOf(rows);
   const uint32_t shards = map_.shards();
   const std::vector<Key>& moved = moved_[rows.matrix];
-  if (IsEmbedding(matrix) && AllSlotsIn(shard_, shards, rows.keys)) return rows;
   const bool is_within =
       IsDealtInTurn(OldOf(rows)) && IsDealtInTurn(matrix) && old_map_.shards() % shards == 0;
   // Another matrix's growth may be what brings in another shard's part.

@@ -17,12 +17,12 @@ class RowImporter {
   // `old` must suit `job`. All arguments must outlive the importer.
   RowImporter(const pb::JobSpec& old, const pb::JobSpec& job, ShardId shard, Weights& weights);
 
-  // Whether the shard may have rows in an old part's head, or among its embeddings, or in a block.
+  // Whether the shard may have rows in an old part's head.
   bool Needs(ShardId old_shard) const;
-  bool NeedsEmbeddings(ShardId old_shard) const;
-  bool NeedsBlock(const ListedBlock& block) const;
   // A row's kSquares must come after its other planes, as it does in a model's files.
   absl::Status Import(ShardId old_shard, Plane plane, const RowBatch& rows);
+  // Takes rows of an old matrix as they are, which suits the shard's own embeddings.
+  absl::Status Store(Plane plane, RowBatch rows);
 
  private:
   bool NeedsRowsOf(int old_matrix, ShardId old_shard) const;
@@ -30,7 +30,6 @@ class RowImporter {
   RowBatch Pick(ShardId old_shard, Plane plane, const RowBatch& rows);
   absl::Status ImportSquares(const RowBatch& rows);
   absl::Status KeepShrunkValues(const RowBatch& rows, std::span<const float> new_squares);
-  absl::Status Store(Plane plane, RowBatch rows);
   const pb::MatrixSpec& OldOf(const RowBatch& rows) const;
   const pb::MatrixSpec& HeirOf(const RowBatch& rows) const;
 

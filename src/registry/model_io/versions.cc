@@ -11,6 +11,7 @@
 #include "io/os/process.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/input_history.h"
+#include "registry/model_io/part_file.h"
 #include "registry/model_io/swap_file.h"
 #include "registry/model_io/upgrade/upgrade.h"
 
@@ -148,6 +149,24 @@ uint32_t KeepWith(const ModelFolder& folder, const Manifest& next) {
   return keep;
 }
 
+// Damage to one base spoils its whole chain, which may be all that --keep keeps. So the job of the
+// newest version outside `next`'s chain is added to `held`.
+void HoldVersionOfOtherChain(const ModelFolder& folder, const Manifest& next,
+                             const History& history, std::set<std::string>& held) {
+  // Two chains take the room of up to five models, which a lower --keep does not allow for.
+  constexpr uint32_t kKeepForTwoChains = 4;
+  if (history.keep < kKeepForTwoChains) return;
+  const auto first_job = [](const pb::ModelIndex& index) {
+    return index.bases().empty() ? index.job().id() : index.bases().rbegin()->job();
+  };
+  for (const uint32_t number : history.earlier) {
+    const Manifest* version = folder.Find(number);
+    if (version == nullptr || first_job(version->index) == first_job(next.index)) continue;
+    held.insert(version->job().id());
+    return;
+  }
+}
+
 // The history once `next` has become current for the first time, by its job or by a promotion.
 absl::StatusOr<History> HistoryAfterPublishing(const ModelFolder& folder, const Manifest& next) {
   History history = HistoryWith(folder, next);
@@ -162,6 +181,7 @@ absl::StatusOr<History> HistoryAfterPublishing(const ModelFolder& folder, const 
       rivals.insert(version.job().id());
     }
   }
+  HoldVersionOfOtherChain(folder, next, history, rivals);
   NJ_RETURN_IF_ERROR(DropOldVersions(folder, std::move(rivals), history));
   return history;
 }
@@ -186,9 +206,10 @@ absl::Status Refused(const std::string& folder, const Manifest& version) {
       ", which `nightjar promote` publishes"));
 }
 
-// Reads back every file that the version names.
-absl::Status VerifyVersion(const std::string& folder, const Manifest& version) {
+// Reads back every file that the version names, or checks only the sizes of those of its bases.
+absl::Status VerifyVersion(const std::string& folder, Manifest version, bool reads_bases) {
   NJ_RETURN_IF_ERROR(CheckWhole(folder, version));
+  if (!reads_bases) version.index.clear_bases();
   absl::Status listed = ReadInputHistory(folder, version).status();
   if (absl::IsNotFound(listed)) return absl::DataLossError(listed.message());
   return listed.ok() ? VerifyChecksums(folder, version) : listed;
@@ -283,7 +304,8 @@ class Publisher {
     for (const pb::ModelPart& part : version.index.parts())
       absl::StrAppend(&parts, part.name(), " ");
     if (verified_.contains(parts)) return absl::OkStatus();
-    const absl::Status status = VerifyVersion(folder.url(), version);
+    // The servers have just read the bases, to find what has changed.
+    const absl::Status status = VerifyVersion(folder.url(), version, /*reads_bases=*/false);
     if (IsTransient(status)) return status;
     if (status.ok()) {
       verified_.insert(parts);
@@ -357,7 +379,7 @@ class Publisher {
 
 // A version with sound parts can still be served without its list of inputs.
 absl::Status VerifyChosen(const std::string& folder, const Manifest& version) {
-  absl::Status status = VerifyVersion(folder, version);
+  absl::Status status = VerifyVersion(folder, version, /*reads_bases=*/true);
   if (!absl::IsDataLoss(status) ||
       !absl::StrContains(status.message(), InputHistoryName(version.job()))) {
     return status;
@@ -546,12 +568,29 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
   return change;
 }
 
+// A delta's parent may be dropped as soon as another master, or a newer job, has published.
+absl::Status OutcomeWithoutParent(const pb::JobSpec& job) {
+  Publisher publisher(job, std::nullopt);
+  const absl::Status status = publisher.Run();
+  if (publisher.settled() || !status.ok()) return status;
+  return absl::DataLossError(job.out() + " has lost the version that this job's changes build on");
+}
+
 }  // namespace
 
 absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
                           const Report& report, uint32_t run) {
-  NJ_ASSIGN_OR_RETURN(Manifest fresh, ParseManifest(JoinUrl(job.out(), kManifestName),
-                                                    FormatManifest(job, parts, report)));
+  const auto has_delta = [](const pb::ModelPart& first) {
+    return IsDelta(first) || std::ranges::any_of(first.others(), IsDelta);
+  };
+  absl::StatusOr<Manifest> parent;
+  if (std::ranges::any_of(parts, has_delta)) {
+    parent = ReadVersionOfJob(job.init(), job.init_job());
+    if (absl::IsNotFound(parent.status())) return OutcomeWithoutParent(job);
+    NJ_RETURN_IF_ERROR(parent.status());
+  }
+  const std::string text = FormatManifest(job, parts, report, parent.ok() ? &*parent : nullptr);
+  NJ_ASSIGN_OR_RETURN(Manifest fresh, ParseManifest(JoinUrl(job.out(), kManifestName), text));
   // No stored manifest has this, so whoever verifies the version later reads all of it.
   const auto keep_read_back = [&](const pb::ModelPart& part) {
     *fresh.index.mutable_parts(static_cast<int>(part.shard()))->mutable_read_back() =

@@ -9,6 +9,7 @@
 #include "registry/model_io/features.h"
 #include "registry/model_io/heirs.h"
 #include "registry/model_io/initial_values.h"
+#include "registry/model_io/initial_vectors.h"
 #include "registry/model_io/manifest.h"
 #include "registry/model_io/model_folder.h"
 #include "registry/model_io/parent.h"
@@ -129,22 +130,21 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
   if (job.has_module() && job.init().empty()) {
     NJ_RETURN_IF_ERROR(ImportInitialValues(job, shard, *weights));
   }
+  NJ_RETURN_IF_ERROR(ImportInitialVectors(job, shard, *weights));
   if (job.init().empty()) return weights;
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadParent(job));
   const pb::JobSpec& old = manifest.index.job();
   NJ_RETURN_IF_ERROR(CheckSuits(old, job));
   RowImporter importer(old, job, shard, *weights);
+  for (const PartKind kind : kPartKinds) {
+    VersionRows parent(manifest.index, kind, FilesOfParent(job));
+    NJ_RETURN_IF_ERROR(parent.VisitSlots(SlotRange::Of(shard, job.servers()),
+                                         std::bind_front(&RowImporter::Store, &importer)));
+  }
   for (const pb::ModelPart& part : manifest.index.parts()) {
     const auto import = [&](Plane plane, const RowBatch& rows) {
       return importer.Import(part.shard(), plane, rows);
     };
-    if (part.has_layout() && importer.NeedsEmbeddings(part.shard())) {
-      const auto wants = std::bind_front(&RowImporter::NeedsBlock, &importer);
-      for (const PartKind kind : kPartKinds) {
-        NJ_RETURN_IF_ERROR(
-            ReadListedBlocks(FileOfParent(job, part, kind), old, part.shard(), wants, import));
-      }
-    }
     if (!importer.Needs(part.shard())) continue;
     const absl::StatusOr<bool> sorted =
         resharder != nullptr ? resharder->ReadPiece(manifest.index, part.shard(), shard, import)
@@ -155,9 +155,7 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
       return InitialWeights(job, shard);
     }
     if (*sorted) continue;
-    for (const PartKind kind : kPartKinds) {
-      NJ_RETURN_IF_ERROR(ReadHeadOfPart(FileOfParent(job, part, kind), old, part.shard(), import));
-    }
+    NJ_RETURN_IF_ERROR(ReadHeadsOfPart(FilesOfParent(job), manifest.index, part.shard(), import));
   }
   weights->EndImport();
   return weights;

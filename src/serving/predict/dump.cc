@@ -13,7 +13,7 @@
 #include "io/blob/parallel.h"
 #include "learn/models/served_matrix.h"
 #include "registry/model_io/manifest.h"
-#include "registry/model_io/part_file.h"
+#include "registry/model_io/version_rows.h"
 
 namespace nightjar {
 namespace {
@@ -127,11 +127,10 @@ absl::StatusOr<std::vector<Blocks>> ReadBlocks(const std::string& url,
   NJ_RETURN_IF_ERROR(ForEachInParallel(parts.size(), [&](size_t i) -> absl::Status {
     const pb::ModelPart& part = index.parts(static_cast<int>(i));
     BlockMaker maker(index.job(), part.shard());
-    NJ_RETURN_IF_ERROR(ReadWeightsFile(FileOf(url, part, PartKind::kWeights), index.job(),
-                                       part.shard(), [&](const RowBatch& rows) {
-                                         maker.Add(rows);
-                                         return absl::OkStatus();
-                                       }));
+    NJ_RETURN_IF_ERROR(ReadWeightsOfPart(url, index, part.shard(), [&](const RowBatch& rows) {
+      maker.Add(rows);
+      return absl::OkStatus();
+    }));
     parts[i] = std::move(maker).Finish();
     return absl::OkStatus();
   }));
@@ -241,6 +240,12 @@ absl::Status PrintMatrix(const pb::JobSpec& job, MatrixId matrix, Blocks blocks,
 
 }  // namespace
 
+void WarnOfNoise(const pb::JobSpec& job, MatrixId matrix) {
+  if (!NoiseOf(job, matrix)) return;
+  spdlog::warn("matrix {} ('{}') starts as noise, so the rows that are not listed are not zeros",
+               matrix, job.matrices(static_cast<int>(matrix)).name());
+}
+
 absl::Status DumpModel(const std::string& url, Print print) {
   pb::JobSpec job;
   std::vector<Blocks> matrices;
@@ -250,11 +255,7 @@ absl::Status DumpModel(const std::string& url, Print print) {
     return absl::OkStatus();
   }));
   for (MatrixId matrix = 0; matrix < matrices.size(); ++matrix) {
-    if (NoiseOf(job, matrix)) {
-      spdlog::warn(
-          "matrix {} ('{}') starts as noise, so the rows that are not listed are not zeros", matrix,
-          job.matrices(static_cast<int>(matrix)).name());
-    }
+    WarnOfNoise(job, matrix);
     NJ_RETURN_IF_ERROR(PrintMatrix(job, matrix, std::move(matrices[matrix]), print));
   }
   return absl::OkStatus();

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <condition_variable>
 
@@ -15,6 +16,7 @@
 namespace nightjar {
 namespace {
 
+constexpr uint64_t kLeastMappedWeights = 250'000'000;  // A gigabyte of them.
 constexpr Duration kLongestRest = 300s;
 constexpr Duration kForksPatience = 5s;
 
@@ -105,7 +107,11 @@ class LiveModel::ForkHandlers {
 
  private:
   ForkHandlers() {
-    NJ_CHECK(pthread_atfork([] { Get().Lock(); }, [] { Get().Unlock(); },
+    NJ_CHECK(pthread_atfork([] { Get().Lock(); },
+                            [] {
+                              LeasedMapping::AfterForkInParent();
+                              Get().Unlock();
+                            },
                             [] { Get().ResumeInChild(); }) == 0);
   }
 
@@ -116,6 +122,7 @@ class LiveModel::ForkHandlers {
       model->scorers_mutex_.lock();
       model->mutex_.lock();
     }
+    LeasedMapping::BeforeFork();
   }
 
   void Unlock() {
@@ -130,6 +137,7 @@ class LiveModel::ForkHandlers {
   void ResumeInChild() {
     announced_ = 0;
     StorageCall::NoteForkInChild();
+    LeasedMapping::AfterForkInChild(/*may_start_thread=*/StorageCall::CheckIsSafe().ok());
     for (LiveModel* model : models_) {
       // The parent's threads are not here: their uses will never end, and none can be joined.
       for (LiveScorer* scorer : model->scorers_) scorer->uses_ = 0;
@@ -153,7 +161,9 @@ absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& ur
   ForkHandlers& forks = ForkHandlers::Get();  // They must also see a fork during the first load.
   NJ_RETURN_IF_ERROR(StorageCall::CheckIsSafe());
   const StorageCall call;
-  NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> first, Model::Load(url));
+  NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> first,
+                      Model::Load(url, LoadOptions{.least_mapped_weights = kLeastMappedWeights}));
+  first->MapAllPages();
   // The process may change its folder later.
   std::unique_ptr<LiveModel> model(
       new LiveModel(AbsoluteUrl(url), poll_seconds, columns, std::move(first)));
@@ -182,7 +192,8 @@ void LiveModel::Poll(const std::stop_token& stop) {
   std::condition_variable_any stopped;
   const std::chrono::duration<double> pause(poll_seconds_);
   while (!stopped.wait_for(lock, stop, pause, [&] { return stop.stop_requested(); })) {
-    Refresh(/*polling=*/true).IgnoreError();  // status() keeps it.
+    if (lowers_priority_.exchange(false)) std::ignore = nice(10);  // On Linux, only this thread.
+    Refresh(/*polling=*/true).IgnoreError();                       // status() keeps it.
   }
 }
 
@@ -223,8 +234,11 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
   NJ_RETURN_IF_ERROR(StorageCall::CheckIsSafe());
   const auto look = [&] { return ReadManifest(url_); };
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadUnlessForkWaits(/*is_long=*/false, look));
-  if (const std::lock_guard lock(mutex_); manifest.job().id() == current_->job().id()) return false;
-  if (FolderOf(url_) != url_) {
+  const std::shared_ptr<const Model> old = current_;  // Only a refresh changes it.
+  const bool is_same = manifest.job().id() == old->job().id();
+  // A version that has lost a mapped file is loaded again.
+  if (is_same && old->Read([] {}).ok()) return false;
+  if (!is_same && FolderOf(url_) != url_) {
     return absl::FailedPreconditionError(
         "the pinned version's file now holds another model, so the one that was loaded stays in "
         "use");
@@ -245,7 +259,9 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
       model.reset();  // To make room.
       NJ_ASSIGN_OR_RETURN(model, Load(manifest.job().id(), polling));
     }
-    return MoveTo(std::move(model), manifest);
+    NJ_RETURN_IF_ERROR(MoveTo(model, manifest));
+    model->MapAllPages(old.get(), /*threads=*/1);
+    return absl::OkStatus();
   }();
   if (status.ok()) return true;
   return StaysInUse(manifest.number, version(), status);
@@ -266,13 +282,15 @@ absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& 
   const Time start = Time::clock::now();
   if (polling && job == damage_.job && start < damage_.read_again_at) return damage_.status;
   // The folder may have moved on. One thread leaves the other cores to the caller's requests.
-  const auto all_rows =
-      [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
+  const auto all_rows = [&](const pb::ModelIndex& index,
+                            bool) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
     NJ_RETURN_IF_ERROR(CheckCanServe(index.job()));
     return nullptr;
   };
-  auto model = ReadUnlessForkWaits(/*is_long=*/true,
-                                   [&] { return Model::Load(url_, all_rows, /*threads=*/1); });
+  auto model = ReadUnlessForkWaits(
+      /*is_long=*/true, [&] {
+        return Model::Load(url_, all_rows, {/*threads=*/1, current_.get(), kLeastMappedWeights});
+      });
   // A damaged version must not keep a core busy. An outage is no damage, however long it took.
   if (!model.ok() && !IsTransient(model.status())) {
     const Time now = Time::clock::now();

@@ -35,6 +35,10 @@ class LiveModel {
                                                          Columns columns = Columns::kOfScorers);
   ~LiveModel();
 
+  // From now on, the polling thread gives way to the process's others. It still gets a tenth of a
+  // busy core, so that a rollback arrives under overload too.
+  void PollAtLowPriority() { lowers_priority_ = true; }
+
   // Whether it moved to another version. After an error, it and all its scorers keep the old one.
   absl::StatusOr<bool> Refresh() { return Refresh(/*polling=*/false); }
   // That of the latest Refresh, or else why the latest call got an older version.
@@ -110,7 +114,8 @@ class LiveModel {
   const double poll_seconds_;
   const Columns columns_;
   std::stop_source closing_;
-  std::mutex refresh_mutex_;  // Locked in this order.
+  std::atomic<bool> lowers_priority_ = false;  // Until the polling thread has done so.
+  std::mutex refresh_mutex_;                   // Locked in this order.
   mutable std::mutex scorers_mutex_;
   mutable std::mutex mutex_;
   Damage damage_;  // Under `refresh_mutex_`.

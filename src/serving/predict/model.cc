@@ -6,7 +6,7 @@
 #include "io/blob/parallel.h"
 #include "learn/models/formula.h"
 #include "registry/model_io/manifest.h"
-#include "registry/model_io/part_file.h"
+#include "registry/model_io/version_rows.h"
 #include "serving/predict/key_filter.h"
 
 namespace nightjar {
@@ -23,28 +23,31 @@ ServedMatrix::Layout ChooseLayout(const pb::JobSpec& job, const pb::MatrixSpec& 
   return hashed ? ServedMatrix::Layout::kThin : ServedMatrix::Layout::kIndexed;
 }
 
+// About what share of the stored rows the filter keeps.
+double WantedShare(const pb::ModelIndex& index, const KeyFilter* filter) {
+  double rows = 0;
+  for (const pb::ModelPart& part : index.parts()) rows += static_cast<double>(part.nonzero_rows());
+  if (filter == nullptr || rows == 0) return 1;
+  return std::min(static_cast<double>(filter->size()) / rows, 1.0);
+}
+
+// `sorted_bytes` is what the copies of embedding tables would take if all rows were `wanted`.
 absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex& index,
-                                                           const KeyFilter* filter) {
+                                                           const MappedWeights& mapped,
+                                                           double sorted_bytes, double wanted) {
   double array_bytes = 0;
-  for (const pb::MatrixSpec& spec : index.job().matrices()) {
-    if (spec.init_scale() > 0) continue;
+  for (MatrixId matrix = 0; const pb::MatrixSpec& spec : index.job().matrices()) {
+    if (mapped.Holds(matrix++) || spec.init_scale() > 0) continue;
     array_bytes += static_cast<double>(spec.rows()) * static_cast<double>(RowBytes(spec));
   }
   double indexed_bytes = 0;
   double file_bytes = 0;
-  double sorted_bytes = 0;  // Of embedding tables, which the other two leave out.
-  double rows = 0;
   for (const pb::ModelPart& part : index.parts()) {
-    const uint64_t head_bytes = FileOf("", part, PartKind::kWeights).head_bytes();
-    file_bytes += static_cast<double>(head_bytes);
-    sorted_bytes += static_cast<double>(part.bytes() - head_bytes);
-    rows += static_cast<double>(part.nonzero_rows());
+    file_bytes += static_cast<double>(part.has_layout() ? part.layout().head_bytes()
+                                                        : part.bytes() + part.spared_bytes());
     indexed_bytes += kIndexBytes * static_cast<double>(part.nonzero_rows() - part.ids());
   }
-  if (filter != nullptr && rows > 0) {
-    const double wanted = std::min(static_cast<double>(filter->size()) / rows, 1.0);
-    for (double* bytes : {&file_bytes, &sorted_bytes, &indexed_bytes}) *bytes *= wanted;
-  }
+  for (double* bytes : {&file_bytes, &sorted_bytes, &indexed_bytes}) *bytes *= wanted;
   const bool direct = array_bytes <= indexed_bytes + file_bytes;
   const double needed =
       sorted_bytes + std::max(file_bytes / 2, direct ? array_bytes : indexed_bytes / 2);
@@ -52,43 +55,16 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
   const absl::Status too_large = absl::ResourceExhaustedError(
       absl::StrFormat("the model needs at least %.1f GB of memory; this machine has %.1f",
                       needed / 1e9, memory / 1e9));
-  if (needed > memory) return too_large;
+  if (mapped.size() == 0 && needed > memory) return too_large;
   std::vector<ServedMatrix> matrices;
   for (const pb::MatrixSpec& spec : index.job().matrices()) {
-    matrices.emplace_back(spec, ShardMap(index.job()), ChooseLayout(index.job(), spec, direct),
+    const ServedMatrix::Layout layout = mapped.Holds(matrices.size())
+                                            ? ServedMatrix::Layout::kRanked
+                                            : ChooseLayout(index.job(), spec, direct);
+    matrices.emplace_back(spec, ShardMap(index.job()), layout,
                           NoiseOf(index.job(), matrices.size()));
     if (!matrices.back().has_memory()) return too_large;
   }
-  return matrices;
-}
-
-absl::StatusOr<std::vector<ServedMatrix>> LoadMatrices(const std::string& url,
-                                                       const pb::ModelIndex& index,
-                                                       const KeyFilter* filter, size_t threads) {
-  NJ_ASSIGN_OR_RETURN(std::vector<ServedMatrix> matrices, AllocateMatrices(index, filter));
-  const uint32_t shards = ShardMap(index.job()).shards();
-  NJ_RETURN_IF_ERROR(ForEachInParallel(
-      shards,
-      [&](size_t shard) {
-        const pb::ModelPart& part = index.parts(static_cast<int>(shard));
-        std::vector<Key> keys;
-        Bytes values;
-        return ReadWeightsFile(FileOf(url, part, PartKind::kWeights), index.job(), part.shard(),
-                               [&](const RowBatch& rows) {
-                                 const RowBatch kept =
-                                     filter != nullptr ? filter->Select(rows, shard, keys, values)
-                                                       : rows;
-                                 matrices[rows.matrix].Add(kept, part.shard());
-                                 return absl::OkStatus();
-                               });
-      },
-      threads));
-  const auto seal = [&](size_t matrix) {
-    matrices[matrix].Seal();
-    if (matrices[matrix].has_memory()) return absl::OkStatus();
-    return absl::ResourceExhaustedError("there is no memory for the model");
-  };
-  NJ_RETURN_IF_ERROR(ForEachInParallel(matrices.size(), seal, threads));
   return matrices;
 }
 
@@ -115,26 +91,106 @@ ScoreType ScoreTypeOf(const pb::JobSpec& job) {
   return formula != nullptr ? formula->score : ScoreType::kLogOdds;
 }
 
-absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url) {
-  return Load(url, [](const pb::ModelIndex&) { return std::unique_ptr<KeyFilter>(); });
+absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url,
+                                                   const LoadOptions& options) {
+  const auto all_rows = [](const pb::ModelIndex&, bool) { return std::unique_ptr<KeyFilter>(); };
+  return Load(url, all_rows, options);
 }
 
 absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url, const ChooseRows& choose,
-                                                   size_t threads) {
+                                                   const LoadOptions& options) {
   std::unique_ptr<Model> model(new Model);
+  const Model none;
+  const Model* const earlier = options.earlier != nullptr ? options.earlier : &none;
   absl::Status chosen;  // Its failure is no fault of the model's files.
   NJ_RETURN_IF_ERROR(ReadCurrentModel(url, [&](const Manifest& manifest) -> absl::Status {
-    const absl::StatusOr<std::unique_ptr<KeyFilter>> filter = choose(manifest.index);
+    absl::StatusOr<OpenTables> tables =
+        OpenTables::Open(url, manifest.index, earlier->tables_, options.threads);
+    const absl::StatusOr<std::unique_ptr<KeyFilter>> filter =
+        choose(manifest.index, tables.ok() && tables->sharing().ok());
     chosen = filter.status();
     if (!chosen.ok()) return absl::OkStatus();
     model->job_ = manifest.job();
     model->version_ = manifest.number;
-    NJ_ASSIGN_OR_RETURN(model->matrices_,
-                        LoadMatrices(url, manifest.index, filter->get(), threads));
-    return absl::OkStatus();
+    NJ_ASSIGN_OR_RETURN(model->tables_, std::move(tables));
+    // The few weights that a filter keeps take less than the index of a mapping.
+    model->weights_ = *filter
+                          ? MappedWeights()
+                          : MappedWeights::Open(url, manifest.index, options.least_mapped_weights,
+                                                earlier->weights_);
+    return model->LoadMatrices(url, manifest.index, filter->get(), options.threads);
   }));
   NJ_RETURN_IF_ERROR(chosen);
+  if (CheckPredicts(model->job_).ok()) {
+    model->formulas_ = std::make_shared<FormulaPool>(model->job_, model->matrices_);
+    model->encoders_ = MakeEncoders(model->job_.input());
+    for (const ColumnEncoder& encoder : model->encoders_)
+      model->plain_encoders_.emplace_back(encoder);
+  }
   return model;
+}
+
+absl::Status Model::LoadMatrices(const std::string& url, const pb::ModelIndex& index,
+                                 const KeyFilter* filter, size_t threads) {
+  const size_t shards = index.parts_size();
+  if (weights_.size() > 0) {
+    const auto check = [&](size_t shard) { return weights_.Check(job_, shard); };
+    absl::Status status = ForEachInParallel(shards, check, threads);
+    if (!status.ok() && !absl::IsOutOfRange(status)) return status;
+    if (!status.ok()) weights_.GiveUp(std::move(status));
+  }
+  const double wanted = WantedShare(index, filter);
+  NJ_ASSIGN_OR_RETURN(
+      matrices_,
+      AllocateMatrices(index, weights_, static_cast<double>(tables_.copied_bytes()), wanted));
+  const auto copy = [&](size_t shard) {
+    std::vector<Key> keys;
+    Bytes values;
+    VersionRows version(index, PartKind::kWeights, InModelFolder(url));
+    return version.VisitHead(shard, [&](Plane plane, const RowBatch& rows) {
+      if (plane != Plane::kValues) return absl::DataLossError("it holds optimizer state");
+      if (weights_.Holds(rows.matrix)) return absl::OkStatus();
+      const RowBatch kept = filter != nullptr ? filter->Select(rows, shard, keys, values) : rows;
+      matrices_[rows.matrix].Add(kept, shard);
+      return absl::OkStatus();
+    });
+  };
+  if (weights_.size() < matrices_.size()) {
+    NJ_RETURN_IF_ERROR(ForEachInParallel(shards, copy, threads));
+  }
+  NJ_RETURN_IF_ERROR(tables_.Check(filter, wanted, threads));
+  const auto seal = [&](size_t id) {
+    ServedMatrix& matrix = matrices_[id];
+    if (IsEmbedding(job_.matrices(static_cast<int>(id)))) matrix.SetRows(tables_.RowsOf(id));
+    if (weights_.Holds(id)) matrix.SetRows(weights_.WeightsOf(id));
+    matrix.Seal();
+    return matrix.has_memory() ? absl::OkStatus() : NoMemoryForModel();
+  };
+  NJ_RETURN_IF_ERROR(ForEachInParallel(matrices_.size(), seal, threads));
+  mappings_.clear();
+  tables_.AppendMappings(mappings_);
+  weights_.AppendMappings(mappings_);
+  return CheckIntact();
+}
+
+absl::Status Model::CheckIntact() const {
+  if (mappings_.empty() || LeasedMapping::AllAreIntact()) return absl::OkStatus();
+  for (const LeasedMapping* mapping : mappings_) NJ_RETURN_IF_ERROR(mapping->CheckIntact());
+  return absl::OkStatus();
+}
+
+void Model::MapAllPages(const Model* replaced, size_t threads) const {
+  std::vector<const LeasedMapping*> added = mappings_;
+  if (replaced != nullptr) {
+    for (const LeasedMapping* old : replaced->mappings_) {
+      if (std::erase(added, old) == 0) old->UnmapAllPages();
+    }
+  }
+  const auto map = [&](size_t i) {
+    added[i]->MapAllPages();
+    return absl::OkStatus();
+  };
+  ForEachInParallel(added.size(), map, threads).IgnoreError();
 }
 
 }  // namespace nightjar

@@ -8,13 +8,27 @@
 #include <vector>
 
 #include "base/status.h"
+#include "data/input/encode/plain_encoder.h"
 #include "io/blob/parallel.h"
 #include "learn/models/served_matrix.h"
 #include "registry/model_io/metrics.h"
+#include "serving/predict/formula_pool.h"
+#include "serving/predict/mapped_weights.h"
+#include "serving/predict/open_tables.h"
 
 namespace nightjar {
 
 class KeyFilter;
+class Model;
+
+struct LoadOptions {
+  size_t threads = kUsualThreads;
+  // The files that this version has open are shared, and not read again. It must have all its rows.
+  const Model* earlier = nullptr;
+  // Tables of lr and fm with this many weights are mapped. That saves memory, but `predict` would
+  // take half as long again, so only scorers that stay ask for it: see journal/mapped-models.md.
+  uint64_t least_mapped_weights = UINT64_MAX;
+};
 
 // Refuses the kinds of model that do not predict, and damaged ones.
 absl::Status CheckPredicts(const pb::JobSpec& job);
@@ -25,14 +39,30 @@ ScoreType ScoreTypeOf(const pb::JobSpec& job);
 class Model {
  public:
   // Reads only the serving weights. The error names a damaged or missing part.
-  static absl::StatusOr<std::unique_ptr<Model>> Load(const std::string& url);
+  static absl::StatusOr<std::unique_ptr<Model>> Load(const std::string& url,
+                                                     const LoadOptions& options = {});
   // Likewise, but the model may lack any row that the filter does not want. `choose` gives null
   // for all rows, and is called again if the model is replaced meanwhile.
-  using ChooseRows =
-      std::function<absl::StatusOr<std::unique_ptr<KeyFilter>>(const pb::ModelIndex&)>;
+  // With `is_mapped`, a filter saves nothing in embedding tables.
+  using ChooseRows = std::function<absl::StatusOr<std::unique_ptr<KeyFilter>>(const pb::ModelIndex&,
+                                                                              bool is_mapped)>;
   static absl::StatusOr<std::unique_ptr<Model>> Load(const std::string& url,
                                                      const ChooseRows& choose,
-                                                     size_t threads = kUsualThreads);
+                                                     const LoadOptions& options = {});
+
+  // Why its tables were read into this process's own memory, if they were not mapped.
+  absl::Status sharing() const {
+    return weights_.sharing().ok() ? tables_.sharing() : weights_.sharing();
+  }
+  // Spares the first calls their page faults. What only `replaced` maps stops counting first.
+  void MapAllPages(const Model* replaced = nullptr, size_t threads = kUsualThreads) const;
+  // Calls `read`, which reads matrices. What it has got is right only if this succeeds: see
+  // LeasedMapping::CheckIntact.
+  absl::Status Read(auto read) const {
+    NJ_RETURN_IF_ERROR(CheckIntact());
+    read();
+    return CheckIntact();
+  }
 
   // job().input() says how to parse rows for this model.
   const pb::JobSpec& job() const { return job_; }
@@ -40,6 +70,10 @@ class Model {
   uint32_t version() const { return version_; }
   std::span<const ServedMatrix> matrices() const { return matrices_; }
   const ServedMatrix& matrix(MatrixId matrix) const { return matrices_[matrix]; }
+  // These three only if the model passes CheckPredicts.
+  const std::shared_ptr<FormulaPool>& formulas() const { return formulas_; }
+  std::span<const ColumnEncoder> encoders() const { return encoders_; }
+  std::span<const PlainEncoder> plain_encoders() const { return plain_encoders_; }
 
   // A stored row's floats, or its integers under INTEGER_SUM. All zero if the model lacks the key:
   // only ServedMatrix::Copy adds noise.
@@ -51,10 +85,19 @@ class Model {
 
  private:
   Model() = default;
+  absl::Status LoadMatrices(const std::string& url, const pb::ModelIndex& index,
+                            const KeyFilter* filter, size_t threads);
+  absl::Status CheckIntact() const;
 
   pb::JobSpec job_;
   uint32_t version_ = 0;
+  OpenTables tables_;
+  MappedWeights weights_;
+  std::vector<const LeasedMapping*> mappings_;  // Those of both.
   std::vector<ServedMatrix> matrices_;
+  std::shared_ptr<FormulaPool> formulas_;
+  std::vector<ColumnEncoder> encoders_;
+  std::vector<PlainEncoder> plain_encoders_;
 };
 
 }  // namespace nightjar

@@ -173,7 +173,7 @@ TEST_F(ModelTest, WarmStartEqualsOneLongRunOnAnyNumberOfServers) {
   for (const uint32_t servers : {1, 3, 4, 6}) {
     Publish(Submit(4), 0, 6);
     EXPECT_TRUE(both == Publish(Submit(servers, "model", "model"), 6, 10)) << servers;
-    EXPECT_EQ(Files(), 2 + 2 * servers);
+    EXPECT_EQ(Files(), 2 + 2 * servers * (servers == 4 ? 2 : 1));  // A delta keeps its base.
   }
 }
 

@@ -75,10 +75,12 @@ void OrderedScan::KeepText(const std::string& source, bool optional,
 absl::StatusOr<std::unique_ptr<Model>> OrderedScan::PlanAndLoad(const std::string& url,
                                                                 const ScoredFiles& files) {
   using Filter = absl::StatusOr<std::unique_ptr<KeyFilter>>;
-  return Model::Load(url, [&](const pb::ModelIndex& index) -> Filter {
+  return Model::Load(url, [&](const pb::ModelIndex& index, bool is_mapped) -> Filter {
     NJ_RETURN_IF_ERROR(Plan(index.job(), files));
     uint64_t model_rows = 0;
-    for (const pb::ModelPart& part : index.parts()) model_rows += part.nonzero_rows();
+    for (const pb::ModelPart& part : index.parts()) {
+      model_rows += part.nonzero_rows() - (is_mapped ? part.ids() : 0);
+    }
     if (model_rows / kModelRowsPerDataRow <= estimated_rows_) return nullptr;
     auto filter = std::make_unique<KeyFilter>(index.job());
     NJ_RETURN_IF_ERROR(ForEachInParallel(splits_.size(), [&](size_t split) {

@@ -84,7 +84,8 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
 Scorer::Scorer(const Model& model)
     : model_(model),
       type_(ScoreTypeOf(model.job())),
-      formula_(FormulaOf(model.job().model())->make(model.job(), model.matrices())) {}
+      pool_(model.formulas()),
+      formula_(pool_->Take()) {}
 
 absl::StatusOr<std::span<const float>> Scorer::Score(const Rows& rows) {
   scores_.resize(rows.size());
@@ -92,7 +93,7 @@ absl::StatusOr<std::span<const float>> Scorer::Score(const Rows& rows) {
   if (!IsWellFormed(rows, model_.job())) {
     return absl::InvalidArgumentError("the rows do not have the model's columns");
   }
-  formula_->Score(rows, scores_);
+  NJ_RETURN_IF_ERROR(model_.Read([&] { formula_->Score(rows, scores_); }));
   return scores_;
 }
 

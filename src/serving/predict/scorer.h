@@ -11,6 +11,9 @@ class Scorer {
  public:
   // `model` must pass CheckPredicts, and outlive the scorer.
   explicit Scorer(const Model& model);
+  Scorer(const Scorer&) = delete;
+  Scorer& operator=(const Scorer&) = delete;
+  ~Scorer() { pool_->GiveBack(std::move(formula_)); }
 
   const Model& model() const { return model_; }
   ScoreType type() const { return type_; }
@@ -21,12 +24,15 @@ class Scorer {
 
   // `rows` must be well formed.
   absl::StatusOr<Effects> Explain(const Rows& rows, size_t row) {
-    return formula_->Explain(rows, row);
+    absl::StatusOr<Effects> effects;
+    NJ_RETURN_IF_ERROR(model_.Read([&] { effects = formula_->Explain(rows, row); }));
+    return effects;
   }
 
  private:
   const Model& model_;
   ScoreType type_;
+  std::shared_ptr<FormulaPool> pool_;  // Shared, so that the destructor does not need the model.
   std::unique_ptr<Formula> formula_;
   std::vector<float> scores_;
 };

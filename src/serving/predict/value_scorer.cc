@@ -4,13 +4,12 @@
 
 #include <cmath>
 
+#include "data/input/encode/plain_encoder.h"
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/encode/values.h"
 
 namespace nightjar {
 namespace {
-
-constexpr size_t kEncodedRows = 64;  // At a time, so that they stay in cache.
 
 // Takes back what a failed encoding had appended.
 void DropUnfinishedRow(Rows& rows) {
@@ -22,12 +21,19 @@ void DropUnfinishedRow(Rows& rows) {
 }  // namespace
 
 ValueScorer::ValueScorer(const Model& model)
-    : spec_(model.job().input()), scorer_(model), encoders_(MakeEncoders(spec_)) {}
+    : spec_(model.job().input()), scorer_(model), encoders_(model.encoders()) {}
 
 absl::StatusOr<std::unique_ptr<ValueScorer>> ValueScorer::Create(const Model& model, Names names) {
   NJ_RETURN_IF_ERROR(CheckPredicts(model.job()));
+  NJ_ASSIGN_OR_RETURN(Places places, FindPlaces(model.job().input(), std::move(names)));
+  return AtPlaces(model, std::move(places));
+}
+
+absl::StatusOr<std::unique_ptr<ValueScorer>> ValueScorer::AtPlaces(const Model& model,
+                                                                   Places places) {
+  NJ_RETURN_IF_ERROR(CheckPredicts(model.job()));
   std::unique_ptr<ValueScorer> scorer(new ValueScorer(model));
-  NJ_ASSIGN_OR_RETURN(scorer->places_, FindPlaces(scorer->spec_, std::move(names)));
+  scorer->places_ = std::move(places);
   return scorer;
 }
 
@@ -82,13 +88,51 @@ absl::Status ValueScorer::Encode(SparseRows sparse, size_t row) {
   return absl::OkStatus();
 }
 
+// A column's values take the same branches, so this is faster than row by row. False if a value
+// does not fit.
+bool ValueScorer::EncodeByColumn(ValueOf value_of, size_t first, size_t count) {
+  rows_.clear();
+  rows_.columns.resize(encoders_.size());
+  for (size_t column = 0; column < encoders_.size(); ++column) {
+    const ColumnEncoder& encoder = encoders_[column];
+    std::vector<Feature>& features = rows_.columns[column];
+    if (encoder.type() == pb::ColumnEncoding::CROSS) {
+      encoder.EncodeCross(rows_, features);
+      continue;
+    }
+    features.resize(count);
+    const PlainEncoder& plain = scorer_.model().plain_encoders()[column];
+    const std::optional<uint32_t> place = places_[column];
+    for (size_t row = first; Feature & feature : features) {
+      const std::string_view text = place ? value_of(row++, *place) : "";
+      if (plain.Take(text, feature)) continue;
+      const std::optional<Feature> encoded = encoder.Encode(Unpadded(text));
+      if (!encoded) return false;
+      feature = *encoded;
+    }
+  }
+  for (size_t row = 0; items_.has_lists() && row < count; ++row) {
+    const auto text = [&](size_t column) { return Text(value_of, first + row, column); };
+    if (!items_.Append(row, text, rows_).ok()) return false;
+  }
+  rows_.labels.assign(count, 0);
+  return true;
+}
+
 absl::StatusOr<Misfits> ValueScorer::PredictRows(auto source, std::span<float> predictions) {
   NJ_RETURN_IF_ERROR(CheckForm(std::is_same_v<decltype(source), SparseRows>));
   Misfits misfits;
   for (size_t row = 0; row < predictions.size();) {
+    if constexpr (std::is_same_v<decltype(source), ValueOf>) {
+      if (EncodeByColumn(source, row, std::min(Formula::kUsualRows, predictions.size() - row))) {
+        NJ_ASSIGN_OR_RETURN(const std::span<const float> some, scorer_.Predict(rows_));
+        for (const float prediction : some) predictions[row++] = prediction;
+        continue;
+      }
+    }
     rows_.clear();
     sound_.clear();
-    for (; row < predictions.size() && sound_.size() < kEncodedRows; ++row) {
+    for (; row < predictions.size() && sound_.size() < Formula::kUsualRows; ++row) {
       const absl::Status status = Encode(source, row);
       if (status.ok()) {
         sound_.push_back(row);

@@ -34,12 +34,16 @@ class ValueScorer {
   using ValueOf = absl::FunctionRef<std::string_view(size_t row, size_t place)>;
 
   static std::string_view TextAt(ValueOf value_of, size_t row, std::optional<uint32_t> place) {
-    const std::string_view text = place ? value_of(row, *place) : "";
+    return place ? Unpadded(value_of(row, *place)) : "";
+  }
+  static std::string_view Unpadded(std::string_view text) {
     return IsPackedList(text) ? text : WithoutPadding(text);
   }
 
   // Finds the model's columns among `names`. `model` must outlive the scorer.
   static absl::StatusOr<std::unique_ptr<ValueScorer>> Create(const Model& model, Names names);
+  // The same with what FindPlaces gave.
+  static absl::StatusOr<std::unique_ptr<ValueScorer>> AtPlaces(const Model& model, Places places);
 
   // These fail only if the model has the other form of input.
   absl::StatusOr<Misfits> Predict(ValueOf value_of, std::span<float> predictions);
@@ -58,11 +62,13 @@ class ValueScorer {
   }
   absl::Status Encode(ValueOf value_of, size_t row);
   absl::Status Encode(SparseRows sparse, size_t row);
+  bool EncodeByColumn(ValueOf value_of, size_t first, size_t count);
   absl::StatusOr<Misfits> PredictRows(auto source, std::span<float> predictions);
 
   const pb::InputSpec& spec_;
   Scorer scorer_;
-  std::vector<ColumnEncoder> encoders_;
+  std::span<const ColumnEncoder> encoders_;
+  ItemEncoder items_{encoders_};
   Places places_;
   Rows rows_;
   std::vector<size_t> sound_;  // For each of `rows_`, its place among the caller's.

@@ -24,7 +24,7 @@ def family(pid):
 
 class Box:
     def __init__(self, machines, name, number):
-        self.machines, self.name, self.number, self.ip = machines, name, number, f"10.77.0.{number}"
+        self.machines, self.name, self.number, self.ip = machines, name, number, f"10.55.0.{number}"
         self.state, self.child, self.words, self.env, self.dropped = (
             machines.folder / name,
             None,
@@ -45,7 +45,7 @@ class Box:
             f"neigh add {self.ip} lladdr {mac(number)} dev hub nud permanent\n",
         )
         known = "".join(
-            f"neigh add 10.77.0.{n} lladdr {mac(n)} dev eth0 nud permanent\n"
+            f"neigh add 10.55.0.{n} lladdr {mac(n)} dev eth0 nud permanent\n"
             for n in range(1, machines.size + 2)
             if n != number
         )
@@ -111,7 +111,7 @@ class Machines:
             "ip",
             "-b",
             "-",
-            text="link add hub address 06:00:00:00:77:01 type bridge\naddr add 10.77.0.1/24 dev hub\nlink set hub up\n",
+            text="link add hub address 06:00:00:00:77:01 type bridge\naddr add 10.55.0.1/24 dev hub\nlink set hub up\n",
         )
         self.etcds = [Box(self, f"etcd{i}", 2 + i) for i in range(etcds)]
         self.boxes = [Box(self, f"box{i}", 2 + etcds + i) for i in range(len(roles))]

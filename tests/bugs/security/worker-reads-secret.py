@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A custom worker runs as the agent's user, so it can read the file of the cluster's secret. It must not be
 handed the secret, and once it has changed user it must still work, without that file.
-A limit: see docs/reference/limits.md. --control runs a worker that looks for another file."""
+A limit: see docs/reference/security.md. --control runs a worker that looks for another file."""
 
 import os
 import pathlib

@@ -7,13 +7,18 @@ set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BIN
 
 if(NIGHTJAR_SANITIZE)
   add_test(NAME simulation COMMAND simulate --seeds 150)
+  add_test(NAME simulation_elastic COMMAND simulate --seeds 30 --elastic)
+  add_test(NAME simulation_two_jobs COMMAND simulate --seeds 20 --two-jobs)
 else()
   # A seed is mostly small messages that come and go: this allocator saves a seventh of its time.
   find_package(mimalloc REQUIRED)
   target_link_libraries(simulate PRIVATE -Wl,--no-as-needed mimalloc)
   add_test(NAME simulation COMMAND simulate --seeds 8000 --demand-probes)
   add_test(NAME simulation_spread COMMAND simulate --seeds 1000 --spread)
+  add_test(NAME simulation_elastic COMMAND simulate --seeds 1500 --elastic --demand-probes)
   add_test(NAME simulation_rings COMMAND simulate --seeds 300 --servers 7)
+  add_test(NAME simulation_two_jobs COMMAND simulate --seeds 300 --two-jobs --demand-probes)
+  add_test(NAME simulation_two_elastic_jobs COMMAND simulate --seeds 200 --two-jobs --elastic)
   add_test(NAME simulation_costs COMMAND simulate --seeds 500 --costs)
   add_test(NAME simulation_rollback COMMAND simulate --seeds 1000 --weather rollback)
   add_test(NAME simulation_beside_peer COMMAND simulate --seed 6035912 --steps 200)

@@ -4,6 +4,7 @@
 
 #include "base/numbers.h"
 
+#include "core/master/state/cluster.h"
 #include "core/table/arithmetic.h"
 #include "core/table/matrix_spec.h"
 
@@ -35,15 +36,52 @@ const pb::ProcessStatus& AtOrEmpty(const Processes& processes, int index) {
 Audit::Audit(World& world, const Scenario& scenario)
     : world_(world),
       scenario_(scenario),
-      tasks_(scenario.job.workers(), {.lines = std::vector<Line>(ShardMap(scenario.job).shards())}),
+      tasks_(scenario.most_tasks(), {.lines = std::vector<Line>(ShardMap(scenario.job).shards())}),
       digests_(ShardMap(scenario.job).shards()),
       owed_(ShardMap(scenario.job).shards()),
-      unsummed_steps_(owed_.size()) {}
+      unsummed_steps_(owed_.size()) {
+  for (TaskIndex task = 0; task < numbered_tasks_; ++task) {
+    tasks_[task].wanted = true;
+    tasks_[task].missed = 0;
+  }
+}
+
+void Audit::Stored(const pb::MasterState& state) {
+  const auto count = static_cast<uint32_t>(state.tasks_size());
+  NJ_CHECK(count <= tasks_.size());
+  Require(std::exchange(numbered_tasks_, count) <= count || !history_holds_,
+          "status never goes back", "only ", count, " tasks are left");
+  const auto at_work = count - std::ranges::count_if(state.tasks(), &pb::TaskState::retired);
+  Require(at_work <= scenario_.job.workers(), "rows in flight", at_work, " tasks are at work");
+  probes.Hit(Probe::kSplitsReturned, !state.returned_splits().empty());
+  for (TaskIndex id = 0; id < tasks_.size(); ++id) {
+    const pb::TaskState& task = TaskIn(state, id);
+    tasks_[id].wanted = id < count && !(task.stage() == pb::NUMBERED && task.done());
+    tasks_[id].leaving = task.leaving();
+  }
+}
+
+void Audit::Missed(TaskIndex id, StepNumber steps) {
+  Task& task = tasks_[id];
+  Require(task.missed.value_or(steps) == steps || !history_holds_, "exactly once", "task ", id,
+          " has started at two different clocks");
+  task.missed = steps;
+  probes.Hit(Probe::kTaskJoinedLate, steps > 0);
+  for (const auto& [matrix, clock] : task.needed) {
+    Require(FirstClock(id, matrix) >= clock || !history_holds_, "staleness bound", "task ", id,
+            " starts matrix ", matrix, " below clock ", clock, ", which a read has needed");
+  }
+}
 
 bool Audit::MayBeReplaced(const pb::ProcessId& slot, AttemptNumber attempt,
                           const Place& place) const {
   if (moved_.contains({slot.role(), slot.id(), attempt}) || !history_holds_) return true;
-  return struck_.contains(place.name) || struck_machines_.contains(place.machine) ||
+  // A task that leaves is stopped once it has finished, and may be started again to score.
+  if (slot.role() == pb::ProcessId::WORKER && tasks_[slot.id()].leaving && HasFinished(slot.id())) {
+    return true;
+  }
+  return faulted_->struck_.contains(place.name) ||
+         faulted_->struck_machines_.contains(place.machine) ||
          (slot.role() == pb::ProcessId::SERVER &&
           struck_disks_.contains({place.machine, slot.id()}));
 }
@@ -66,8 +104,9 @@ void Audit::Started(const pb::ProcessId& process, const Process& host) {
 // Moves are planned: off a machine with too few cores, or to make up for other machines' faults.
 void Audit::Replaced(const pb::Replacement& entry) {
   const pb::ProcessId& process = entry.process();
-  const bool has_reason = scenario_.cores == 1 || scenario_.trial == Trial::kPreemption ||
-                          scenario_.weather > Weather::kMasterFaults;
+  const bool is_crowded = scenario_.cores <= (IsElastic(scenario_.job) ? 2 : 1);
+  const bool has_reason = is_crowded || scenario_.trial == Trial::kPreemption ||
+                          scenario_.two_jobs || scenario_.weather > Weather::kMasterFaults;
   if (entry.cause() == pb::Replacement::MOVED && has_reason) {
     moved_.emplace(process.role(), process.id(), process.attempt());
   }
@@ -76,7 +115,8 @@ void Audit::Replaced(const pb::Replacement& entry) {
 bool Audit::IsFarAhead(TaskIndex task) const {
   for (TaskIndex other = 0; other < tasks_.size() && tasks_[task].ran_blind; ++other) {
     if (!HasFinished(other) &&
-        SavedSteps(task) > SavedSteps(other) + scenario_.job.staleness() + 1) {
+        MissedBy(task) + SavedSteps(task) >
+            MissedBy(other) + SavedSteps(other) + scenario_.job.staleness() + 1) {
       return true;
     }
   }
@@ -90,7 +130,8 @@ Audit::Floor Audit::FloorOf(TaskIndex task) const {
 
 void Audit::Joined(TaskIndex task, AttemptNumber attempt, StepNumber next_step,
                    const Floor& floor) {
-  const StepNumber saved = std::max(floor.shown, history_holds_ ? floor.acknowledged : 0);
+  const StepNumber saved = std::max(floor.shown - std::min(floor.shown, MissedBy(task)),
+                                    history_holds_ ? floor.acknowledged : 0);
   Require(next_step >= saved, "acknowledged survives", "task ", task, " attempt ", attempt,
           " resumes at step ", next_step, " after ", saved, " were acknowledged");
 }
@@ -130,7 +171,8 @@ void Audit::CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tal
   Tally expected;
   constexpr int64_t kMostTicks = 100'000;  // Or a garbled row would hang the check, not fail it.
   for (; expected.ticks < std::min(tally.ticks, kMostTicks); ++expected.ticks) {
-    const StepNumber step = expected.ticks * scenario_.periods[matrix];
+    const TaskClock clock = FirstClock(task, matrix) + expected.ticks;
+    const StepNumber step = clock * scenario_.periods[matrix] - MissedBy(task);
     expected.stamps += Stamp(task, matrix, expected.ticks);
     expected.attempts += step < applied.size() ? applied[step] : AttemptNumber();
   }
@@ -145,9 +187,14 @@ void Audit::Read(MatrixId matrix, TaskClock clock, Key key, const Tally& tally) 
   const TaskIndex writer = key / ShardMap(scenario_.job).shards();
   const ShardId shard = key % ShardMap(scenario_.job).shards();
   CheckTally(writer, matrix, shard, tally);
-  const auto ticks = static_cast<TaskClock>(tally.ticks);
+  const TaskClock ticks = FirstClock(writer, matrix) + static_cast<TaskClock>(tally.ticks);
   if (ticks + scenario_.job.staleness() >= clock) return;
   Task& task = tasks_[writer];
+  if (!task.missed) {
+    task.needed[matrix] =
+        std::max<TaskClock>(task.needed[matrix], clock - scenario_.job.staleness());
+    return;
+  }
   Require(task.finished && task.last_clocks.emplace(matrix, ticks).first->second == ticks,
           "staleness bound", "a read of matrix ", matrix, " at clock ", clock, " saw ", ticks,
           " ticks of task ", writer, " at shard ", shard);
@@ -234,10 +281,11 @@ void Audit::Shown(const pb::JobStatus& status, const pb::JobStatus& before) {
           "one process an attempt", "two masters are attempt ", master.attempt());
   for (const pb::ProcessStatus& task : status.tasks()) {
     tasks_[task.id()].attempt = std::max<AttemptNumber>(tasks_[task.id()].attempt, task.attempt());
+    if (!tasks_[task.id()].missed) continue;
     const TaskClock clock = task.clocks().empty() ? 0 : task.clocks(kFirstTally);
     for (const Line& line : tasks_[task.id()].lines) {
-      Require(clock <= line.applied.size(), "status shows saved clocks", "task ", task.id(),
-              " is shown at ", clock, " and a shard has ", line.applied.size());
+      Require(clock <= MissedBy(task.id()) + line.applied.size(), "status shows saved clocks",
+              "task ", task.id(), " is shown at ", clock, " and a shard has ", line.applied.size());
     }
   }
   auto highest = std::make_shared<pb::JobStatus>(*shown_);
@@ -360,7 +408,8 @@ void Audit::CheckTallies(TaskIndex task, const std::vector<const Part*>& parts) 
     for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
       const Tally tally = tally_at(shard, matrix);
       CheckTally(task, matrix, shard, tally);
-      Require(static_cast<TaskClock>(tally.ticks) == scenario_.ClockAt(matrix, steps),
+      Require(FirstClock(task, matrix) + static_cast<TaskClock>(tally.ticks) ==
+                  scenario_.ClockAt(matrix, MissedBy(task) + steps),
               "model is exact", "shards 0 and ", shard, " end task ", task, " at different steps");
     }
     Require(steps == tasks_[task].lines[shard].applied.size() || !history_holds_,
@@ -368,8 +417,9 @@ void Audit::CheckTallies(TaskIndex task, const std::vector<const Part*>& parts) 
             task);
   }
   for (const auto& [matrix, clock] : tasks_[task].last_clocks) {
-    Require(clock == scenario_.ClockAt(matrix, steps) || !history_holds_, "staleness bound",
-            "a read passed task ", task, " at clock ", clock, ", which was not its last");
+    Require(clock == scenario_.ClockAt(matrix, MissedBy(task) + steps) || !history_holds_,
+            "staleness bound", "a read passed task ", task, " at clock ", clock,
+            ", which was not its last");
   }
 }
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "core/protocol/status.pb.h"
+#include "core/protocol/master_state.pb.h"
 #include "core/table/weights.h"
 #include "sim/cluster/level_audit.h"
 #include "sim/cluster/probes.h"
@@ -29,6 +29,7 @@ class Audit {
   };
 
   Audit(World& world, const Scenario& scenario);
+  const Scenario& scenario() const { return scenario_; }
 
   // Keeps the first violation, as "check: detail".
   template <typename... Detail>
@@ -49,11 +50,16 @@ class Audit {
   void Struck(MachineId machine) { struck_machines_.insert(machine); }
   // Likewise every attempt of this server on that machine, since they share a disk.
   void StruckDisk(MachineId machine, ServerId server) { struck_disks_.emplace(machine, server); }
+  // For a second job, whose faults are reported to the first one's audit.
+  void TakeFaultsFrom(const Audit& first) { faulted_ = &first; }
   void Replaced(const pb::Replacement& entry);
+  void Stored(const pb::MasterState& state);
 
   // From workers. An attempt may not resume below the Floor at its start.
   Floor FloorOf(TaskIndex task) const;
   void Joined(TaskIndex task, AttemptNumber attempt, StepNumber next_step, const Floor& floor);
+  // Every attempt of a task must derive the same number from its clocks.
+  void Missed(TaskIndex task, StepNumber steps);
   // `gradient` is small and whole, so that sums of such are exact in bfloat16.
   void PushedRounded(TaskIndex task, AttemptNumber attempt, StepNumber step, Key key,
                      float gradient);
@@ -75,7 +81,10 @@ class Audit {
   bool published() const { return published_; }
 
   StepNumber SavedSteps(TaskIndex task) const;  // Acknowledged by every shard.
-  bool HasFinished(TaskIndex task) const { return tasks_[task].finished; }
+  // A task that has not been numbered, or was retired before it joined, has nothing to do either.
+  bool HasFinished(TaskIndex task) const { return tasks_[task].finished || !tasks_[task].wanted; }
+  bool IsLeaving(TaskIndex task) const { return tasks_[task].leaving; }
+  uint32_t numbered_tasks() const { return numbered_tasks_; }
   // It has pushed without reading, and is beyond where the bound would let it read.
   bool IsFarAhead(TaskIndex task) const;
 
@@ -91,6 +100,10 @@ class Audit {
     AttemptNumber attempt = 0;  // The highest that has been started or shown.
     bool finished = false;
     bool ran_blind = false;
+    bool wanted = false;
+    bool leaving = false;
+    std::optional<StepNumber> missed;      // The steps that others took before it joined.
+    std::map<MatrixId, TaskClock> needed;  // By reads that were answered before that was known.
     std::vector<Line> lines;
     std::map<std::pair<AttemptNumber, StepNumber>, std::pair<Key, float>> rounded;
     std::map<MatrixId, TaskClock> last_clocks;  // A read went ahead as if it had retired at these.
@@ -107,6 +120,10 @@ class Audit {
   };
 
   bool MayBeReplaced(const pb::ProcessId& slot, AttemptNumber attempt, const Place& place) const;
+  StepNumber MissedBy(TaskIndex task) const { return tasks_[task].missed.value_or(0); }
+  TaskClock FirstClock(TaskIndex task, MatrixId matrix) const {
+    return scenario_.ClockAt(matrix, MissedBy(task));
+  }
   void NoteStep(ShardId shard, TaskIndex id, const Tally& tally);
   void NoteRounded(ShardId shard, std::span<const Section> sections);
   void CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tally& tally);
@@ -118,10 +135,12 @@ class Audit {
 
   World& world_;
   const Scenario& scenario_;
+  const Audit* faulted_ = this;
   std::string violation_;
   bool history_holds_ = true;
   bool published_ = false;
   std::vector<Task> tasks_;
+  uint32_t numbered_tasks_ = LeastWorkers(scenario_.job);
   std::vector<std::vector<uint64_t>> digests_;  // [shard][index]
   // [shard][row] The rounded pushes of applied steps, less what has reached the weights.
   std::vector<std::array<float, kFloatRowsPerShard>> owed_;

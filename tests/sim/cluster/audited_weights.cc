@@ -29,6 +29,7 @@ class AuditedWeights : public Weights {
   void BeginSnapshot() override {
     audit_.probes.Hit(Probe::kSnapshotTaken);
     real_->BeginSnapshot();
+    empty_chunks_ = Mix64(history_.steps) % 80;
     first_chunk_.emplace().Put(history_);
   }
   Generation StartGeneration() override { return real_->StartGeneration(); }
@@ -44,7 +45,10 @@ class AuditedWeights : public Weights {
     restoring_ = false;
   }
   std::optional<Bytes> NextSnapshotChunk() override {
-    return first_chunk_ ? std::exchange(first_chunk_, std::nullopt) : real_->NextSnapshotChunk();
+    if (first_chunk_) return std::exchange(first_chunk_, std::nullopt);
+    if (empty_chunks_ == 0) return real_->NextSnapshotChunk();
+    --empty_chunks_;
+    return Bytes();
   }
   absl::Status Restore(ByteView chunk) override {
     if (std::exchange(restoring_, true)) return real_->Restore(chunk);
@@ -77,7 +81,16 @@ class AuditedWeights : public Weights {
     return real_->Import(plane, rows);
   }
   void EndImport() override { real_->EndImport(); }
-  std::vector<TableUsage> Usage() const override { return real_->Usage(); }
+  std::vector<TableUsage> Usage() const override {
+    constexpr uint64_t kGrowingSteps = 20;
+    constexpr uint64_t kBytesInStep = (uint64_t{3} << 30) * 4 / 5 / kGrowingSteps;
+    std::vector<TableUsage> usage = real_->Usage();
+    if (audit_.scenario().shards_grow) {
+      usage[0].bytes += std::min(history_.steps, kGrowingSteps) * kBytesInStep /
+                        ShardMap(job_).replicas_per_server();
+    }
+    return usage;
+  }
   void ReadImported(MatrixId matrix, std::span<const Key> keys, std::span<float> values) override {
     real_->ReadImported(matrix, keys, values);
   }
@@ -139,6 +152,7 @@ class AuditedWeights : public Weights {
   bool has_delta_ = false;
   History history_;
   std::optional<Bytes> first_chunk_;
+  uint64_t empty_chunks_ = 0;  // They make a snapshot last, so that a joiner can follow it.
   bool restoring_ = false;
 };
 

@@ -41,6 +41,13 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
                   &Faults::SwapDisk, &Faults::DestroyMachine, &Faults::CutFromMaster,
                   &Faults::SlowDisk, &Faults::SlowLink, &Faults::Drain, &Faults::Hang});
   }
+  if (stage_.scenario.two_jobs) {
+    // These spare the last good disks of the first job only.
+    for (const Fault fault :
+         {&Faults::FailDisk, &Faults::FlipByte, &Faults::SwapDisk, &Faults::DestroyMachine}) {
+      std::ranges::replace(menu_, fault, &Faults::LoseScheduler);
+    }
+  }
   // Each run has a few kinds of fault, and so meets their combinations often.
   std::vector<Fault> chosen(random_.Between(1, 8));
   for (Fault& fault : chosen) fault = random_.Pick(menu_);
@@ -110,7 +117,7 @@ void Faults::Heal() {
   stage_.store.up = true;
   for (Machine& machine : machines_) {
     machine.CutNoticeShort();
-    machine.Boot();
+    if (!stage_.scenario.MayStayAway(machine.id()) || random_.OneIn(2)) machine.Boot();
     for (Process* process : machine.processes()) {
       process->Resume();
       process->extra_work_delay = 0s;
@@ -176,6 +183,15 @@ void Faults::LosePower(Process& victim) {
   world_.Trace("== machine ", machine.id(), " loses power");
   machine.LosePower();
   Later([&machine] { machine.Boot(); });
+}
+
+void Faults::LoseScheduler(Process&) {
+  const auto machine = std::ranges::find_if(machines_, &Machine::schedules);
+  if (machine == machines_.end()) return;
+  stage_.audit.probes.Hit(Probe::kSchedulerLost);
+  const Fault fault =
+      random_.OneOf<Fault>({&Faults::Kill, &Faults::LosePower, &Faults::PauseMachine});
+  (this->*fault)(*machine->processes()[0]);
 }
 
 void Faults::LoseAllPower(Process&) {

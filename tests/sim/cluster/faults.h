@@ -49,6 +49,7 @@ class Faults {
   void CutFromStore(Process& victim);
   void PauseMachine(Process& victim);
   void LosePower(Process& victim);
+  void LoseScheduler(Process& victim);
   void LoseAllPower(Process& victim);
   void Isolate(Process& victim);
   void CutLink(Process& victim);

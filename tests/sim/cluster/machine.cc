@@ -68,7 +68,7 @@ void Machine::Destroy() {
   for (auto& [server, disk] : disks_) disk.Restore({});
   folders_.clear();
   known_cluster_.Clear();
-  store_mark_.Clear();
+  store_marks_.clear();
   ++generation_;
 }
 

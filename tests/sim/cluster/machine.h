@@ -16,12 +16,13 @@ class Machine {
   std::string name() const { return absl::StrCat("agent", id_, "-", generation_); }
   bool up() const { return agent_ != nullptr && agent_->alive(); }
   bool running() const { return up() && !agent_->paused(); }
+  bool schedules() const { return up() && state_machine_->schedules(); }
   // The live ones: the agent, and all that it started.
   std::vector<Process*> processes() const;
   std::map<ServerId, SimDisk>& disks() { return disks_; }
   const std::set<ServerId>& folders() const { return folders_; }
   pb::KnownCluster& known_cluster() { return known_cluster_; }  // In the agent's folder.
-  pb::StoreMark& store_mark() { return store_mark_; }           // Likewise.
+  pb::StoreMark& store_mark(const std::string& job) { return store_marks_[job]; }  // Likewise.
   Process* server(ServerId server) const;
 
   // Starts the agent, unless it is up.
@@ -49,7 +50,7 @@ class Machine {
   std::map<ServerId, SimDisk> disks_;
   std::set<ServerId> folders_;
   pb::KnownCluster known_cluster_;
-  pb::StoreMark store_mark_;
+  std::map<std::string, pb::StoreMark> store_marks_;
   std::map<ServerId, Process*> servers_;
 };
 

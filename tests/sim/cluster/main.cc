@@ -147,6 +147,12 @@ void AddTrialOptions(CLI::App& app, Overrides& overrides) {
   add_cost("--first-contact-us", overrides.costs.first_contact);
 }
 
+std::pair<Probe, Probe> DemandedProbes(const Overrides& overrides) {
+  if (overrides.two_jobs) return {Probe::kJobsSideBySide, Probe::kCount};
+  if (overrides.elastic) return {Probe::kTaskJoinedLate, Probe::kStepRedone};
+  return {Probe::kStepRedone, overrides.spread ? Probe::kJobsSideBySide : Probe::kBackupDropped};
+}
+
 int Main(int argc, char** argv) {
   Options options;
   CLI::App app("Runs the real master, servers and sessions under seeded faults.");
@@ -159,6 +165,8 @@ int Main(int argc, char** argv) {
   app.add_option("--workers", options.overrides.workers)->check(CLI::PositiveNumber);
   app.add_option("--servers", options.overrides.servers)->check(CLI::Range(2, 1000));
   app.add_flag("--spread", options.overrides.spread, "Each replica has a server of its own");
+  app.add_flag("--elastic", options.overrides.elastic, "Tasks join and leave");
+  app.add_flag("--two-jobs", options.overrides.two_jobs, "A second job shares the machines");
   app.add_flag("--costs", options.overrides.with_costs, "Traffic takes processor time");
   app.add_option("--matrices", options.overrides.matrices)->check(CLI::Range(3, 1000));
   app.add_option("--steps", options.overrides.steps, "About how many for each task");
@@ -177,9 +185,10 @@ int Main(int argc, char** argv) {
   if (options.trace > 0) return RunAndReplay(options.first, options).passed ? 0 : 1;
   const Totals totals = RunInParallel(options);
   totals.Print(/*with_probes=*/!options.overrides.trial);
-  const Probe end = options.overrides.spread ? Probe::kCount : Probe::kBackupDropped;
+  const auto [first, end] = DemandedProbes(options.overrides);
   const auto demanded = std::span(totals.reached).first(static_cast<size_t>(end));
-  const bool missed = options.demand_probes && std::ranges::count(demanded, 0) > 0;
+  const bool missed = options.demand_probes &&
+                      std::ranges::count(demanded.subspan(static_cast<size_t>(first)), 0) > 0;
   return totals.failures > 0 || missed ? 1 : 0;
 }
 

@@ -1,6 +1,7 @@
 #include "sim/cluster/masters.h"
 
 #include "cluster/agent/master_front.h"
+#include "cluster/records/earlier_jobs.h"
 #include "sim/cluster/ceiling_check.h"
 
 namespace nightjar::sim {
@@ -37,7 +38,7 @@ class Masters::Host : public Node, public MasterHost {
     if (master_ && master_->hung()) self_.Kill();
     const auto outcome = master_ ? master_->outcome() : std::nullopt;
     if (const std::optional<Beat> beat = heartbeat_.Poll(now, outcome)) {
-      if (outcome) Show(*outcome, *stage_.audit.shown());
+      if (outcome) Show(*outcome, *job_.audit.shown());
       AtStore([this, beat = *beat] { Write(beat); });
     }
     return std::min(next, heartbeat_.wake(now));
@@ -45,7 +46,7 @@ class Masters::Host : public Node, public MasterHost {
 
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override {
     TraceReplacements(state.summary());
-    ceilings_.OnSave(stage_.world.now(), state, stage_.audit);
+    ceilings_.OnSave(stage_.world.now(), state, job_.audit);
     std::string bytes = state.SerializeAsString();
     masters_.cost_.largest_state = std::max(masters_.cost_.largest_state, bytes.size());
     const auto finish = [this, done = std::move(done)](bool saved) {
@@ -54,7 +55,7 @@ class Masters::Host : public Node, public MasterHost {
       done(saved);
     };
     AfterCalls({.reads = 0, .written_bytes = bytes.size()},
-               [this, bytes, finish] { Swap(stage_, self_, version_, bytes, finish); });
+               [this, bytes, finish] { Swap(stage_, job_, self_, version_, bytes, finish); });
   }
 
   bool HearsAgents(Time now) const override { return heartbeat_.HearsAgents(now); }
@@ -62,13 +63,13 @@ class Masters::Host : public Node, public MasterHost {
 
   void Publish(const pb::JobResults& publication, std::function<void(absl::Status)> done) override {
     self_.Run(
-        0, [&audit = stage_.audit, publication] { audit.Published(publication); },
+        0, [&audit = job_.audit, publication] { audit.Published(publication); },
         [done = std::move(done)] { done(absl::OkStatus()); });
   }
 
   void Query() {
     if (!master_) return;
-    master_->QueryStatus([this, before = stage_.audit.shown()](const pb::JobStatus& status) {
+    master_->QueryStatus([this, before = job_.audit.shown()](const pb::JobStatus& status) {
       Show(status, *before);
     });
   }
@@ -101,33 +102,36 @@ class Masters::Host : public Node, public MasterHost {
   }
 
   void TakeOver() {
-    SimStore& store = stage_.store;
+    SavedMaster& store = job_.saved;
     if (store.attempt >= attempt_) return Resign();
     store.attempt = attempt_;
     version_ = ++store.version;
-    MasterSetup setup{.job = stage_.scenario.job,
-                      .plan = stage_.scenario.plan,
+    MasterSetup setup{.job = job_.scenario.job,
+                      .plan = job_.scenario.plan,
                       .host = masters_.machines_[self_.machine()].host(),
                       .pid = pid_,
                       .attempt = attempt_,
                       .job_age = stage_.world.now() - masters_.submitted_,
                       .reports_per_second = stage_.scenario.reports_per_second};
-    setup.agents = store.current.job.agents();
+    const pb::CurrentJob& record = *FindJobRecord(stage_.store.current.job, setup.job.id());
+    setup.agents = record.agents();
+    setup.run = record.run();
     if (store.state) {
       setup.saved = masters_.SavedState();
       replaced_ = static_cast<int>(setup.saved->summary().attempts_replaced());
     }
     master_ = Master::Create(std::move(setup), tunnel_, *this,
-                             std::make_unique<SummingFinisher>(stage_.scenario.keeps_sample))
+                             std::make_unique<SummingFinisher>(job_.scenario.keeps_sample))
                   .value();
     front_.emplace(tunnel_, heartbeat_, *master_);
-    heartbeat_.OnLoaded(self_.name(), stage_.scenario.job.report_interval_ms() * 1ms);
+    heartbeat_.OnLoaded(self_.name(), job_.scenario.job.report_interval_ms() * 1ms);
   }
 
   void Write(const Beat& beat) {
     CurrentRecord& current = stage_.store.current;
-    if (!RenewClaim(current.job, stage_.scenario.job.id(), attempt_)) return Resign();
-    beat.ApplyTo(current.job);
+    pb::CurrentJob* own = RenewClaim(current.job, job_.scenario.job.id(), attempt_);
+    if (own == nullptr) return Resign();
+    beat.ApplyTo(*own);
     ++current.version;
     heartbeat_.OnWritten();
     if (beat.news.ended()) self_.Kill();
@@ -135,13 +139,13 @@ class Masters::Host : public Node, public MasterHost {
   }
 
   void Resign() {
-    stage_.audit.probes.Hit(Probe::kMasterDeposed);
+    job_.audit.probes.Hit(Probe::kMasterDeposed);
     self_.Kill();
   }
 
   void Show(const pb::JobStatus& status, const pb::JobStatus& before) {
     const Stopwatch stopwatch(masters_.cost_.checking);
-    stage_.audit.Shown(status, before);
+    job_.audit.Shown(status, before);
     // A deposed master may wake, and answer an old query, after the job has ended.
     if (!HasEnded(masters_.last_answer_.state())) masters_.last_answer_ = status;
   }
@@ -151,7 +155,9 @@ class Masters::Host : public Node, public MasterHost {
     const int size = summary.timeline_size();
     for (int i = std::max(0, size - (replaced_ - before)); i < size; ++i) {
       const pb::Replacement& entry = summary.timeline(i);
-      stage_.audit.Replaced(entry);
+      job_.audit.Replaced(entry);
+      job_.audit.probes.Hit(Probe::kServerOutgrewMachine,
+                            entry.detail().starts_with("it was outgrowing"));
       stage_.world.Trace(self_.name(), " replaces {", entry.process().ShortDebugString(),
                          "}: ", entry.detail());
     }
@@ -159,18 +165,23 @@ class Masters::Host : public Node, public MasterHost {
 
   // A request may land after its sender has died. A lost reply is settled by reading back, and by
   // then another master may have written over a save that did land.
-  static void Swap(Stage& stage, Process& self, uint64_t expected, std::string state,
-                   std::function<void(bool)> done) {
+  static void Swap(Stage& stage, StagedJob& job, Process& self, uint64_t expected,
+                   std::string state, std::function<void(bool)> done) {
     Random& random = stage.world.random();
     const Duration delay = stage.scenario.store_delay;
-    stage.world.After(random.Around(delay), [=, &stage, &self, &random] {
-      SimStore& store = stage.store;
+    stage.world.After(random.Around(delay), [=, &stage, &job, &self, &random] {
+      SavedMaster& store = job.saved;
       if (!stage.ReachesStore(self.machine())) {
-        return self.Post([=, &stage, &self] { Swap(stage, self, expected, state, done); },
-                         kStoreRetry);
+        return self.Post(
+            [=, &stage, &job, &self] { Swap(stage, job, self, expected, state, done); },
+            kStoreRetry);
       }
       const bool saved = store.version == expected;
       if (saved) std::tie(store.version, store.state) = std::pair(expected + 1, state);
+      if (pb::MasterState stored; saved && IsElastic(job.scenario.job)) {
+        NJ_CHECK(stored.ParseFromString(state));
+        job.audit.Stored(stored);
+      }
       if (stage.scenario.weather != Weather::kCalm && random.OneIn(100)) {
         return self.Post([=, &store] { done(saved && store.version == expected + 1); },
                          random.Between(kStoreRetry, 2s));
@@ -181,6 +192,7 @@ class Masters::Host : public Node, public MasterHost {
 
   Masters& masters_;
   Stage& stage_;
+  StagedJob& job_ = masters_.job_;
   Process& self_;
   StoreClient client_{stage_.world, stage_.scenario, stage_.store_load, self_};
   const AttemptNumber attempt_;
@@ -195,21 +207,31 @@ class Masters::Host : public Node, public MasterHost {
   std::optional<MasterFront> front_;
 };
 
-Masters::Masters(Stage& stage, std::deque<Machine>& machines) : stage_(stage), machines_(machines) {
-  stage_.host_master = [this](Process& process, AttemptNumber attempt, auto listens) {
+Masters::Masters(Stage& stage, StagedJob& job, std::deque<Machine>& machines)
+    : stage_(stage), job_(job), machines_(machines) {
+  job_.host_master = [this](Process& process, AttemptNumber attempt, auto listens) {
     auto host = std::make_unique<Host>(*this, process, attempt, std::move(listens));
     hosts_.push_back({&process, &process.Host(std::move(host))});
   };
   stage_.world.After(0s, [this] { Watch(); });
 }
 
+pb::CurrentJob Masters::FirstRecord() const {
+  const Scenario& scenario = job_.scenario;
+  pb::CurrentJob record;
+  record.set_job(scenario.job.id());
+  record.set_agents(stage_.scenario.machines());
+  if (!scenario.two_jobs) return record;
+  record.set_out(scenario.job.id());
+  record.set_priority(scenario.priority);
+  record.set_max_cores(scenario.max_cores);
+  *record.mutable_demand() = DemandOf(scenario.job, Needs(scenario.job));
+  return record;
+}
+
 void Masters::Submit() {
-  const Scenario& scenario = stage_.scenario;
   submitted_ = stage_.world.now();
-  CurrentRecord& current = stage_.store.current;
-  current.version = 1;
-  current.job.set_job(scenario.job.id());
-  current.job.set_agents(scenario.machines());
+  stage_.store.current = {FirstRecord(), 1};
 }
 
 void Masters::Watch() {
@@ -217,13 +239,13 @@ void Masters::Watch() {
   for (const auto& [process, host] : hosts_) {
     if (process->alive()) process->Post([host = host] { host->Query(); });
   }
-  const Duration gap = stage_.scenario.job.workers() > 100 ? 2s : 500ms;
+  const Duration gap = job_.scenario.job.workers() > 100 ? 2s : 500ms;
   world.After(world.random().Between(0s, gap), [this] { Watch(); });
 }
 
 pb::MasterState Masters::SavedState() const {
   pb::MasterState state;
-  NJ_CHECK(state.ParseFromString(stage_.store.state.value_or("")));
+  NJ_CHECK(state.ParseFromString(job_.saved.state.value_or("")));
   return state;
 }
 

@@ -18,8 +18,10 @@ struct MasterCost {
 
 class Masters {
  public:
-  Masters(Stage& stage, std::deque<Machine>& machines);
+  Masters(Stage& stage, StagedJob& job, std::deque<Machine>& machines);
+  Masters(Stage& stage, std::deque<Machine>& machines) : Masters(stage, stage.first, machines) {}
 
+  pb::CurrentJob FirstRecord() const;
   void Submit();
   Process* newest() const { return hosts_.empty() ? nullptr : hosts_.back().process; }
   pb::MasterState SavedState() const;
@@ -36,8 +38,9 @@ class Masters {
   void Watch();
 
   Stage& stage_;
+  StagedJob& job_;
   std::deque<Machine>& machines_;
-  Time submitted_;
+  Time submitted_ = stage_.world.now();
   std::vector<Running> hosts_;
   pb::JobStatus last_answer_;
   MasterCost cost_;

@@ -3,12 +3,21 @@
 
 #include <array>
 #include <bitset>
+#include <map>
+#include <set>
 
 #include "core/protocol/control.pb.h"
 
 namespace nightjar::sim {
 
 enum class Probe {
+  kTaskJoinedLate,  // Those before kStepRedone are only for elastic jobs.
+  kHoldsDiffered,
+  kJoinerReplaced,
+  kJoinerDropped,
+  kSplitsReturned,
+  kLeaverRedidStep,
+  kLeaverResumedInSpan,
   kStepRedone,
   kZombiePushed,
   kSupersededRefusal,
@@ -35,16 +44,28 @@ enum class Probe {
   kCopyFailed,
   kCrashInDiskWork,
   kServerMoved,
+  kServerCameBack,
+  kServerOutgrewMachine,
   kMasterDeposed,
   kPartExportedAgain,
   kPublishedAgain,
   kStoppedWithReason,
   kShardStranded,
-  kBackupDropped,  // Only where replicas are spread.
+  kBackupDropped,   // Only where replicas are spread.
+  kJobsSideBySide,  // From here on, only with two jobs.
+  kJobSuspended,
+  kSchedulerLost,
   kCount,
 };
 
 constexpr std::array<const char*, static_cast<size_t>(Probe::kCount)> kProbeNames = {
+    "a task joined after training had begun",
+    "two shards held a new task at different clocks",
+    "a task's attempt was replaced while the task joined",
+    "a task was retired before it had joined",
+    "a leaving task gave splits back",
+    "a leaving task redid a half-pushed step",
+    "a leaving task resumed inside a span",
     "a half-pushed step was redone",
     "a superseded worker pushed",
     "a worker was refused as superseded",
@@ -71,12 +92,17 @@ constexpr std::array<const char*, static_cast<size_t>(Probe::kCount)> kProbeName
     "a copy's disk failed",
     "a server died inside disk work",
     "a server moved to another machine",
+    "a server left all its shards, and was back in sync as the same process",
+    "a server left a machine that it was outgrowing",
     "a master found itself deposed",
     "a part was exported twice",
     "a model was published twice",
     "a job stopped or waited after losing saved state",
     "a job failed because a shard's second disk was destroyed",
     "a stalled backup was named",
+    "two jobs trained side by side",
+    "a job was suspended for the other",
+    "the scheduler was killed or paused",
 };
 
 class Probes {
@@ -90,6 +116,8 @@ class Probes {
 
  private:
   std::bitset<kProbeNames.size()> reached_;
+  std::set<std::pair<uint32_t, uint32_t>> left_out_;  // Servers and attempts.
+  std::map<uint32_t, uint64_t> held_at_;              // By task: the first answer.
 };
 
 }  // namespace nightjar::sim

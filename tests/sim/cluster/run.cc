@@ -6,6 +6,7 @@
 
 #include "sim/cluster/faults.h"
 #include "sim/cluster/trials.h"
+#include "sim/cluster/two_jobs.h"
 
 namespace nightjar::sim {
 namespace {
@@ -21,7 +22,15 @@ class Run {
       machines_.emplace_back(stage_, id);
     if (stage_.scenario.trial) return;
     masters_.Submit();
-    for (Machine& machine : machines_) machine.Boot();
+    for (Machine& machine : machines_) {
+      if (!ComesLate(machine)) {
+        machine.Boot();
+        continue;
+      }
+      const Duration delay = stage_.world.random().Between(0s, stage_.scenario.storm_time);
+      stage_.world.After(delay, [&machine] { machine.Boot(); });
+    }
+    if (stage_.second) two_jobs_.emplace(stage_, machines_, masters_);
   }
   ~Run() { stage_.world.EndAllProcesses(); }
 
@@ -35,7 +44,11 @@ class Run {
     }
     if (stage_.scenario.weather == Weather::kBeyondPromise && !Stopped()) faults.Catastrophe();
     faults.Heal();
-    stage_.audit.history_holds() ? DemandSuccess(faults) : DemandAnEndOrAReason();
+    if (two_jobs_) {
+      two_jobs_->DemandSuccess();
+    } else {
+      stage_.audit.history_holds() ? DemandSuccess(faults) : DemandAnEndOrAReason();
+    }
     pb::MasterState saved = masters_.SavedState();
     saved.clear_summary();
     stage_.world.Trace("the store holds ", saved.ShortDebugString());
@@ -50,6 +63,9 @@ class Run {
   const std::string& violation() const { return stage_.audit.violation(); }
 
  private:
+  bool ComesLate(const Machine& machine) {
+    return stage_.scenario.MayStayAway(machine.id()) && stage_.world.random().OneIn(2);
+  }
   const pb::JobStatus& status() const { return masters_.last_answer(); }
   bool Stopped() const { return HasEnded(status().state()) || !violation().empty(); }
 
@@ -66,7 +82,7 @@ class Run {
   // Gives a task that is neither finished nor further on within the limit, if there is one.
   std::optional<TaskIndex> FindStuckTask() {
     const Audit& audit = stage_.audit;
-    std::vector<StepNumber> before(stage_.scenario.job.workers());
+    std::vector<StepNumber> before(audit.numbered_tasks());
     // One that is far ahead may have to wait at the bound, for tasks that must advance.
     for (TaskIndex task = 0; task < before.size(); ++task) {
       before[task] = audit.IsFarAhead(task) ? 0 : audit.SavedSteps(task);
@@ -83,7 +99,7 @@ class Run {
   }
 
   bool AllFinished() const {
-    for (TaskIndex task = 0; task < stage_.scenario.job.workers(); ++task) {
+    for (TaskIndex task = 0; task < stage_.audit.numbered_tasks(); ++task) {
       if (!stage_.audit.HasFinished(task)) return false;
     }
     return true;
@@ -145,6 +161,7 @@ class Run {
   Stage stage_;
   std::deque<Machine> machines_;
   Masters masters_;
+  std::optional<TwoJobs> two_jobs_;
   Outcome outcome_;
 };
 

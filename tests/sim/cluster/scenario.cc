@@ -9,6 +9,8 @@
 namespace nightjar::sim {
 namespace {
 
+constexpr uint64_t kTasksOfSeat = 12;  // More than come and go in any storm.
+
 pb::MatrixSpec& AddMatrix(pb::JobShape& job, uint64_t rows, uint32_t width) {
   pb::MatrixSpec& matrix = *job.add_matrices();
   matrix.set_name(absl::StrCat("m", job.matrices_size() - 1));
@@ -41,6 +43,7 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
 
   if (!job.custom_worker()) {
     job.set_rows_in_flight(random.Below(job.window_rows() + 1) * random.Between(0, 2));
+    job.set_standing_turns(job.rows_in_flight() % 4 == 3);
   }
 
   AddMatrix(job, /*rows=*/0, /*width=*/1);
@@ -60,8 +63,13 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
     floats.set_init_scale(0.1F);
   }
   const auto matrices = static_cast<int>(overrides.matrices.value_or(random.Between(3, 5)));
+  if (overrides.elastic) {
+    job.set_least_workers(random.Between(1, (job.workers() + 1) / 2));
+    job.set_workers(job.workers() + 2);
+  }
+  const uint64_t tasks = job.workers() * (overrides.elastic ? kTasksOfSeat : 1);
   while (job.matrices_size() < matrices) {
-    AddMatrix(job, uint64_t{job.workers()} * ShardMap(job).shards(), kTallyWidth);
+    AddMatrix(job, tasks * ShardMap(job).shards(), kTallyWidth);
   }
   return job;
 }
@@ -160,9 +168,33 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
     UseSpans(job, records);
   }
   if (!trial && weather >= Weather::kStorm && job.seed() % 11 < 2) domains = 2 + job.seed() % 11;
+  shards_grow = !trial && weather >= Weather::kStorm && job.workers() < 100 && job.seed() % 13 < 2;
   if (trial) SetUpTrial(overrides);
   if (trial || overrides.with_costs) world.costs = overrides.costs;
   if (overrides.spread) SpreadReplicas(random);
+  if (overrides.elastic && !trial) cores = std::min(cores, 2U);  // So that seats are scarce.
+  if (overrides.two_jobs) ShareCluster(random);
+}
+
+// Mostly there is room for both jobs. Otherwise one waits, or is suspended.
+void Scenario::ShareCluster(Random& random) {
+  two_jobs = true;
+  weather = std::min(weather, Weather::kStorm);
+  one_machine = false;
+  priority = random.Below(2);
+  server_machines = job.servers() + random.Between(2, 7);
+  if (worker_machines > 0) worker_machines += random.Between(2, 6);
+  master_machines = random.OneOf({0, 0, 2, 3});
+  if (cores == 1 && random.OneIn(2)) cores = 2;
+  if (worker_machines == 0 && random.OneIn(4)) max_cores = cores * std::max(job.servers() + 1, 5U);
+  step_time = std::max<Duration>(step_time, 200ms);
+}
+
+Scenario Scenario::ChooseSecondJob() const {
+  Scenario second(job.seed(), {.weather = weather, .elastic = IsElastic(job), .two_jobs = true});
+  second.job.set_id("simulated too");
+  second.max_cores = 0;
+  return second;
 }
 
 // A job keeps its layout when machines leave, so there may be far fewer of them than replicas.
@@ -208,6 +240,7 @@ void Scenario::SetUpTrial(const Overrides& overrides) {
   job.set_custom_worker(false);
   job.set_staleness(1);
   job.set_rows_in_flight(job.window_rows());
+  job.set_standing_turns(false);
 }
 
 std::string Scenario::Describe() const {

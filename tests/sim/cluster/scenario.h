@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/protocol/shard_map.h"
+#include "core/protocol/worker_range.h"
 #include "core/replica/server.h"
 #include "sim/cluster/finishing.h"
 #include "sim/world/random.h"
@@ -47,7 +48,9 @@ struct Overrides {
   std::optional<uint32_t> matrices;
   std::optional<uint32_t> steps;
   std::optional<Weather> weather;
-  bool spread = false;      // As JobShape.spread_replicas.
+  bool spread = false;   // As JobShape.spread_replicas.
+  bool elastic = false;  // The job has a range of workers, and machines come late or leave.
+  bool two_jobs = false;
   bool with_costs = false;  // A trial always has them.
   std::optional<Trial> trial;
   std::optional<uint32_t> machines;  // In a trial, as are the rest.
@@ -94,6 +97,7 @@ struct Scenario {
   Scenario(uint64_t seed, const Overrides& overrides);
 
   // All tasks tick on one schedule, as they must if they are not to wait for each other for ever.
+  // A task that joined late adds the steps that it missed.
   bool Ticks(MatrixId matrix, StepNumber step) const { return step % periods[matrix] == 0; }
   TaskClock ClockAt(MatrixId matrix, StepNumber step) const {
     return (step + periods[matrix] - 1) / periods[matrix];
@@ -107,9 +111,17 @@ struct Scenario {
   Key TallyKey(TaskIndex task, ShardId shard) const {
     return Key{task} * ShardMap(job).shards() + shard;
   }
+  // Each has a row in the tallies.
+  uint32_t most_tasks() const { return job.matrices(kFirstTally).rows() / ShardMap(job).shards(); }
   uint32_t machines() const { return server_machines + worker_machines + master_machines; }
   bool RunsOnlyMasters(MachineId id) const { return id >= server_machines + worker_machines; }
+  // An elastic job needs only one of the workers' machines.
+  bool MayStayAway(MachineId id) const {
+    return IsElastic(job) && !workers_hold_replicas && id > server_machines && !RunsOnlyMasters(id);
+  }
   std::string Describe() const;
+  // Another job, for the same machines and weather.
+  Scenario ChooseSecondJob() const;
 
   pb::JobShape job;
   // Steps give the shards their records to keep, from which the model is settled.
@@ -119,6 +131,10 @@ struct Scenario {
   std::vector<uint32_t> periods;  // Steps between the ticks of each matrix.
   Duration step_time;
   Duration job_limit = 15min;  // Once faults have stopped.
+
+  bool two_jobs = false;
+  uint32_t priority = 0;
+  uint32_t max_cores = 0;
 
   Weather weather;
   Duration storm_time;
@@ -137,11 +153,14 @@ struct Scenario {
   bool workers_hold_replicas = false;  // Their machines may run servers too.
   uint32_t master_machines = 0;        // If none, every machine may run the master.
   uint32_t cores;
+  // Shards claim more and more memory, until a server needs 3 GiB. Every third machine has 2.
+  bool shards_grow = false;
   uint32_t domains = 0;  // Machines are dealt to them in turn.
   ServerLimits limits;
 
  private:
   void SpreadReplicas(Random& random);
+  void ShareCluster(Random& random);
   void SetUpTrial(const Overrides& overrides);
 };
 

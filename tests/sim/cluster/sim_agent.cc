@@ -28,7 +28,7 @@ AgentSetup SetupFor(Machine& machine, const Process& self) {
   report.set_host(machine.host());
   report.set_cores(scenario.cores);
   if (scenario.domains > 0) report.set_domain(absl::StrCat(machine.id() % scenario.domains));
-  report.set_memory_bytes(uint64_t{4} << 30);
+  report.set_memory_bytes((scenario.shards_grow && machine.id() % 3 == 0 ? 2ULL : 4ULL) << 30);
   const bool for_servers = machine.id() < scenario.server_machines;
   report.set_runs_servers(for_servers || (scenario.workers_hold_replicas && !only_masters));
   report.set_runs_workers(!only_masters && (!for_servers || scenario.worker_machines == 0));
@@ -60,10 +60,18 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     return wake;
   }
 
-  Launcher& JoinJob(const pb::CurrentJob&) override { return *this; }
-  pb::StoreMark RecallStoreMark(const std::string&) override { return machine_.store_mark(); }
-  void KeepStoreMark(const std::string&, const pb::StoreMark& mark) override {
-    if (self_.alive()) machine_.store_mark() = mark;
+  Launcher& JoinJob(const pb::CurrentJob& job) override {
+    job_ = &stage_.JobOf(job.job());
+    return *this;
+  }
+  bool HoldsServers(const std::string& job) override {
+    return !ServersOf(stage_.JobOf(job)).empty();
+  }
+  pb::StoreMark RecallStoreMark(const std::string& job) override {
+    return machine_.store_mark(job);
+  }
+  void KeepStoreMark(const std::string& job, const pb::StoreMark& mark) override {
+    if (self_.alive()) machine_.store_mark(job) = mark;
   }
   void LeaveJob() override {
     for (const auto& [pid, child] : children_) child->process->Kill();
@@ -109,7 +117,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
                          !world.Blocked(server->machine(), machine_.id());
     return answers ? absl::OkStatus() : absl::UnavailableError("no answer");
   }
-  // A run has one job, and ends with it.
+  // A run ends with its jobs.
   void RemoveSpentJobs(const pb::CurrentJob&) override {}
   void RemoveServers(const std::string&) override {}
 
@@ -120,18 +128,19 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     const std::string slot = id.role() == pb::ProcessId::MASTER   ? "master"
                              : id.role() == pb::ProcessId::SERVER ? absl::StrCat("server", id.id())
                                                                   : absl::StrCat("worker", id.id());
-    Process& process = machine_.Spawn(absl::StrCat(slot, ".", id.attempt(), "@", machine_.id()));
+    Process& process = machine_.Spawn(absl::StrCat(slot, ".", id.attempt(), "@", machine_.id(),
+                                                   job_ == &stage_.first ? "" : " too"));
     child->process = &process;
     process.on_pause = process.on_death = [&self = self_] { self.Post([] {}); };
     if (id.role() == pb::ProcessId::MASTER) {
-      stage_.host_master(process, id.attempt(), [this, &self = self_] {
-        self.Post([this] { agent_.OnMasterListens(); });
-      });
+      job_->host_master(process, id.attempt(),
+                        [this, &self = self_] { self.Post([this] { agent_.OnMasterListens(); }); });
     } else {
-      stage_.audit.Started(id, process);
-      SimDisk* disk = id.role() == pb::ProcessId::SERVER
-                          ? &machine_.TakeFolder(id.id(), id.attempt(), process)
-                          : nullptr;
+      job_->audit.Started(id, process);
+      SimDisk* disk =
+          id.role() == pb::ProcessId::SERVER
+              ? &machine_.TakeFolder(job_->first_folder + id.id(), id.attempt(), process)
+              : nullptr;
       std::tie(child->link, child->own_end) = Connection::Pair(stage_.world, self_, process);
       const auto run = [this, child, id, disk] {
         disk != nullptr ? RunServer(*child, id, *disk) : RunWorker(*child, id);
@@ -150,12 +159,18 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   }
 
   ConnectionId LinkTo(Pid pid) override { return children_.at(pid)->link; }
-  void RemoveServer(uint32_t id) override { machine_.RemoveFolder(id); }
+  void RemoveServer(uint32_t id) override { machine_.RemoveFolder(job_->first_folder + id); }
   void WindDown() override {}
 
   void Describe(pb::AgentReport& report) override {
     report.set_disk_bytes(uint64_t{100} << 30);
-    for (const ServerId server : machine_.folders()) report.add_server_disks(server);
+    for (const ServerId server : ServersOf(*job_)) report.add_server_disks(server);
+    // A finished task that leaves a recalled machine leaves no record of a move.
+    for (const auto& [pid, child] : children_) {
+      if (report.draining() && child->process->name().starts_with("worker")) {
+        stage_.audit.Struck(*child->process);
+      }
+    }
   }
 
  private:
@@ -166,6 +181,15 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     ConnectionId own_end = 0;
     bool dismissed = false;
   };
+
+  std::vector<ServerId> ServersOf(const StagedJob& job) const {
+    std::vector<ServerId> servers;
+    for (const ServerId folder : machine_.folders()) {
+      const uint32_t server = folder.value() - job.first_folder;
+      if (server < ShardMap(job.scenario.job).servers()) servers.emplace_back(server);
+    }
+    return servers;
+  }
 
   void Resign() {
     SimStore& store = stage_.store;
@@ -189,23 +213,24 @@ class SimAgent : public Node, public AgentHost, public Launcher {
 
   void RunServer(Child& child, const pb::ProcessId& id, SimDisk& disk) {
     Process& process = *child.process;
-    const auto create = std::bind_front(CreateAuditedWeights, std::ref(stage_.audit));
+    const auto create = std::bind_front(CreateAuditedWeights, std::ref(job_->audit));
     const auto exported = std::make_shared<Time>();
-    const auto export_part = [&stage = stage_, exported](const FinishedShard& shard) {
+    const auto export_part = [&audit = job_->audit, &stage = stage_,
+                              exported](const FinishedShard& shard) {
       *exported = stage.world.now();
-      stage.audit.level.Shifted(shard.settlement);
-      return stage.audit.Export(shard.id, shard.weights);
+      audit.level.Shifted(shard.settlement);
+      return audit.Export(shard.id, shard.weights);
     };
-    ServerSetup setup{.job = stage_.scenario.job,
+    ServerSetup setup{.job = job_->scenario.job,
                       .id = id.id(),
                       .attempt = id.attempt(),
                       .address = process.name(),
                       .seed = stage_.world.random().Next(),
-                      .initial_weights = std::bind_front(create, std::cref(stage_.scenario.job)),
+                      .initial_weights = std::bind_front(create, std::cref(job_->scenario.job)),
                       .export_part = export_part,
                       .storage_progress = [exported] { return *exported; },
                       .create_weights = create,
-                      .limits = stage_.scenario.limits};
+                      .limits = job_->scenario.limits};
     if (stage_.refuses_snapshots) {
       setup.create_weights = [](auto&&...) { return absl::UnimplementedError("unknown version"); };
     }
@@ -217,7 +242,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
 
   void RunWorker(Child& child, const pb::ProcessId& id) {
     Process& process = *child.process;
-    auto workload = std::make_unique<Workload>(stage_.scenario, stage_.audit, process, id,
+    auto workload = std::make_unique<Workload>(job_->scenario, job_->audit, process, id,
                                                stage_.world.random().Next());
     workload->hung = [&process] { return process.hangs > 0; };
     if (stage_.all_workers_read) workload->AlwaysRead();
@@ -247,6 +272,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
 
   Machine& machine_;
   Stage& stage_;
+  StagedJob* job_ = nullptr;  // The last that it joined.
   Process& self_;
   StoreClient client_{stage_.world, stage_.scenario, stage_.store_load, self_};
   std::map<Pid, std::shared_ptr<Child>> children_;

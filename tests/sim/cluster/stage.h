@@ -19,29 +19,58 @@ inline void ForEachControl(FrameType type, ByteView payload, const auto& visit) 
   }
 }
 
-struct SimStore {
+// A master's record. One that takes over rewrites it, so the last one's saves fail.
+struct SavedMaster {
+  uint64_t version = 0;
+  AttemptNumber attempt = 0;
+  std::optional<std::string> state;
+};
+
+struct SimStore : SavedMaster {
   // Versions never repeat, even in a store that is restored from a backup.
   void Restore(const SimStore& old) {
-    *this = {{old.current.job, current.version + 1},
+    *this = {{version + 1, old.attempt, old.state},
+             {old.current.job, current.version + 1},
              {old.delegates.record, delegates.version + 1},
-             version + 1,
-             old.attempt,
-             old.state,
              up};
   }
 
   CurrentRecord current;
   DelegatesRecord delegates;
-  // The master's record. One that takes over rewrites it, so the last one's saves fail.
-  uint64_t version = 0;
-  AttemptNumber attempt = 0;
-  std::optional<std::string> state;
   bool up = true;
+};
+
+// What each job of a run has to itself.
+struct StagedJob {
+  const Scenario& scenario;
+  Audit& audit;
+  SavedMaster& saved;
+  uint32_t first_folder = 0;  // A machine numbers all jobs' servers in one series.
+  // Makes the process a master. It calls `listens` once its address is in the store.
+  std::function<void(Process&, AttemptNumber, std::function<void()> listens)> host_master;
+};
+
+struct SecondJob {
+  SecondJob(World& world, const StagedJob& first)
+      : scenario(first.scenario.ChooseSecondJob()),
+        audit(world, scenario),
+        job{scenario, audit, saved, ShardMap(first.scenario.job).servers()} {
+    audit.TakeFaultsFrom(first.audit);
+  }
+
+  const Scenario scenario;
+  Audit audit;
+  SavedMaster saved;
+  StagedJob job;
 };
 
 struct Stage {
   Stage(uint64_t seed, Scenario chosen)
-      : scenario(std::move(chosen)), world(seed, scenario.world), audit(world, scenario) {}
+      : scenario(std::move(chosen)), world(seed, scenario.world), audit(world, scenario) {
+    if (scenario.two_jobs) second = std::make_unique<SecondJob>(world, first);
+  }
+
+  StagedJob& JobOf(const std::string& id) { return id == scenario.job.id() ? first : second->job; }
 
   // A process whose frames the probes and the faults get to see.
   Process& Spawn(std::string name, MachineId machine) {
@@ -67,8 +96,8 @@ struct Stage {
   bool refuses_snapshots = false;  // As new servers would those of a later release.
   SimStore store;
   FiniteStore store_load{world, scenario, store.up};
-  // Makes the process a master. It calls `listens` once its address is in the store.
-  std::function<void(Process&, AttemptNumber, std::function<void()> listens)> host_master;
+  StagedJob first{scenario, audit, store};
+  std::unique_ptr<SecondJob> second;
   std::function<void(Process& sender, Process& receiver, FrameType, ByteView)> on_frame;
 };
 

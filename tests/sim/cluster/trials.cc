@@ -83,6 +83,7 @@ class TrialRun {
           in_sync_[config.shard()] = config.in_sync_size();
       }
     }
+    if (type == FrameType::kEntry && &sender == idle_primary_) idle_primary_ = nullptr;
     others_(sender, receiver, type, payload);
   }
 
@@ -434,7 +435,12 @@ class TrialRun {
       Process& victim = *Named(absl::StrCat("server", scenario_.job.servers() + shard, ".")).at(0);
       stage_.audit.Struck(victim);
       fault(victim);
-      Show(figure, SecondsUntil([&] { return in_sync_[shard] < 3; }), 1);
+      // No commit waits until the primary sends an entry, and steps can be a second apart.
+      const auto is_dropped = [&] { return in_sync_[shard] < 3; };
+      idle_primary_ = Named(absl::StrCat("server", shard, ".")).at(0);
+      const double quiet = SecondsUntil([&] { return idle_primary_ == nullptr || is_dropped(); });
+      // If no entry came, one from before the fault was waiting all along.
+      Show(figure, is_dropped() ? quiet : SecondsUntil(is_dropped), 0.5);
       world_.RunFor(15s);
       ++shard;
     };
@@ -580,6 +586,7 @@ class TrialRun {
   World& world_;
   std::deque<Machine>& machines_;
   Masters& masters_;
+  const Process* idle_primary_ = nullptr;
   const decltype(Stage::on_frame) others_;
   std::set<std::string> heard_;
   std::map<ShardId, int> in_sync_;  // How many replicas each primary was last told to wait for.

@@ -32,7 +32,7 @@ Workload::Workload(const Scenario& scenario, Audit& audit, Network& network,
       random_(seed),
       session_(Session::Create({scenario.job, task_, attempt_, seed}, network)),
       step_(scenario.job),
-      read_ahead_(scenario.job.rows_in_flight() > 0 ? 0 : random_.Below(2)),
+      read_ahead_(AsksForTurns(scenario.job) ? 0 : random_.Below(2)),
       blind_(random_.OneIn(6)) {}
 
 Time Workload::Poll(Time now) {
@@ -42,6 +42,9 @@ Time Workload::Poll(Time now) {
       feed_.emplace(next_read_, session_->position());
       fast_rows_ = session_->resumed_span_rows();
       audit_.probes.Hit(Probe::kResumedInSpan, fast_rows_ > 0);
+      audit_.probes.Hit(Probe::kLeaverResumedInSpan, fast_rows_ > 0 && audit_.IsLeaving(task_));
+      missed_ = session_->clocks()[kFirstTally] - next_read_;
+      audit_.Missed(task_, missed_);
       audit_.Joined(task_, attempt_, next_read_, floor_);
     }
     for (ShardId shard = 0; shard < ShardMap(scenario_.job).shards(); ++shard) {
@@ -89,6 +92,7 @@ bool Workload::Advance(Time now) {
   const std::optional<PlannedStep> planned = PlanStep(now);
   if (!planned) return false;
   audit_.probes.Hit(Probe::kStepRedone, redo != nullptr);
+  audit_.probes.Hit(Probe::kLeaverRedidStep, redo != nullptr && audit_.IsLeaving(task_));
   StartReads(step + read_ahead_);
   Commit(*planned);
   busy_until_.reset();
@@ -101,7 +105,7 @@ bool Workload::HasEnded() const {
 }
 
 bool Workload::HasTurn(StepNumber step) {
-  if (scenario_.job.rows_in_flight() == 0 || blind_ || next_read_ > step) return true;
+  if (!AsksForTurns(scenario_.job) || blind_ || next_read_ > step) return true;
   if (!turn_) {
     turn_ = session_->StartEmptyRead(/*turn=*/true).value();
     session_->SendReads();
@@ -112,7 +116,9 @@ bool Workload::HasTurn(StepNumber step) {
 }
 
 void Workload::StartReads(StepNumber through_step) {
-  const uint64_t rows = scenario_.job.matrices(kFirstTally).rows();
+  // The row of the next task to be numbered shows whether it later starts below this read.
+  const uint64_t rows =
+      scenario_.TallyKey(std::min(audit_.numbered_tasks() + 1, scenario_.most_tasks()), 0);
   for (; next_read_ <= through_step && !blind_; ++next_read_) {
     OpenRead read{.for_step = next_read_};
     std::vector<ReadPart> parts;
@@ -121,7 +127,7 @@ void Workload::StartReads(StepNumber through_step) {
       keys.resize(random_.Below(std::min<uint64_t>(2 * rows, kMostKeysInARead) + 1));
       for (Key& key : keys) key = random_.Below(rows);
       parts.push_back({*RouteKeys(scenario_.job, matrix, keys),
-                       scenario_.ClockAt(matrix, next_read_), Encoding::kInt64});
+                       scenario_.ClockAt(matrix, missed_ + next_read_), Encoding::kInt64});
     }
     if (next_read_ % 2 == 0) {
       parts.push_back({*RouteKeys(scenario_.job, kFloatMatrix, FloatKeys(scenario_, next_read_))});
@@ -132,7 +138,7 @@ void Workload::StartReads(StepNumber through_step) {
       // They are pushed to as well, but only records count.
       read.ids =
           *RouteKeys(scenario_.job, scenario_.embeddings(), ids, std::vector<uint32_t>(ids.size()));
-      parts.push_back({read.ids, next_read_, Encoding::kBfloat16});
+      parts.push_back({read.ids, missed_ + next_read_, Encoding::kBfloat16});
     }
     read.id = session_->StartRead(std::move(parts)).value();
     reads_.push_back(std::move(read));
@@ -331,15 +337,17 @@ void Workload::Commit(const PlannedStep& planned) {
   const auto routed = *RouteKeys(scenario_.job, kFloatMatrix, float_keys);
   NJ_CHECK(step_.Push(*routed, gradients, encoding).ok());
   for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
-    const TaskClock clock = scenario_.ClockAt(matrix, step);
+    const TaskClock clock = scenario_.ClockAt(matrix, missed_ + step);
     audit_.Require(session_->clocks()[matrix] == clock, "exactly once", "task ", task_,
                    " is told clock ", session_->clocks()[matrix], " at step ", step);
-    if (!scenario_.Ticks(matrix, step)) continue;
+    if (!scenario_.Ticks(matrix, missed_ + step)) continue;
     std::vector<Key> keys;
     std::vector<int64_t> values;
     for (ShardId shard = 0; shard < ShardMap(scenario_.job).shards(); ++shard) {
       keys.push_back(scenario_.TallyKey(task_, shard));
-      values.insert(values.end(), {1, Stamp(task_, matrix, clock), attempt_});
+      values.insert(
+          values.end(),
+          {1, Stamp(task_, matrix, clock - scenario_.ClockAt(matrix, missed_)), attempt_});
     }
     Push(matrix, keys, values);
   }

@@ -76,6 +76,7 @@ class Workload : public Node {
   bool joined_ = false;
   bool finished_ = false;
   StepNumber next_read_ = 0;
+  StepNumber missed_ = 0;  // The steps that other tasks took before this one joined.
   std::optional<ReadId> turn_;
   std::map<ShardId, ReadId> sample_reads_;
   std::deque<OpenRead> reads_;

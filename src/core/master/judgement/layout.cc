@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "core/master/judgement/placement.h"
@@ -142,6 +143,39 @@ void MixDomains(const Cluster& cluster, std::vector<MachineId>& layout) {
   }
 }
 
+// Where alike machines each take several servers, rings share their machines with other rings, so
+// that few sets of machines hold all of a shard: see journal/copysets.md. Otherwise empty.
+std::vector<MachineId> StackRings(const Cluster& cluster, std::vector<Site> sites) {
+  const auto place = [&](const Site& site) {
+    const pb::AgentReport& report = cluster.machines[site.id].report;
+    return std::pair(site.servers, report.domain());
+  };
+  const auto differs = [&](const Site& site) { return place(site) != place(sites[0]); };
+  std::set<std::string> hosts;
+  for (const Site& site : sites) hosts.insert(cluster.machines[site.id].report.host());
+  if (!cluster.job.small_rings() || cluster.map.spread() || hosts.size() < sites.size() ||
+      sites.size() < size_t{2} * cluster.job.replicas() || sites.size() >= cluster.servers.size() ||
+      !DealServers(cluster, sites) || std::ranges::any_of(sites, differs)) {
+    return {};
+  }
+  std::vector<MachineId> layout;
+  for (size_t rings = MostServersOnAMachine(cluster.job); rings > 0; --rings) {
+    const auto ring = std::span(sites).first(
+        cluster.map.PeersOf(static_cast<uint32_t>(layout.size())).size() + 1);
+    // The last ring's machines stay first, until one is full or another needs a place in every
+    // ring.
+    if (std::ranges::min(ring, {}, &Site::servers).servers == 0 ||
+        std::ranges::max(sites, {}, &Site::servers).servers >= rings) {
+      std::ranges::stable_sort(sites, std::greater(), &Site::servers);
+    }
+    for (Site& site : ring) {
+      layout.push_back(site.id);
+      --site.servers;
+    }
+  }
+  return layout;
+}
+
 }  // namespace
 
 uint32_t MostServersOnAMachine(const pb::JobShape& job) {
@@ -154,7 +188,8 @@ std::vector<MachineId> PlanLayout(const Cluster& cluster) {
   std::vector<Site> sites = FindSites(cluster);
   if (sites.empty()) return {};
   const std::vector<MachineRoom> tight = FindTightRoom(cluster, sites);
-  if ((tight.empty() && HasSlack(cluster, sites)) || !DealServers(cluster, sites)) return {};
+  if (tight.empty() && HasSlack(cluster, sites)) return StackRings(cluster, sites);
+  if (!DealServers(cluster, sites)) return {};
   if (!tight.empty()) MakeRoomForWorkers(cluster, tight, sites);
   const uint32_t most = MostServersOnAMachine(cluster.job);
   // The servers are cut into `most` runs, which are arcs of the ring or the replicas of one shard.

@@ -105,7 +105,7 @@ void Liveness::Survey() {
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     const ServerView& server = cluster_.servers[id];
     if (!cluster_.Responsive(server)) {
-      if (HasStandIn(cluster_, id)) continue;
+      if (server.set_aside || HasStandIn(cluster_, id)) continue;
       // One that never started says nothing about the master's hearing.
       silent_servers += cluster_.draft.servers(static_cast<int>(id)).address().empty() ? 0 : 1;
       continue;
@@ -131,7 +131,7 @@ void Liveness::SurveyMachines() {
   std::vector<Moment> steady;
   std::vector<Duration> late;
   for (const MachineView& machine : cluster_.machines) {
-    if (machine.load() == 0) continue;
+    if (!cluster_.HasWork(machine)) continue;
     steady.push_back(cluster_.Responsive(machine) ? machine.steady_since : cluster_.clock.now());
     last_arrival_ = std::max(last_arrival_, machine.first_heard);
     const auto has_stand_in = [&](ServerId id) { return HasStandIn(cluster_, id); };
@@ -206,11 +206,20 @@ std::optional<Verdict> Liveness::JudgeExit(Slot slot) const {
 
 bool Liveness::Corroborated(Slot slot) const {
   const Duration enough = PatienceWith(slot) / (cluster_.view(slot).heard ? 2 : 1);
-  if (slot.is_server()) return missed_servers_[slot.id] >= enough;
+  if (slot.is_server()) return missed_servers_[slot.id] >= enough || IsSetAside(slot);
+  if (WasSentToLostMachine(slot)) return true;
   // Servers also miss a worker that is still making its first connections.
   const WorkerView& worker = cluster_.workers[slot.id];
   if (worker.heard ? !worker.report.joined() : !cluster_.resumed) return false;
   return missed_tasks_[slot.id] >= enough || nobody_trains_ ||
+         LostWithAnother(*cluster_.MachineOf(slot));
+}
+
+// When many machines go at once, a worker's successor may be placed on one whose report is not yet
+// due. It never starts, so only its machine's silence can tell.
+bool Liveness::WasSentToLostMachine(Slot slot) const {
+  const ProcessView& view = cluster_.view(slot);
+  return !slot.is_server() && !view.heard && !view.seen &&
          LostWithAnother(*cluster_.MachineOf(slot));
 }
 
@@ -240,10 +249,12 @@ std::optional<Verdict> Liveness::JudgeSilence(Slot slot) const {
   if (view.heard && machine.closed > most_steady_since_ &&
       clock.Since(std::max(*machine.closed, deaf_until_)) >=
           kWitnessedLimit + 2 * clock.lateness()) {
-    return Verdict{pb::Replacement::MACHINE_LOST, "its agent hung up"};
+    return Verdict{.cause = pb::Replacement::MACHINE_LOST,
+                   .detail = "its agent hung up",
+                   .may_return = IsSetAside(slot)};
   }
-  if (cluster_.Silence(view) < PatienceWith(slot) || cluster_.MayBeQueued(machine))
-    return std::nullopt;
+  if (cluster_.Silence(view) < PatienceWith(slot) && !WasSentToLostMachine(slot)) return {};
+  if (cluster_.MayBeQueued(machine)) return {};
 
   const bool corroborated = Corroborated(slot);
   const Duration silence = SilenceOf(slot, view, corroborated);
@@ -251,9 +262,13 @@ std::optional<Verdict> Liveness::JudgeSilence(Slot slot) const {
   const Duration lost_limit = LostMachineLimit(slot);
   // Nothing was expected of an attempt before its launch, so only its machine's silence counts.
   if (machine_silence >= lost_limit && (silence >= lost_limit || !view.heard)) {
-    return Verdict{pb::Replacement::MACHINE_LOST,
-                   absl::StrFormat("its machine was silent for %.1f s", Seconds(machine_silence))};
+    return Verdict{
+        .cause = pb::Replacement::MACHINE_LOST,
+        .detail = absl::StrFormat("its machine was silent for %.1f s", Seconds(machine_silence)),
+        .may_return = true};
   }
+  // When a machine wakes, its agent may report before its server does.
+  if (IsSetAside(slot) && clock.Since(machine.steady_since) < RunningProcessLimit(slot)) return {};
   // What was sent since the latest call that has come back may still be in a queue.
   const Duration unread = clock.Since(cluster_.observed.last_call_answered + kWitnessedLimit);
   const Duration proven = silence - std::max(unread, Duration{});

@@ -21,7 +21,11 @@ class Liveness {
   Duration PatienceWith(Slot slot) const;
   Duration LostMachineLimit(Slot slot) const;
   Duration RunningProcessLimit(Slot slot) const;
+  bool IsSetAside(Slot slot) const {
+    return slot.is_server() && cluster_.servers[slot.id].set_aside;
+  }
   bool Corroborated(Slot slot) const;
+  bool WasSentToLostMachine(Slot slot) const;
   bool LostWithAnother(const MachineView& machine) const;
   Duration SilenceOf(Slot slot, const Contact& contact, bool corroborated) const;
 

@@ -48,7 +48,7 @@ bool Laggard::severe() const { return share >= kSevereShare; }
 bool Laggard::has_more_work() const { return !work.empty() && work[who.slot.id] > kMoreWork; }
 
 PaceSurvey::PaceSurvey(const Cluster& cluster)
-    : cluster_(cluster), shards_(cluster.shards.size()), tasks_(cluster.workers.size()) {}
+    : cluster_(cluster), shards_(cluster.shards.size()) {}
 
 void PaceSurvey::SampleShards(Moment last_sample) {
   for (ShardId id = 0; id < shards_.size(); ++id) {
@@ -60,8 +60,8 @@ void PaceSurvey::SampleShards(Moment last_sample) {
       waits = {};
       continue;
     }
-    waits.workers.Observe(
-        sampled_, cluster_.shards[id].sole_wait_seconds / static_cast<double>(tasks_.size()));
+    waits.workers.Observe(sampled_,
+                          cluster_.shards[id].sole_wait_seconds / static_cast<double>(present_));
     const Moment reported = cluster_.servers[cluster_.config(id).primary().server()].last_heard;
     waits.keys.Observe(reported, static_cast<double>(report->keys()));
     waits.bytes.Observe(reported, static_cast<double>(report->sent_bytes()));
@@ -79,7 +79,7 @@ void PaceSurvey::SampleShards(Moment last_sample) {
 // A slow machine slows all its workers, so they count as one while they are the minority.
 bool PaceSurvey::FewHoldReads(const pb::ReplicaReport& report) const {
   const size_t holding = report.holding_tasks().size();
-  const size_t few = std::max<size_t>(tasks_.size() / 8, 1);
+  const size_t few = std::max<size_t>(present_ / 8, 1);
   if (holding >= kMostTasksNamed) return false;
   if (holding <= few) return true;
   std::set<const MachineView*> machines;
@@ -272,7 +272,7 @@ std::optional<Laggard> PaceSurvey::FindWorker() const {
     waiting -= tasks_[id].waiting.value();
     steps -= tasks_[id].steps.value();
   }
-  if (Outlier(holding, holding.size() - group.size() + 1) != task.value()) return {};
+  if (Outlier(holding, present_ - group.size() + 1) != task.value()) return {};
   const auto others = static_cast<double>(std::max(training_ - static_cast<int>(group.size()), 1));
   const double share = std::min(1.0, waiting / others);
   // One that is as fast as the others, but a whole staleness behind, also keeps them waiting a
@@ -310,6 +310,8 @@ bool PaceSurvey::Survey() {
   const Duration elapsed = cluster_.clock.Since(sampled_);
   if (elapsed < kSurveyInterval) return false;
   const Moment last_sample = std::exchange(sampled_, cluster_.clock.now());
+  tasks_.resize(cluster_.workers.size());
+  present_ = tasks_.size() - std::ranges::count_if(cluster_.draft.tasks(), HasLeft);
   // The processes' totals grew while the master's clock stood still.
   if (cluster_.clock.awake_since() >= last_sample) {
     std::ranges::fill(shards_, ShardWaits{});

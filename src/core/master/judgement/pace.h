@@ -78,6 +78,7 @@ class PaceSurvey {
   const Cluster& cluster_;
   std::vector<ShardWaits> shards_;
   std::vector<TaskWaits> tasks_;
+  size_t present_ = 0;  // Those that have not left the job.
   int training_ = 0;
   double workers_waiting_ = 0;  // The mean share of their time.
   Moment sampled_{};

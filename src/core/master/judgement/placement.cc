@@ -432,6 +432,12 @@ bool CanPlace(const Cluster& cluster, Slot slot) {
          AnyMachineTakes(cluster, slot, [](const MachineView&) { return true; });
 }
 
+bool CanPlaceElsewhere(const Cluster& cluster, Slot slot) {
+  return AnyMachineTakes(cluster, slot, [&](const MachineView& machine) {
+    return &machine != cluster.MachineOf(slot);
+  });
+}
+
 bool HasUntriedMachine(const Cluster& cluster, Slot slot) {
   return AnyMachineTakes(cluster, slot, [&](const MachineView& machine) {
     return &machine != cluster.MachineOf(slot) && !machine.launch_failed[slot.role];

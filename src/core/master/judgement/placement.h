@@ -116,7 +116,9 @@ class Placer {
 
 // Whether any machine may take one more attempt of this slot now. Workers are all alike.
 bool CanPlace(const Cluster& cluster, Slot slot);
-// Whether a machine besides its own may, on which no launch has failed.
+// Whether a machine besides its own may.
+bool CanPlaceElsewhere(const Cluster& cluster, Slot slot);
+// Whether such a machine may, on which no launch has failed.
 bool HasUntriedMachine(const Cluster& cluster, Slot slot);
 // The job cannot go on with the machines that this master hears.
 bool IsStranded(const Cluster& cluster);

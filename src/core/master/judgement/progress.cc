@@ -93,7 +93,7 @@ bool HangsOnWorkingDisk(const ServerView& server) {
   return server.disk_answered && server.last_heard - *server.disk_answered >= kDiskBacklog;
 }
 
-Progress::Progress(const Cluster& cluster) : cluster_(cluster), watches_(cluster.slots.size()) {
+Progress::Progress(const Cluster& cluster) : cluster_(cluster) {
   for (const auto activity : {Stall::kStarting, Stall::kReading, Stall::kStep, Stall::kSync}) {
     Learn(activity, {});
   }
@@ -174,6 +174,7 @@ void Progress::Follow(Slot slot) {
 }
 
 void Progress::Survey() {
+  watches_.resize(cluster_.slots.size());
   at_work_ = {};
   for (Peers& peers : peers_) peers = {peers.usual, peers.longest_wait, 0, {}};
   for (const Slot slot : cluster_.slots) {

@@ -142,7 +142,15 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
   if (machine == nullptr) return std::nullopt;
   const ServerView& server = cluster.servers[id];
   const uint32_t others = cluster.ReplicasWithout(id);
-  if (const auto verdict = liveness.Judge(slot)) {
+  const std::optional<Verdict> verdict = liveness.Judge(slot);
+  // Ending the attempt gains nothing while no successor could start, and its shards need none.
+  const bool is_away =
+      verdict ? verdict->may_return : server.set_aside && !cluster.Responsive(server);
+  if (is_away && others >= 2 && CanSpare(cluster, id) && !cluster.server(id).address().empty() &&
+      !CanPlaceElsewhere(cluster, slot)) {
+    return Decision{.verdict = {pb::Replacement::MACHINE_LOST}, .sets_aside = true};
+  }
+  if (verdict) {
     // A shard's last replica is worth more silent than gone, unless another disk can stand in.
     // One that has never told its address holds nothing.
     const bool dispensable =
@@ -154,7 +162,7 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
     if (dispensable) return Decision{*verdict};
     if (verdict->stalled == Duration{}) return std::nullopt;
   }
-  if (const auto verdict = FailedReplica(server); verdict && others > 0) return Decision{*verdict};
+  if (const auto failed = FailedReplica(server); failed && others > 0) return Decision{*failed};
   const auto disk = AwaitedDisk(cluster, id);
   if (disk && &cluster.machines[*disk] != machine &&
       (others > 0 || !APeerCanBePlaced(cluster, id))) {

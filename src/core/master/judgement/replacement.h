@@ -11,6 +11,9 @@ struct Decision {
   std::optional<MachineId> move_to = std::nullopt;  // Otherwise placement chooses later.
   // The server is to move, but must not be stopped yet: see StateEditor::Withdraw.
   bool withdraws = false;
+  // The server leaves its shards, but its attempt does not end. If its machine wakes, it joins them
+  // again with the rows that it has in memory. See journal/set-aside.md.
+  bool sets_aside = false;
 };
 
 std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& liveness,

@@ -139,7 +139,7 @@ void Suspects::ChooseSpares(std::set<MachineId>& chosen) const {
 std::vector<MachineId> Suspects::ChooseForHeadCount() {
   if (head_counted_ && cluster_.clock.Since(*head_counted_) < kStallLimit) return {};
   const auto is_overdue = [&](const MachineView& machine) {
-    return machine.load() > 0 && machine.connection != 0 && !cluster_.Responsive(machine);
+    return cluster_.HasWork(machine) && machine.connection != 0 && !cluster_.Responsive(machine);
   };
   if (std::ranges::count_if(cluster_.machines, is_overdue) < 2) return {};
   head_counted_ = cluster_.clock.now();

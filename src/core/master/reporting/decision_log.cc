@@ -30,6 +30,7 @@ std::string NameServers(const Members& members) {
 
 std::string WhyItLeft(const Cluster& cluster, ShardId shard, const pb::Member& member) {
   if (!cluster.IsCurrent(member)) return "was replaced";
+  if (cluster.servers[member.server()].set_aside) return "is silent and has no other machine";
   const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, member.server());
   return absl::StrCat("lost its replica (", replica != nullptr ? replica->error() : "", ")");
 }
@@ -90,12 +91,15 @@ DecisionLog::DecisionLog(const Cluster& cluster)
       replaced_(cluster.draft.summary().attempts_replaced()),
       obstacles_(cluster.shards.size()) {
   for (const Slot slot : cluster.slots) attempts_.push_back(cluster.attempt(slot));
+  for (const pb::TaskState& task : cluster.draft.tasks())
+    tasks_.emplace_back(task.stage(), task.leaving());
   for (const pb::ShardState& shard : cluster.draft.shards()) configs_.push_back(shard.config());
 }
 
 void DecisionLog::Update() {
   LogReplacements();
   LogAttempts();
+  LogTasks();
   for (ShardId shard = 0; shard < configs_.size(); ++shard) LogShard(shard);
   LogWaiting();
   LogPhase();
@@ -115,6 +119,7 @@ void DecisionLog::LogReplacements() {
 }
 
 void DecisionLog::LogAttempts() {
+  attempts_.resize(cluster_.servers.size() + cluster_.saved().tasks_size());
   for (size_t i = 0; i < attempts_.size(); ++i) {
     const Slot slot = cluster_.slots[i];
     const pb::AttemptState& now = AttemptIn(cluster_.saved(), slot);
@@ -132,6 +137,20 @@ void DecisionLog::LogAttempts() {
       LogLine("fenced ", slot.Name(), ": every shard refuses its attempts before ", now.number());
     }
     before = now;
+  }
+}
+
+void DecisionLog::LogTasks() {
+  tasks_.resize(cluster_.saved().tasks_size(), {pb::NUMBERED, false});
+  for (TaskIndex id = 0; id < tasks_.size(); ++id) {
+    const pb::TaskState& now = cluster_.saved_task(id);
+    const auto [stage, leaving] = std::exchange(tasks_[id], {now.stage(), now.leaving()});
+    if (stage != pb::JOINED && now.stage() == pb::JOINED) {
+      LogLine("task ", id, " joined at clocks ", absl::StrJoin(now.clocks(), " "));
+    }
+    if (!leaving && now.leaving()) {
+      LogLine("task ", id, " leaves: the job has no machine or no input for it");
+    }
   }
 }
 

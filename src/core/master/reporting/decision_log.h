@@ -17,6 +17,7 @@ class DecisionLog {
  private:
   void LogReplacements();
   void LogAttempts();
+  void LogTasks();
   void LogShard(ShardId shard);
   void LogWaiting();
   void LogPhase();
@@ -24,7 +25,8 @@ class DecisionLog {
   const Cluster& cluster_;
   // As of the last update.
   uint32_t replaced_;
-  std::vector<pb::AttemptState> attempts_;  // In the order of Cluster::slots.
+  std::vector<pb::AttemptState> attempts_;             // In the order of Cluster::slots.
+  std::vector<std::pair<pb::JoinStage, bool>> tasks_;  // With whether it is leaving.
   std::vector<pb::ShardConfig> configs_;
   std::vector<std::string> obstacles_;
   std::string waiting_;

@@ -47,8 +47,10 @@ std::string Hindrance(const Cluster& cluster, Slot slot) {
   if (attempt.needs_fence()) return absl::StrCat(slot.Name(), " is being replaced");
   if (cluster.Responsive(view)) return "";
   if (!view.heard && !cluster.resumed) return absl::StrCat(Where(cluster, slot), " is starting");
-  return absl::StrFormat("%s has been silent for %.0f s", Where(cluster, slot),
-                         Seconds(cluster.clock.Since(view.last_heard)));
+  const bool set_aside = slot.is_server() && cluster.servers[slot.id].set_aside;
+  return absl::StrFormat("%s has been silent for %.0f s%s", Where(cluster, slot),
+                         Seconds(cluster.clock.Since(view.last_heard)),
+                         set_aside ? "; unless it returns, " + NeedsMachine(cluster, slot) : "");
 }
 
 // What keeps this server out of the shard's in-sync set.
@@ -99,6 +101,13 @@ std::string ShardProblem(const Cluster& cluster, ShardId shard) {
   for (const pb::Member& member : config.in_sync()) {
     const std::string hindrance = Hindrance(cluster, Slot::Server(member.server()));
     if (hindrance.empty()) continue;
+    if (cluster.draft.opened() && !AnyMemberReports(cluster, shard) &&
+        DisksAtHand(cluster, shard) == 0) {
+      return absl::StrFormat(
+          "cannot commit: %s; no copy is at hand. Unless one returns within %.0f s of their loss, "
+          "the job fails, and needs --fresh",
+          hindrance, Seconds(kGoneForGood));
+    }
     const bool needed = cluster.draft.opened() && !cluster.shard(shard).has_commit_bound() &&
                         !AnyMemberReports(cluster, shard) && DisksAtHand(cluster, shard) == 1;
     return absl::StrCat(
@@ -129,6 +138,13 @@ std::string ShardProblem(const Cluster& cluster, ShardId shard) {
 
 std::string TaskProblem(const Cluster& cluster, TaskIndex id) {
   if (cluster.task(id).done()) return "";
+  // Nobody waits for a task that has no clocks, unless all the others are done.
+  const auto trains = [](const pb::TaskState& task) {
+    return task.stage() == pb::JOINED && !task.done();
+  };
+  if (cluster.task(id).stage() == pb::NUMBERED &&
+      std::ranges::any_of(cluster.draft.tasks(), trains))
+    return "";
   const Slot slot = Slot::Worker(id);
   if (std::string hindrance = Hindrance(cluster, slot); !hindrance.empty()) return hindrance;
   const pb::WorkerReport& report = cluster.workers[id].report;

@@ -90,6 +90,8 @@ pb::JobStatus DescribeJob(const pb::MasterState& state) {
     const Slot slot = Slot::Worker(static_cast<TaskIndex>(status.tasks_size()));
     pb::ProcessStatus& process = *status.add_tasks() = DescribeAttempt(state, slot);
     process.set_finished(task.retired());
+    process.set_joining(task.stage() != pb::JOINED && !task.done());
+    process.set_leaving(task.leaving());
     process.set_steps(task.steps());
     *process.mutable_clocks() = task.clocks();
   }

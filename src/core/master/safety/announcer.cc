@@ -10,7 +10,7 @@ namespace {
 // A server takes part only once the state that lists its disk as in sync is saved.
 bool MayGreet(const Cluster& cluster, Slot slot) {
   if (!slot.is_server()) {
-    return cluster.saved().opened() &&
+    return cluster.saved().opened() && cluster.saved_task(slot.id).stage() == pb::JOINED &&
            RecordsProgramOf(cluster.saved(), cluster.workers[slot.id].report);
   }
   const pb::ServerState& saved = cluster.saved().servers(static_cast<int>(slot.id));

@@ -6,7 +6,9 @@
 
 #include "core/master/judgement/placement.h"
 #include "core/master/judgement/relief.h"
+#include "core/master/judgement/seats.h"
 #include "core/master/judgement/step_timeout.h"
+#include "core/master/state/program.h"
 
 namespace nightjar {
 namespace {
@@ -29,6 +31,9 @@ void Attempts::Replace(size_t scorers_wanted) {
     if (const auto cause = FindOtherRelease(cluster_, id)) return state_.Fail(*cause);
     TrackWholeness(id);
     const std::optional<Decision> decision = DecideOnServer(cluster_, liveness_, id);
+    const bool sets_aside = decision && decision->sets_aside;
+    state_.SetAside(id, sets_aside);
+    if (sets_aside) continue;
     if (decision && decision->withdraws) {
       state_.Withdraw(id);
     } else {
@@ -38,8 +43,14 @@ void Attempts::Replace(size_t scorers_wanted) {
   }
   if (!cluster_.StoreIsTrusted()) return;
   const bool workers_can_be_placed = CanPlace(cluster_, Slot::Worker(0));
+  // A task that leaves gets a machine even without memory, so a drain moves only those that fit.
+  // The others go on where they are.
+  int64_t lodgings = IsElastic(cluster_.job) ? FreeLodgings(cluster_) : INT64_MAX;
   for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) {
-    Apply(Slot::Worker(id), DecideOnWorker(cluster_, liveness_, id, workers_can_be_placed));
+    const std::optional<Decision> decision =
+        DecideOnWorker(cluster_, liveness_, id, workers_can_be_placed && lodgings > 0);
+    if (decision && !cluster_.task(id).done()) --lodgings;
+    Apply(Slot::Worker(id), decision);
   }
   MendLinks();
   KeepScorers(scorers_wanted);
@@ -79,11 +90,13 @@ void Attempts::MendLinks() {
 }
 
 void Attempts::KeepScorers(size_t wanted) {
+  if (wanted > 0 && IsElastic(cluster_.job))
+    wanted = std::min<size_t>(wanted, Seats(cluster_).wanted());
   const auto& tasks = cluster_.draft.tasks();
   auto running = static_cast<size_t>(std::count_if(
       tasks.begin(), tasks.end(), [](const auto& task) { return !task.attempt().vacant(); }));
   for (TaskIndex id = 0; id < cluster_.workers.size() && running < wanted; ++id) {
-    if (!cluster_.task(id).attempt().vacant()) continue;
+    if (!cluster_.task(id).attempt().vacant() || cluster_.task(id).stage() != pb::JOINED) continue;
     state_.NumberNextAttempt(Slot::Worker(id));
     ++running;
   }
@@ -173,6 +186,52 @@ void Attempts::Place() {
     } else {
       return;  // Workers are alike, so none of the others fits either.
     }
+  }
+}
+
+void Attempts::Resize() {
+  if (!IsElastic(cluster_.job) || !cluster_.StoreIsTrusted() ||
+      cluster_.phase() >= pb::JobStatus::EXPORTING) {
+    return;
+  }
+  for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) FollowUp(id);
+  // The first tasks wait until the servers have their machines, and so must any others.
+  if (gathering_ || !(cluster_.draft.opened() || cluster_.task(0).attempt().has_machine())) return;
+  // A ledger in which every task has retired is known to be final.
+  if (std::ranges::all_of(cluster_.draft.tasks(), &pb::TaskState::done)) return;
+  Seats seats(cluster_);
+  for (const TaskIndex id : seats.ChooseLeavers()) {
+    state_.LetLeave(id);
+    // Its splits come back with a fence, and this attempt's ended while it waited for a machine.
+    const Slot slot = Slot::Worker(id);
+    const pb::AttemptState& attempt = cluster_.attempt(slot);
+    if (attempt.needs_fence() || cluster_.saved_task(id).attempt().has_machine()) continue;
+    if (attempt.has_machine()) state_.EndAttempt(slot);
+    state_.NumberNextAttempt(slot);
+  }
+  for (const MachineId id : seats.ChooseForNewTasks())
+    state_.Assign(Slot::Worker(state_.AddTask()), id);
+}
+
+// Takes a task that joins or leaves one stage further.
+void Attempts::FollowUp(TaskIndex id) {
+  const Slot slot = Slot::Worker(id);
+  const pb::TaskState& task = cluster_.task(id);
+  const WorkerView& worker = cluster_.workers[id];
+  if (task.stage() == pb::NUMBERED && !task.done()) {
+    if (task.last() && task.splits().empty()) {
+      state_.LetLeave(id);
+      state_.FinishTask(id);
+    } else if (cluster_.draft.opened() && cluster_.Responsive(worker) &&
+               RecordsProgramOf(cluster_.draft, worker.report)) {
+      state_.HoldTask(id);  // No sooner, since reads wait for it from now on.
+    }
+  }
+  if (!task.leaving()) return;
+  if (task.done() && task.attempt().has_machine()) {
+    state_.EndAttempt(slot);
+  } else if (!task.attempt().has_machine() && !task.attempt().vacant()) {
+    if (const auto machine = ChooseLodging(cluster_)) state_.Assign(slot, *machine);
   }
 }
 

@@ -18,11 +18,14 @@ class Attempts {
   void Replace(size_t scorers_wanted);
   // Finds machines for attempts without one. The shards must have been reviewed since Replace.
   void Place();
+  // Adds tasks to an elastic job, or lets some leave. Comes after Place.
+  void Resize();
   std::set<MachineId> TakeUnconfirmedLinkEnds() { return links_.TakeUnconfirmed(); }
 
  private:
   void TrackWholeness(ServerId id);
   void MendLinks();
+  void FollowUp(TaskIndex id);
   void KeepScorers(size_t wanted);
   void LeaveSlowMachine();
   bool AllServersAreWhole() const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/master/safety/grants.h"
+
 namespace nightjar {
 namespace {
 
@@ -29,7 +31,10 @@ bool Reminder::Due(const Cluster& cluster, ShardId shard) {
 }
 
 Fences::Fences(StateEditor& state, Outbox& outbox)
-    : state_(state), outbox_(outbox), ledgers_(cluster_.shards.size()) {
+    : state_(state), outbox_(outbox), ledgers_(cluster_.shards.size()) {}
+
+void Fences::AddNewTasks() {
+  furthest_.resize(cluster_.workers.size());
   for (Ledger& ledger : ledgers_) {
     ledger.sent.resize(cluster_.workers.size());
     ledger.committed.resize(cluster_.workers.size());
@@ -47,11 +52,13 @@ void Fences::ForgetIfRecovered(ShardId shard) {
 
 void Fences::Send() {
   if (!cluster_.StoreIsTrusted() || cluster_.clock.now() < next_round_) return;
+  AddNewTasks();
   std::vector<std::pair<TaskIndex, Line>> wanted;
   for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) {
     const pb::TaskState& task = cluster_.saved_task(id);
-    if (task.attempt().needs_fence() || task.done() != task.retired()) {
-      wanted.emplace_back(id, Line{task.attempt().number(), task.done()});
+    if (task.attempt().needs_fence() || task.done() != task.retired() ||
+        StageOrdered(task) != StageCommitted(task)) {
+      wanted.emplace_back(id, Line{task.attempt().number(), task.done(), StageOrdered(task)});
     }
   }
   int sent = 0;
@@ -79,11 +86,20 @@ void Fences::OnEcho(ServerId from, const pb::Fence& fence) {
   if (shard >= ledgers_.size()) return;
   const pb::ShardConfig& config = cluster_.config(shard);
   if (!config.has_primary() || config.primary().server() != from) return;
+  AddNewTasks();
   ForgetIfRecovered(shard);
   for (const pb::TaskMark& mark : fence.tasks()) {
     if (mark.task() >= cluster_.workers.size()) continue;
     Line& line = ledgers_[shard].committed[mark.task()];
-    line = {std::max<AttemptNumber>(line.attempt, mark.attempt()), line.retired || mark.retired()};
+    line = {std::max<AttemptNumber>(line.attempt, mark.attempt()), line.retired || mark.retired(),
+            std::max(line.stage, mark.stage(), IsBefore)};
+    Furthest& furthest = furthest_[mark.task()];
+    furthest.splits = std::max(furthest.splits, mark.splits());
+    if (mark.stage() == pb::HELD) {
+      furthest.held_at.resize(mark.clocks_size());
+      std::ranges::transform(furthest.held_at, mark.clocks(), furthest.held_at.begin(),
+                             std::ranges::max);
+    }
     Complete(mark.task(), shard);
   }
 }
@@ -100,7 +116,14 @@ void Fences::Complete(TaskIndex id, ShardId newest) {
     }
     return true;
   };
-  if (attempt.needs_fence() && everywhere({attempt.number(), false})) state_.CompleteFence(id);
+  if (attempt.needs_fence() && everywhere({attempt.number(), false})) {
+    if (task.leaving()) TakeBackSplits(state_, id, furthest_[id].splits);
+    state_.CompleteFence(id);
+  }
+  if (task.stage() == pb::HELD && everywhere({.stage = pb::HELD})) {
+    state_.AlignTask(id, furthest_[id].held_at);
+  }
+  if (task.stage() == pb::ALIGNING && everywhere({.stage = pb::JOINED})) state_.CompleteJoin(id);
   if (task.done() && !task.retired() && everywhere({0, true})) state_.RetireTask(id);
 }
 

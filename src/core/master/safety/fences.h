@@ -1,4 +1,14 @@
-// Commits new attempt numbers and retirements in every shard's ledger.
+// Commits new attempt numbers, joins and retirements in every shard's ledger.
+//
+// A task that joined at clock 0 would stall every read. One that joined below a clock that a read
+// has needed would break the staleness bound in hindsight. So it joins in two phases, each saved
+// before it is ordered. spec/join.pml is the model.
+//
+//   1. Every shard holds the task at its own lowest clocks, and answers with them.
+//   2. Every shard moves the task to the highest answer for each matrix.
+//
+// Only then does its worker learn where the servers are. Every order says how many tasks there are,
+// so no ledger sees all of its tasks retire while another is still to join.
 #pragma once
 
 #include "core/master/state/outbox.h"
@@ -29,8 +39,9 @@ class Fences {
   struct Line {
     AttemptNumber attempt = 0;
     bool retired = false;
+    pb::JoinStage stage = pb::NUMBERED;
     bool Covers(const Line& other) const {
-      return attempt >= other.attempt && retired >= other.retired;
+      return attempt >= other.attempt && retired >= other.retired && !IsBefore(stage, other.stage);
     }
   };
   struct Ledger {
@@ -40,6 +51,13 @@ class Fences {
     uint64_t down_epoch = 0;
   };
 
+  // The most that any shard has answered of a task.
+  struct Furthest {
+    uint64_t splits = 0;
+    std::vector<uint64_t> held_at;
+  };
+
+  void AddNewTasks();
   void ForgetIfRecovered(ShardId shard);
   void Complete(TaskIndex id, ShardId newest);
 
@@ -47,6 +65,7 @@ class Fences {
   const Cluster& cluster_ = state_.view();
   Outbox& outbox_;
   std::vector<Ledger> ledgers_;
+  std::vector<Furthest> furthest_;
   Moment next_round_{};
 };
 

@@ -49,7 +49,8 @@ void Finish::ListOrders(Stage stage) {
 
 bool Finish::Settle() {
   const pb::ReplicaReport* totals = cluster_.PrimaryReport(0);
-  if (!unscored_.empty() || totals == nullptr || totals->retired_tasks() < cluster_.job.workers()) {
+  if (!unscored_.empty() || totals == nullptr ||
+      totals->retired_tasks() < cluster_.workers.size()) {
     return false;
   }
   state_.Settle(finisher_->Settle(*totals));
@@ -66,8 +67,7 @@ void Finish::Review() {
   if (!Exporting(draft)) {
     const auto retired = [](const pb::TaskState& task) { return task.retired(); };
     if (!std::all_of(draft.tasks().begin(), draft.tasks().end(), retired)) return;
-    const auto splits = cluster_.plan.splits.size();
-    if (draft.next_split() < splits * cluster_.job.epochs()) {
+    if (UngrantedSplits(cluster_) > 0) {
       return state_.Fail("every task has finished, but some of the input was never granted");
     }
     state_.BeginExport();

@@ -18,15 +18,21 @@ constexpr uint64_t kMostHeldInAll = 50000;  // Bounds the saved state.
 
 }  // namespace
 
+void TakeBackSplits(StateEditor& state, TaskIndex id, uint64_t begun) {
+  // Once every task has been told that it gets no more, nobody else could take them.
+  if (std::ranges::all_of(state.view().draft.tasks(), &pb::TaskState::last)) return;
+  state.ReturnSplits(id, begun);
+}
+
 Grants::Grants(StateEditor& state)
-    : state_(state),
-      total_(cluster_.plan.splits.size() * std::max(cluster_.job.epochs(), 1U)),
-      readers_(cluster_.workers.size()) {
+    : state_(state), total_(SplitsOfJob(cluster_)), readers_(cluster_.workers.size()) {
   for (TaskIndex id = 0; id < readers_.size(); ++id) {
     readers_[id].known = !cluster_.resumed;
     readers_[id].reading = cluster_.task(id).first_sequence();
   }
 }
+
+void Grants::AddNewTasks() { readers_.resize(cluster_.workers.size(), {.known = true}); }
 
 uint64_t Grants::Held(TaskIndex id) const {
   const uint64_t granted = GrantCount(cluster_.task(id));
@@ -37,6 +43,7 @@ void Grants::OnReport(TaskIndex id) {
   const pb::WorkerReport& report = cluster_.workers[id].report;
   if (!report.joined()) return;
   if (!faded_) faded_ = cluster_.clock.now();
+  AddNewTasks();
   Reader& reader = readers_[id];
   const uint64_t reading = std::min(report.reading_split(), GrantCount(cluster_.task(id)));
   if (reading > reader.reading) {
@@ -61,7 +68,7 @@ void Grants::Fade() {
 
 Grants::Outlook Grants::Survey() const {
   Outlook outlook;
-  outlook.outstanding = static_cast<double>(total_ - cluster_.draft.next_split());
+  outlook.outstanding = static_cast<double>(UngrantedSplits(cluster_));
   for (TaskIndex id = 0; id < readers_.size(); ++id) {
     if (cluster_.task(id).last()) continue;
     outlook.total_lately += readers_[id].lately + kPrior;
@@ -88,7 +95,7 @@ uint64_t Grants::Wanted(TaskIndex id, const Outlook& outlook) const {
   const double earned = kLeastHeld + std::min(kGrowth, lately) * lately;
   const double splits = std::min(ahead * total_rate * share + 1, earned);
   return std::max(kLeastHeld,
-                  std::min(static_cast<uint64_t>(splits), kMostHeldInAll / readers_.size()));
+                  std::min(static_cast<uint64_t>(splits), kMostHeldInAll / cluster_.job.workers()));
 }
 
 // Near the end, a slow task would still be on one more split long after the others had finished.
@@ -104,6 +111,12 @@ bool Grants::WouldFinishLate(TaskIndex id, const Outlook& outlook) const {
 void Grants::Deal() {
   const pb::MasterState& draft = cluster_.draft;
   if (!cluster_.StoreIsTrusted() || cluster_.ending()) return;
+  // An elastic job adds tasks as soon as its first are placed, and they all share the first deal.
+  const bool is_first = draft.next_split() == 0;
+  if (is_first && total_ > 0 && IsElastic(cluster_.job) &&
+      !cluster_.task(0).attempt().has_machine())
+    return;
+  AddNewTasks();
   Fade();
   const Outlook outlook = Survey();
   // Each split goes to the task that will reach it soonest, which keeps training in file order.
@@ -115,12 +128,14 @@ void Grants::Deal() {
   };
   for (TaskIndex id = 0; id < readers_.size(); ++id) {
     if (cluster_.task(id).last() || !readers_[id].known) continue;
+    // A program may take minutes to start, and would then train its splits out of order.
+    if (cluster_.task(id).stage() == pb::NUMBERED && !is_first) continue;
     // A grant costs a message. The others will report before they run short.
     if (!std::exchange(readers_[id].asked, false)) continue;
     readers_[id].wanted = Wanted(id, outlook);
     queue(id);
   }
-  while (!turns.empty() && draft.next_split() < total_) {
+  while (!turns.empty() && UngrantedSplits(cluster_) > 0) {
     const TaskIndex id = turns.top().second;
     turns.pop();
     if (WouldFinishLate(id, outlook)) {
@@ -131,7 +146,7 @@ void Grants::Deal() {
     state_.GrantNextSplit(id);
     queue(id);
   }
-  if (draft.next_split() < total_) return;
+  if (UngrantedSplits(cluster_) > 0) return;
   for (TaskIndex id = 0; id < readers_.size(); ++id) state_.CloseGrants(id);
 }
 

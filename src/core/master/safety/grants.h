@@ -5,6 +5,11 @@
 
 namespace nightjar {
 
+// Gives the other tasks a leaving task's splits, but for the first `begun`, which steps on some
+// shard have touched. Only between attempts: every shard must refuse the last, and the next must
+// not have been launched. spec/leave.pml is the model.
+void TakeBackSplits(StateEditor& state, TaskIndex id, uint64_t begun);
+
 class Grants {
  public:
   explicit Grants(StateEditor& state);
@@ -33,6 +38,7 @@ class Grants {
   };
 
   uint64_t Held(TaskIndex id) const;
+  void AddNewTasks();
   void Fade();
   Outlook Survey() const;
   uint64_t Wanted(TaskIndex id, const Outlook& outlook) const;

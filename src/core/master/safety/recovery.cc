@@ -10,6 +10,8 @@
 namespace nightjar {
 namespace {
 
+constexpr char kStartOver[] = ". Unless their files can return, start over with --fresh";
+
 // The report of a replica that has read its disk and refuses every earlier primary.
 const pb::ReplicaReport* SettledReplica(const Cluster& cluster, ShardId shard, ServerId server) {
   const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, server);
@@ -47,6 +49,10 @@ std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::Repli
             std::max(task.steps(), cluster.shards[replica.shard()].witnessed[id]) ||
         std::max(marks[id]->attempt(), 1U) < fenced || (task.retired() && !marks[id]->retired())) {
       return absl::StrCat("all saved steps of task ", id);
+    }
+    const bool is_numbered = id < LeastWorkers(cluster.job) || marks[id]->attempt() > 0;
+    if (IsBefore(is_numbered ? marks[id]->stage() : pb::NUMBERED, StageCommitted(task))) {
+      return absl::StrCat("the first clocks of task ", id);
     }
   }
   const uint64_t committed = cluster.shard(replica.shard()).commit_index();
@@ -223,7 +229,7 @@ void ChooseLeader(StateEditor& state, ShardId shard, const Census& census) {
   if (census.absent.empty()) {
     if (!census.unreadable.empty()) return wait(absl::StrCat(lack, ": ", census.unreadable));
     wait(lack);
-    return state.Fail(absl::StrCat("all copies of shard ", shard, " are gone: ", lack));
+    return state.Fail(absl::StrCat("all copies of shard ", shard, " are gone: ", lack, kStartOver));
   }
   wait(absl::StrCat(lack, ", so it waits for ", census.Awaited()));
 }
@@ -263,8 +269,8 @@ void GiveUp(StateEditor& state, ShardId shard) {
                                    census.unreadable));
   }
   if (DisksAtHand(cluster, shard) == 0 || census.absent.empty()) {
-    return state.Fail(
-        absl::StrCat("all copies of shard ", shard, " are gone: none came back within ", limit));
+    return state.Fail(absl::StrCat("all copies of shard ", shard,
+                                   " are gone: none came back within ", limit, kStartOver));
   }
   state.Fail(absl::StrCat("shard ", shard, " has no disk that is known to be up to date, after ",
                           limit, " of waiting for ", census.Awaited()));

@@ -1,22 +1,18 @@
 #include "core/master/state/cluster.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace nightjar {
-namespace {
 
-std::vector<Slot> AllSlots(const pb::JobShape& job) {
-  std::vector<Slot> slots;
-  for (ServerId id = 0; id < ShardMap(job).servers(); ++id) slots.push_back(Slot::Server(id));
-  for (TaskIndex id = 0; id < job.workers(); ++id) slots.push_back(Slot::Worker(id));
-  return slots;
+const pb::TaskState& TaskIn(const pb::MasterState& state, TaskIndex id) {
+  return std::cmp_less(id.value(), state.tasks_size()) ? state.tasks(static_cast<int>(id))
+                                                       : pb::TaskState::default_instance();
 }
-
-}  // namespace
 
 const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot) {
   const int index = static_cast<int>(slot.id);
-  return slot.is_server() ? state.servers(index).attempt() : state.tasks(index).attempt();
+  return slot.is_server() ? state.servers(index).attempt() : TaskIn(state, slot.id).attempt();
 }
 
 bool Contains(const Members& members, const pb::Member& member) {
@@ -30,7 +26,6 @@ Cluster::Cluster(MasterSetup setup, StateStore& store, const Observations& obser
       resumed(setup.saved.has_value()),
       expected_agents(setup.agents),
       reports_per_second(setup.reports_per_second),
-      slots(AllSlots(job)),
       saved_state(store.saved()),
       draft(store.draft()),
       observed(observations) {}
@@ -51,6 +46,11 @@ const MachineView* Cluster::MachineOf(Slot slot) const {
 std::string Cluster::HostOf(Slot slot) const {
   if (!attempt(slot).has_machine()) return "";
   return draft.machines(static_cast<int>(attempt(slot).machine())).host();
+}
+
+bool Cluster::HasWork(const MachineView& machine) const {
+  return machine.workers > 0 ||
+         std::ranges::any_of(machine.servers, [&](ServerId id) { return !servers[id].set_aside; });
 }
 
 bool Cluster::Responsive(const Contact& contact) const {
@@ -127,7 +127,7 @@ bool Cluster::IsWithdrawn(ShardId id, ServerId server) const {
 }
 
 bool Cluster::Usable(ShardId shard, const pb::Member& member) const {
-  if (!IsCurrent(member)) return false;
+  if (!IsCurrent(member) || servers[member.server()].set_aside) return false;
   const pb::ReplicaReport* replica = ReplicaOf(shard, member.server());
   return replica == nullptr || replica->state() != pb::ReplicaReport::FAILED;
 }

@@ -7,9 +7,12 @@
 #include "core/master/state/state_store.h"
 #include "core/protocol/control.h"
 #include "core/protocol/shard_map.h"
+#include "core/protocol/worker_range.h"
 
 namespace nightjar {
 
+// An empty task, at attempt 0, if the state is from before it was numbered.
+const pb::TaskState& TaskIn(const pb::MasterState& state, TaskIndex id);
 const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot);
 inline bool MayLaunch(const pb::AttemptState& attempt) {
   return attempt.has_machine() && !attempt.needs_fence();
@@ -28,7 +31,8 @@ struct Verdict {
   bool in_export = false;            // That is where it stalled.
   bool never_ran = false;            // Its machine could not start the program.
   bool out_of_memory = false;
-  bool timed_out = false;  // By a custom worker's limits: see judgement/step_timeout.h.
+  bool timed_out = false;   // By a custom worker's limits: see judgement/step_timeout.h.
+  bool may_return = false;  // Its machine may only be paused, or cut off.
 };
 
 // Nothing can be changed through it. StateEditor has the transitions.
@@ -46,9 +50,7 @@ struct Cluster {
   const pb::ServerState& server(ServerId id) const { return draft.servers(static_cast<int>(id)); }
   const pb::ShardState& shard(ShardId id) const { return draft.shards(static_cast<int>(id)); }
   const pb::ShardConfig& config(ShardId id) const { return shard(id).config(); }
-  const pb::TaskState& saved_task(TaskIndex id) const {
-    return saved().tasks(static_cast<int>(id));
-  }
+  const pb::TaskState& saved_task(TaskIndex id) const { return TaskIn(saved(), id); }
   const pb::ShardConfig& saved_config(ShardId id) const {
     return saved().shards(static_cast<int>(id)).config();
   }
@@ -57,6 +59,8 @@ struct Cluster {
   const MachineView* MachineOf(Slot slot) const;
   std::string HostOf(Slot slot) const;
 
+  // Some attempt is placed there, and has not been set aside.
+  bool HasWork(const MachineView& machine) const;
   // The time since its last report, less what its interval excuses.
   Duration Silence(const Contact& contact) const {
     return clock.Since(contact.last_heard) - contact.slack;
@@ -89,7 +93,7 @@ struct Cluster {
   Route RouteTo(Slot slot) const;
   // To the saved primary, once it has had the placement. Until then its `agent` is 0.
   Route RouteToPrimary(ShardId shard) const;
-  // The attempt is the newest, and its replica of the shard has not failed.
+  // The attempt is the newest, is not set aside, and its replica of the shard has not failed.
   bool Usable(ShardId shard, const pb::Member& member) const;
   // The primary's report, if it was made in the shard's current epoch; else null.
   const pb::ReplicaReport* ReportInEpoch(ShardId shard) const;
@@ -106,11 +110,11 @@ struct Cluster {
   const bool resumed;
   const uint32_t expected_agents;
   const uint32_t reports_per_second;
-  const std::vector<Slot> slots;  // Servers, then workers.
   const SavedState saved_state;
   const pb::MasterState& draft;
   const Observations& observed;
   const ListeningClock& clock = observed.clock;
+  const std::vector<Slot>& slots = observed.slots;
   const std::vector<MachineView>& machines = observed.machines;
   const std::vector<WorkerView>& workers = observed.workers;
   const std::vector<ServerView>& servers = observed.servers;
@@ -119,6 +123,23 @@ struct Cluster {
 
 inline uint64_t GrantCount(const pb::TaskState& task) {
   return task.first_sequence() + static_cast<uint64_t>(task.splits_size());
+}
+
+// How far the shards have been told to take the task's join, and how far all are known to have.
+inline pb::JoinStage StageOrdered(const pb::TaskState& task) {
+  return task.stage() == pb::ALIGNING ? pb::JOINED : task.stage();
+}
+inline pb::JoinStage StageCommitted(const pb::TaskState& task) {
+  if (task.stage() == pb::JOINED) return pb::JOINED;
+  return task.stage() == pb::ALIGNING ? pb::HELD : pb::NUMBERED;
+}
+inline bool HasLeft(const pb::TaskState& task) { return task.leaving() && task.done(); }
+// Over all epochs.
+inline uint64_t SplitsOfJob(const Cluster& cluster) {
+  return cluster.plan.splits.size() * std::max(cluster.job.epochs(), 1U);
+}
+inline uint64_t UngrantedSplits(const Cluster& cluster) {
+  return SplitsOfJob(cluster) - cluster.draft.next_split() + cluster.draft.returned_splits_size();
 }
 
 // Each of the server's shards has two other replicas in sync, and so commits without it.

@@ -35,19 +35,25 @@ bool MachineView::HasDisk(ServerId server) const {
 
 Observations::Observations(const pb::JobShape& job, const pb::MasterState& state)
     : clock(ReportInterval(job)),
-      task_advanced(job.workers(), -kStallLimit),  // An election may have come before.
       machines(static_cast<size_t>(state.machines_size())),
-      workers(job.workers()),
       servers(ShardMap(job).servers()),
       shards(static_cast<size_t>(state.shards_size())) {
   for (ServerId id = 0; id < servers.size(); ++id) {
+    slots.push_back(Slot::Server(id));
     const pb::AttemptState& attempt = state.servers(static_cast<int>(id)).attempt();
     if (attempt.has_machine()) machines[attempt.machine()].servers.push_back(id);
   }
   for (const pb::TaskState& task : state.tasks()) {
+    AddTask(-kStallLimit);  // An election may have come before.
     if (task.attempt().has_machine()) ++machines[task.attempt().machine()].workers;
   }
-  for (ShardView& shard : shards) shard.witnessed.resize(job.workers());
+}
+
+void Observations::AddTask(Moment advanced) {
+  slots.push_back(Slot::Worker(static_cast<uint32_t>(workers.size())));
+  workers.emplace_back();
+  task_advanced.push_back(advanced);
+  for (ShardView& shard : shards) shard.witnessed.push_back(0);
 }
 
 ProcessView& Observations::view(Slot slot) {

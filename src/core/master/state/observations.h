@@ -121,6 +121,7 @@ struct ServerView : ProcessView {
   std::optional<Moment> whole_since;  // In sync for all its shards.
   // It was moved to another domain by choice, and no worker's agent has reached it there yet.
   bool untried_by_workers = false;
+  bool set_aside = false;  // See Decision::sets_aside.
 };
 
 // What the last review concluded about a shard that has no primary.
@@ -160,6 +161,7 @@ struct Observations {
   Observations(const pb::JobShape& job, const pb::MasterState& state);
 
   ProcessView& view(Slot slot);
+  void AddTask(Moment advanced);
 
   ListeningClock clock;
   double seconds = 0;          // Since the job was submitted.
@@ -179,6 +181,7 @@ struct Observations {
   std::map<TaskIndex, std::pair<uint64_t, uint64_t>> task_places;  // Saved split and record.
   std::optional<PaceSetter> pace_setter;
 
+  std::vector<Slot> slots;  // Servers, then workers.
   std::vector<MachineView> machines;
   std::vector<WorkerView> workers;
   std::vector<ServerView> servers;

@@ -161,12 +161,15 @@ void Outbox::DismissAtEnd(ConnectionId agent) {
 void Outbox::Fence(const Route& primary, ShardId shard, std::span<const TaskIndex> tasks) {
   pb::Control message;
   message.mutable_fence()->set_shard(shard);
+  message.mutable_fence()->set_task_count(saved_->tasks_size());
   for (const TaskIndex id : tasks) {
     const pb::TaskState& task = saved_->tasks(static_cast<int>(id));
     pb::TaskMark& mark = *message.mutable_fence()->add_tasks();
     mark.set_task(id);
     mark.set_attempt(task.attempt().number());
     mark.set_retired(task.done());
+    mark.set_stage(StageOrdered(task));
+    if (task.stage() == pb::ALIGNING) *mark.mutable_clocks() = task.clocks();
   }
   Send(primary, std::move(message));
 }

@@ -31,7 +31,7 @@ class Outbox {
   void MarkStore(ConnectionId agent, double master_since);
   void DismissAtEnd(ConnectionId agent);
 
-  // Raises these tasks' attempts in the shard's ledger, and retires those that are done.
+  // Raises these tasks' attempts and stages in the shard's ledger, and retires those that are done.
   void Fence(const Route& primary, ShardId shard, std::span<const TaskIndex> tasks);
   // The task's grants from this sequence number on.
   void Grants(const Route& worker, TaskIndex id, uint64_t first);

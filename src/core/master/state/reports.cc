@@ -12,7 +12,7 @@ namespace {
 constexpr uint32_t kPromptCommitMs = 500;
 
 std::optional<Slot> SlotOf(const pb::JobShape& job, pb::ProcessId::Role role, uint32_t id) {
-  if (role == pb::ProcessId::WORKER && id < job.workers()) return Slot::Worker(id);
+  if (role == pb::ProcessId::WORKER && MayHaveTask(job, id)) return Slot::Worker(id);
   if (role == pb::ProcessId::SERVER && id < ShardMap(job).servers()) return Slot::Server(id);
   return std::nullopt;
 }
@@ -59,11 +59,13 @@ bool IsSpentDisk(const Cluster& cluster, MachineId machine, ServerId server) {
          });
 }
 
-// One that this machine should try to reach. The servers are dealt to the tasks in turn.
+// One that this machine should try to reach. The servers are dealt to the tasks in turn, unless
+// tasks come and go, which would leave some servers to nobody.
 std::optional<ServerId> UntriedServer(const Cluster& cluster, const MachineView& machine) {
+  const uint32_t hands = IsElastic(cluster.job) ? 1 : cluster.job.workers();
   for (const Slot slot : machine.listed) {
     if (slot.is_server()) continue;
-    for (uint32_t id = slot.id; id < cluster.servers.size(); id += cluster.job.workers()) {
+    for (uint32_t id = slot.id % hands; id < cluster.servers.size(); id += hands) {
       if (cluster.servers[id].untried_by_workers) return id;
     }
   }
@@ -117,7 +119,9 @@ void Reports::HearProcess(Slot slot) {
     machine.ran_worker |= !slot.is_server();
     machine.start_advanced = cluster_.clock.now();
   }
-  Hear(observed_.view(slot), machine, true);
+  const bool returns = slot.is_server() && cluster_.servers[slot.id].set_aside;
+  if (returns) state_.RequestReview();
+  Hear(observed_.view(slot), machine, !returns);
 }
 
 void Reports::CallRoll(MachineId id, Duration least_slack) {
@@ -218,7 +222,7 @@ std::optional<MachineId> Reports::OnAgent(ConnectionId connection, pb::Control& 
   }
   SetSchedule(machine);
   // A machine without work may have been away, which says nothing about delays.
-  Hear(machine, machine, typical && machine.load() > 0);
+  Hear(machine, machine, typical && cluster_.HasWork(machine));
   return found->second;
 }
 
@@ -373,11 +377,21 @@ void Reports::NoteReplica(ServerId server, const pb::ReplicaReport& replica) {
   }
 }
 
+void Reports::CheckEcho(const pb::Fence& fence) {
+  if (std::cmp_greater(fence.task_count(), cluster_.saved().tasks_size())) {
+    state_.FailOutdated(absl::StrCat("a ledger has ", fence.task_count(), " tasks"));
+  }
+  for (const pb::TaskMark& mark : fence.tasks()) CheckMark(mark);
+}
+
 void Reports::CheckMark(const pb::TaskMark& mark) {
-  if (mark.task() >= cluster_.job.workers()) return;
+  if (!MayHaveTask(cluster_.job, mark.task())) return;
   const pb::TaskState& task = cluster_.saved_task(mark.task());
+  // An old log may end with steps that were never committed, in splits that have been taken back.
+  const bool had_more = task.leaving() && mark.attempt() < task.attempt().number();
   if (mark.attempt() > task.attempt().number() || (mark.retired() && !task.done()) ||
-      ExceedsGrants(cluster_, mark.task(), mark.splits())) {
+      IsBefore(StageOrdered(task), mark.stage()) ||
+      (!had_more && ExceedsGrants(cluster_, mark.task(), mark.splits()))) {
     state_.FailOutdated(absl::StrCat("a ledger knows more of task ", mark.task()));
   }
 }
@@ -468,7 +482,7 @@ void Reports::NoteProgress(TaskIndex id) {
   state_.NoteStall(Seconds(Millis(report.longest_wait_ms())));
   state_.AdvanceTask(id, report);
   if (report.done() && !task.done()) {
-    // A grant is never taken back, so no other task would train these rows.
+    // An attempt keeps what it was granted, so no other task would train these rows.
     if (const uint64_t unread = GrantCount(task) - task.first_sequence(); unread > 0) {
       return state_.Fail(
           absl::StrCat("task ", id, " finished before the end of its input (splits left: ", unread,

@@ -24,8 +24,8 @@ class Reports {
   void OnWorker(TaskIndex id, pb::WorkerReport report);
   void OnFrameUnderWay(ConnectionId connection);
   void OnClosed(ConnectionId connection);
-  // Ends the job if a ledger line shows anything that the store never decided.
-  void CheckMark(const pb::TaskMark& mark);
+  // Ends the job if the ledger shows anything that the store never decided.
+  void CheckEcho(const pb::Fence& fence);
 
   // Asks the machine for its reports, which are due from now, or a usual interval after the last.
   void CallRoll(MachineId id) { CallRoll(id, /*least_slack=*/{}); }
@@ -50,6 +50,7 @@ class Reports {
   void NoteDiskAnswered(const MachineView& machine);
   void NoteDiskWait(ServerId id, const pb::ServerReport& report);
   void NoteReplica(ServerId server, const pb::ReplicaReport& replica);
+  void CheckMark(const pb::TaskMark& mark);
   void NotePrimary(const pb::ReplicaReport& replica);
   void NoteProgress(TaskIndex id);
   void Hear(Contact& contact, const MachineView& machine, bool typical);

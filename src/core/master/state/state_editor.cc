@@ -257,6 +257,10 @@ void StateEditor::SetWhole(ServerId id, bool whole) {
   since = whole ? std::optional(since.value_or(cluster_.clock.now())) : std::nullopt;
 }
 
+void StateEditor::SetAside(ServerId id, bool aside) {
+  if (!std::exchange(observed_.servers[id].set_aside, aside) && aside) NoteLostMachine();
+}
+
 MachineId StateEditor::AddMachine(const std::string& name) {
   draft_.add_machines()->set_name(name);
   observed_.machines.emplace_back();
@@ -379,7 +383,52 @@ void StateEditor::LiftCommitBound(ShardId id) {
   shard(id).clear_commit_bound();
 }
 
+TaskIndex StateEditor::AddTask() {
+  const auto id = static_cast<uint32_t>(draft_.tasks_size());
+  pb::TaskState& task = *draft_.add_tasks();
+  task.mutable_attempt()->set_number(1);
+  task.mutable_clocks()->Resize(cluster_.job.matrices_size(), 0);
+  observed_.AddTask(cluster_.clock.now());
+  SetStage(id, pb::NUMBERED);
+  return id;
+}
+
+void StateEditor::SetStage(TaskIndex id, pb::JoinStage stage) {
+  task(id).set_stage(stage);
+  store_.SaveSoon();
+}
+
+void StateEditor::AlignTask(TaskIndex id, std::span<const uint64_t> clocks) {
+  task(id).mutable_clocks()->Assign(clocks.begin(), clocks.end());
+  SetStage(id, pb::ALIGNING);
+}
+
+void StateEditor::CompleteJoin(TaskIndex id) {
+  observed_.task_advanced[id] = cluster_.clock.now();
+  SetStage(id, pb::JOINED);
+}
+
+void StateEditor::LetLeave(TaskIndex id) {
+  task(id).set_leaving(true);
+  CloseGrants(id);
+  store_.SaveSoon();
+  RequestReview();
+}
+
+void StateEditor::ReturnSplits(TaskIndex id, uint64_t first) {
+  auto& returned = *draft_.mutable_returned_splits();
+  for (auto& splits = *task(id).mutable_splits(); !splits.empty() && GrantCount(task(id)) > first;
+       splits.RemoveLast()) {
+    returned.Add(*splits.rbegin());
+  }
+  std::sort(returned.begin(), returned.end(), std::greater());
+}
+
 void StateEditor::GrantNextSplit(TaskIndex id) {
+  if (auto& returned = *draft_.mutable_returned_splits(); !returned.empty()) {
+    task(id).add_splits(*returned.rbegin());
+    return returned.RemoveLast();
+  }
   task(id).add_splits(draft_.next_split());
   draft_.set_next_split(draft_.next_split() + 1);
 }

@@ -3,6 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <span>
+
 #include "core/master/state/cluster.h"
 
 namespace nightjar {
@@ -66,6 +68,7 @@ class StateEditor {
   void ForgiveCrashes(Slot slot);
   void NoteStart(Duration lasted);
   void SetWhole(ServerId id, bool whole);
+  void SetAside(ServerId id, bool aside);
 
   // Machines.
 
@@ -105,7 +108,17 @@ class StateEditor {
 
   // Tasks.
 
+  // The stages of a join, in their order: see safety/fences.h.
+  TaskIndex AddTask();
+  void HoldTask(TaskIndex id) { SetStage(id, pb::HELD); }
+  void AlignTask(TaskIndex id, std::span<const uint64_t> clocks);
+  void CompleteJoin(TaskIndex id);
+  // It gets no more splits, and its process is stopped once it is done.
+  void LetLeave(TaskIndex id);
+
   void GrantNextSplit(TaskIndex id);
+  // Takes back the task's splits from this sequence number on. No attempt may know of them.
+  void ReturnSplits(TaskIndex id, uint64_t first);
   void CloseGrants(TaskIndex id) { task(id).set_last(true); }
   // Takes in the steps, clocks and splits that every shard has acknowledged.
   void AdvanceTask(TaskIndex id, const pb::WorkerReport& report);
@@ -145,6 +158,7 @@ class StateEditor {
   pb::ServerState& server(ServerId id) { return *draft_.mutable_servers(static_cast<int>(id)); }
   pb::ShardState& shard(ShardId id) { return *draft_.mutable_shards(static_cast<int>(id)); }
   pb::AttemptState& attempt(Slot slot);
+  void SetStage(TaskIndex id, pb::JoinStage stage);
 
   StateStore& store_;
   pb::MasterState& draft_;

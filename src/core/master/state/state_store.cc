@@ -4,7 +4,9 @@
 
 #include <cmath>
 
+#include "core/master/state/listening.h"
 #include "core/protocol/shard_map.h"
+#include "core/protocol/worker_range.h"
 
 namespace nightjar {
 namespace {
@@ -23,7 +25,7 @@ pb::MasterState NewJobState(const pb::JobShape& job) {
   state.set_version(kMasterStateVersion);
   state.set_job(job.id());
   state.set_replicas(job.replicas());
-  for (TaskIndex id = 0; id < job.workers(); ++id) {
+  for (TaskIndex id = 0; id < LeastWorkers(job); ++id) {
     pb::TaskState& task = *state.add_tasks();
     SetFirstAttempt(*task.mutable_attempt());
     task.mutable_clocks()->Resize(job.matrices_size(), 0);
@@ -53,7 +55,7 @@ absl::Status CheckFits(const pb::MasterState& state, const pb::JobShape& job) {
         absl::StrCat("the stored job state has version ", state.version(),
                      ", and this program reads only version ", kMasterStateVersion));
   }
-  if (state.job() != job.id() || std::cmp_not_equal(state.tasks_size(), job.workers()) ||
+  if (state.job() != job.id() || !MayHaveTasks(job, state.tasks_size()) ||
       std::cmp_not_equal(state.servers_size(), ShardMap(job).servers()) ||
       std::cmp_not_equal(state.shards_size(), ShardMap(job).shards())) {
     return absl::FailedPreconditionError("the stored job state belongs to another job");

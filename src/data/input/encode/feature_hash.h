@@ -57,9 +57,18 @@ constexpr uint64_t OctaveMask(uint32_t octave_bits) {
   return kFraction - (kFraction >> octave_bits);
 }
 
+// upper_bound, without a branch that depends on the value.
+inline uint64_t CutsReached(std::span<const double> cuts, double value) {
+  size_t reached = 0;
+  for (size_t left = cuts.size(); left > 0; left /= 2) {
+    reached += size_t{!(value < cuts[reached + left / 2])} * (left - left / 2);
+  }
+  return reached;
+}
+
 inline Feature HashNumber(uint64_t seed, double value, std::span<const double> cuts = {},
                           uint32_t octave_bits = 0) {
-  const uint64_t reached = std::ranges::upper_bound(cuts, value) - cuts.begin();
+  const uint64_t reached = CutsReached(cuts, value);
   const uint64_t part = std::bit_cast<uint64_t>(value) & OctaveMask(octave_bits);
   return HashWord(seed, Bucket(value) | reached << kCutsShift | part);
 }

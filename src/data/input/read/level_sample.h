@@ -23,13 +23,16 @@ class LevelSampler {
  public:
   explicit LevelSampler(const pb::JobSpec& job);
 
+  // How many tasks are drawing, if not as many as the job may have.
+  void SetTasks(uint32_t tasks) { tasks_ = tasks; }
+
   // Appends the rows that it draws to a step's `sample`. The step has `before` rows ahead of these.
   // It also reports the first empty value of each column whose average still stands in for that.
   void Draw(const Rows& rows, size_t before, Bytes& sample);
 
  private:
   const pb::LevelSample plan_;
-  const double tasks_;
+  double tasks_;
   const uint64_t seed_;
   double weight_seen_ = 0;
   double clicks_seen_ = 0;

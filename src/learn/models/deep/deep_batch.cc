@@ -1,6 +1,7 @@
 #include "learn/models/deep/deep_batch.h"
 
 #include <array>
+#include <latch>
 #include <numeric>
 
 #include "learn/calibration/day_levels.h"
@@ -11,6 +12,7 @@ namespace nightjar {
 DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
     : job_(job),
       row_width_(job.matrices(kEmbeddingMatrix).width()),
+      rows_worth_folding_(multiplier.rows_worth_folding),
       learning_(job, DeepNetwork::Use::kLearning, multiplier),
       scoring_(job, DeepNetwork::Use::kScoring),
       features_(job.input()),
@@ -38,6 +40,9 @@ void DeepBatch::Add(const Rows& rows) {
 }
 
 std::vector<KeyedValues> DeepBatch::Seal() {
+  if (CanFoldColumns(job_) && rows_worth_folding_ < FoldedColumns::kMostRows) {
+    features_.FoldColumns(FoldedColumns::kMostRows, rows_worth_folding_);
+  }
   features_.Seal(FastLaneCount(job_, kEmbeddingMatrix, targets_.size()),
                  FastLaneCount(job_, kEmbeddingMatrix, 0));
   smoother_.Find(features_);
@@ -65,45 +70,73 @@ std::vector<KeyedValues> DeepBatch::Seal() {
   return parts;
 }
 
-void DeepBatch::Load(DeepNetwork& network) {
-  for (int matrix = kFirstLayerMatrix; matrix < job_.matrices_size(); ++matrix) {
-    network.Load(matrix, values_[matrix]);
+// The crew takes parts in their order, so whoever waits for the loading waits only for parts that
+// are under way. That spares a second call to the crew.
+void DeepBatch::ShareRows(DeepNetwork& network, std::vector<Learner>& members, size_t first,
+                          size_t count, absl::FunctionRef<void(Learner&, size_t, size_t)> work) {
+  network.Arrange(features_.places(), features_.Folded().columns);
+  while (members.size() < crew_->size()) {
+    members.push_back(
+        {NetworkPass(network), {network.folded(), job_.matrices(kFirstLayerMatrix).width()}});
   }
-}
-
-void DeepBatch::ShareRows(size_t first, size_t count,
-                          absl::FunctionRef<void(size_t, const EmbeddedRows&)> work) {
-  constexpr size_t kRows = NetworkPass::kMostRows;
-  crew_->Share(PadTo(kRows, count) / kRows, [&](size_t member, size_t part) {
-    EmbeddedRows group =
-        features_.OfRows(first + part * kRows, std::min(kRows, count - part * kRows));
-    group.width = row_width_ - 1;
-    group.values = values_[kEmbeddingMatrix].data();
-    work(member, group);
+  const size_t loads = size_t{DeepNetwork::kLoadParts} * (job_.matrices_size() - kFirstLayerMatrix);
+  const size_t blocks = PadTo(kGridBlock, count) / kGridBlock;
+  const size_t fewest = PadTo(FoldedColumns::kMostRows, count) / FoldedColumns::kMostRows;
+  const size_t groups = std::min(PadTo(crew_->size(), fewest), blocks);
+  const auto start = [&](size_t group) {
+    return std::min(blocks * group / groups * kGridBlock, count);
+  };
+  std::latch loaded(static_cast<ptrdiff_t>(loads));
+  crew_->Share(loads + groups, [&](size_t member, size_t part) {
+    if (part < loads) {
+      const auto [layer, of_layer] = std::div(static_cast<int>(part), DeepNetwork::kLoadParts);
+      network.LoadPart(kFirstLayerMatrix + layer, of_layer, values_[kFirstLayerMatrix + layer]);
+      return loaded.count_down();
+    }
+    loaded.wait();
+    const size_t group = part - loads;
+    work(members[member], first + start(group), start(group + 1) - start(group));
   });
 }
 
-std::span<float> DeepBatch::Forward(NetworkPass& pass, const EmbeddedRows& group) {
-  const std::span margins(&margins_[group.first_row], group.rows);
-  GatherEmbeddings(group, pass.inputs(), margins.data());
-  pass.Forward(margins);
-  return margins;
+EmbeddedRows DeepBatch::WithValues(const EmbeddedRows& all, size_t first, size_t count) {
+  EmbeddedRows part = all.Part(first, count);
+  part.width = row_width_ - 1;
+  part.values = values_[kEmbeddingMatrix].data();
+  return part;
+}
+
+void DeepBatch::Forward(Learner& member, size_t first, size_t count,
+                        absl::FunctionRef<void(const EmbeddedRows&)> after_pass) {
+  const EmbeddedRows unfolded = WithValues(features_.Unfolded(), first, count);
+  const EmbeddedRows folded = WithValues(features_.Folded(), first, count);
+  std::fill_n(&margins_[first], count, 0.0F);
+  if (folded.columns > 0) member.folded.Forward(folded, features_.repeated(), &margins_[first]);
+  const Grid& sums = member.folded.sums();
+  for (size_t done = 0; done < count; done += NetworkPass::kMostRows) {
+    const EmbeddedRows part = unfolded.Part(done, NetworkPass::kMostRows);
+    std::array<float, NetworkPass::kMostRows> margins{};
+    GatherEmbeddings(part, member.pass.inputs(), margins.data());
+    member.pass.Forward(
+        {margins.data(), part.rows},
+        {.values = folded.columns > 0 ? sums.row(done) : nullptr, .step = sums.step()});
+    AddFloats({margins.data(), part.rows}, &margins_[part.first_row]);
+    after_pass(part);
+  }
 }
 
 std::span<const float> DeepBatch::Score() {
   if (targets_.size() == 0) return {};
-  Load(scoring_);
-  while (scorers_.size() < crew_->size()) scorers_.emplace_back(scoring_);
-  ShareRows(0, targets_.size(),
-            [this](size_t member, const EmbeddedRows& group) { Forward(scorers_[member], group); });
+  ShareRows(scoring_, scorers_, 0, targets_.size(),
+            [this](Learner& scorer, size_t first, size_t count) {
+              Forward(scorer, first, count, [](const EmbeddedRows&) {});
+            });
   return margins_;
 }
 
-void DeepBatch::LearnGroup(Learner& learner, const EmbeddedRows& group) {
-  learner.sums.resize(features_.repeated() * row_width_, 0.0F);
-  const size_t first = group.first_row;
-  const size_t rows = group.rows;
-  const std::span margins = Forward(learner.pass, group);
+void DeepBatch::FindSlopes(Learner& learner, size_t first, std::span<float> slopes) {
+  const size_t rows = slopes.size();
+  const std::span margins(&margins_[first], rows);
   const std::span residuals(&residuals_[first], rows);
   AddFloats({&day_levels_[first], rows}, margins.data());
   learner.targets.labels.assign(&targets_.labels[first], &targets_.labels[first] + rows);
@@ -113,10 +146,28 @@ void DeepBatch::LearnGroup(Learner& learner, const EmbeddedRows& group) {
   learner.loss += SumLogLoss(margins, learner.targets);
   // Gradients are in the unit of the row weights, or the servers would take tiny ones for traces.
   const float unit = job_.series().weight_unit() > 0 ? job_.series().weight_unit() : 1;
-  std::array<float, NetworkPass::kMostRows> slopes{};
   std::ranges::transform(residuals, slopes.begin(), [unit](float x) { return x / unit; });
-  ScatterSlopes(group, learner.pass.Backward({slopes.data(), rows}), slopes.data(),
-                features_.repeated(), learner.sums.data());
+}
+
+void DeepBatch::LearnGroup(Learner& learner, size_t first, size_t count) {
+  const uint32_t repeated = features_.repeated();
+  const bool folds = features_.Folded().columns > 0;
+  const size_t units = job_.matrices(kFirstLayerMatrix).width();
+  learner.sums.resize(repeated * row_width_, 0.0F);
+  learner.slopes.resize(count);
+  Forward(learner, first, count, [&](const EmbeddedRows& part) {
+    const size_t done = part.first_row - first;
+    const std::span slopes(&learner.slopes[done], part.rows);
+    FindSlopes(learner, part.first_row, slopes);
+    ScatterSlopes(part, learner.pass.Backward(slopes), slopes.data(), repeated,
+                  learner.sums.data());
+    for (size_t row = 0; folds && row < part.rows; ++row) {
+      std::copy_n(learner.pass.first_slopes().row(row), units,
+                  learner.folded.sums().row(done + row));
+    }
+  });
+  learner.pass.FinishGradients();
+  if (folds) learner.folded.Backward(learner.slopes.data(), repeated, learner.sums.data());
 }
 
 void DeepBatch::AddUpLayers(size_t slice) {
@@ -127,8 +178,7 @@ void DeepBatch::AddUpLayers(size_t slice) {
       float* const sums = &values_[matrix][row * width];
       std::fill_n(sums, width, 0.0F);
       for (const Learner& learner : learners_) {
-        if (learner.pass.has_gradients())
-          AddFloats({learner.pass.gradients(matrix).row(row), width}, sums);
+        learner.pass.AddGradients(matrix, row, learner.folded, sums);
       }
     }
   }
@@ -180,11 +230,7 @@ void DeepBatch::HoldConstantFeatures(uint32_t first_id, uint32_t end_id) {
 }
 
 double DeepBatch::LearnRows(size_t first, size_t count) {
-  Load(learning_);
-  while (learners_.size() < crew_->size()) learners_.push_back({NetworkPass(learning_)});
-  ShareRows(first, count, [this](size_t member, const EmbeddedRows& group) {
-    LearnGroup(learners_[member], group);
-  });
+  ShareRows(learning_, learners_, first, count, std::bind_front(&DeepBatch::LearnGroup, this));
   crew_->Share(slices(), [this](size_t /*member*/, size_t slice) {
     AddUpLayers(slice);
     AddUpIds(slice, 0, features_.frequent());
@@ -195,6 +241,7 @@ double DeepBatch::LearnRows(size_t first, size_t count) {
   for (Learner& learner : learners_) {
     loss += std::exchange(learner.loss, 0);
     learner.pass.ClearGradients();
+    learner.folded.ClearGradients();
   }
   return loss;
 }

@@ -25,20 +25,25 @@ class DeepBatch : public Batch {
   std::span<const float> residuals() const override { return residuals_; }
 
  private:
-  // What one member of the crew learns from the rows that it takes.
+  // What one member of the crew needs for the rows that it takes, and learns from them.
   struct Learner {
     NetworkPass pass;
-    PlainVector<float> sums;  // The gradients of the ids that repeat. Empty until it takes rows.
-    Targets targets;          // Of the rows at hand.
+    FoldedColumns folded;
+    PlainVector<float> sums;    // The gradients of the ids that repeat. Empty until it takes rows.
+    Targets targets;            // Of the rows at hand.
+    std::vector<float> slopes;  // Likewise.
     double loss = 0;
   };
 
-  void Load(DeepNetwork& network);
-  // Shares some rows out among the crew, in groups that suit a NetworkPass.
-  void ShareRows(size_t first, size_t count,
-                 absl::FunctionRef<void(size_t member, const EmbeddedRows&)> work);
-  std::span<float> Forward(NetworkPass& pass, const EmbeddedRows& group);
-  void LearnGroup(Learner& learner, const EmbeddedRows& group);
+  // Loads `network`, and shares some rows out among the crew, in groups that suit FoldedColumns.
+  void ShareRows(DeepNetwork& network, std::vector<Learner>& members, size_t first, size_t count,
+                 absl::FunctionRef<void(Learner&, size_t first, size_t count)> work);
+  EmbeddedRows WithValues(const EmbeddedRows& all, size_t first, size_t count);
+  // Sets a group's margins. Calls `after_pass` with the rows of each NetworkPass::Forward.
+  void Forward(Learner& member, size_t first, size_t count,
+               absl::FunctionRef<void(const EmbeddedRows&)> after_pass);
+  void LearnGroup(Learner& learner, size_t first, size_t count);
+  void FindSlopes(Learner& learner, size_t first, std::span<float> slopes);
   // These write the sums of the learners' gradients, for one of slices() equal parts.
   void AddUpLayers(size_t slice);
   void AddUpIds(size_t slice, uint32_t first_id, uint32_t end_id);
@@ -48,12 +53,13 @@ class DeepBatch : public Batch {
 
   const pb::JobSpec& job_;
   size_t row_width_;  // In the embedding matrix.
+  float rows_worth_folding_;
   Crew alone_{1};
   Crew* crew_ = &alone_;
   DeepNetwork learning_;
   DeepNetwork scoring_;
   std::vector<Learner> learners_;  // These two are by member, once they are needed.
-  std::vector<NetworkPass> scorers_;
+  std::vector<Learner> scorers_;
 
   Targets targets_;
   StepFeatures features_;

@@ -239,7 +239,66 @@ TEST_P(DeepBatchTest, AStepWithoutRowsPushesNoGradient) {
 INSTANTIATE_TEST_SUITE_P(Shapes, DeepBatchTest,
                          testing::Values(DeepCase{1, {1, 1}, 7}, DeepCase{3, {5, 1}, 400},
                                          DeepCase{16, {16, 3, 1}, 13}, DeepCase{2, {83, 4, 1}, 31},
-                                         DeepCase{2, {3, 1}, 210, 2}, DeepCase{16, {4, 1}, 9, 1}));
+                                         DeepCase{2, {3, 1}, 210, 2}, DeepCase{16, {4, 1}, 9, 1},
+                                         DeepCase{2, {1}, 20}, DeepCase{2, {3, 1}, 11, 3}));
+
+// Scores and gradients of two steps. Column c has values[c] values in the first, and those of the
+// next column in the second, so that other columns are folded.
+std::vector<float> LearnFromCategories(const std::vector<uint64_t>& values, const DeepCase& shape,
+                                       float rows_worth_folding, size_t threads) {
+  pb::JobSpec job;
+  for (size_t column = 0; column < values.size(); ++column) {
+    job.mutable_input()->add_columns(std::to_string(column));
+    job.mutable_input()->add_encodings();
+  }
+  AddTestNetwork(shape.width, shape.layers, 0, 0, job);
+  Multiplier multiplier = kFloatMultiplier;
+  multiplier.rows_worth_folding = rows_worth_folding;
+  DeepBatch batch(job, multiplier);
+  Crew crew(threads);
+  batch.UseCrew(crew);
+  std::mt19937_64 random(1);
+  std::vector<float> results;
+  for (const size_t step : {0, 1}) {
+    Rows rows;
+    rows.columns.resize(values.size());
+    for (size_t row = 0; row < shape.rows; ++row) {
+      rows.labels.push_back(static_cast<float>(random() % 2));
+      for (size_t column = 0; column < values.size(); ++column) {
+        const uint64_t value = random() % values[(column + step) % values.size()];
+        rows.columns[column].push_back(HashWord(Mix64(column + 1), value));
+      }
+    }
+    const std::vector<KeyedValues> parts = batch.Hold(rows);
+    for (const KeyedValues& part : parts) {
+      // Sums of such weights are exact in any order, so no rounding switches a unit on or off.
+      for (float& value : std::get<std::span<float>>(part.values)) {
+        value = (static_cast<float>(random() % 5) - 2) / 8;
+      }
+    }
+    std::ranges::copy(batch.Score(), std::back_inserter(results));
+    batch.Learn({});
+    for (const KeyedValues& part : parts) {
+      std::ranges::copy(std::get<std::span<float>>(part.values), std::back_inserter(results));
+    }
+  }
+  return results;
+}
+
+TEST(FoldedColumns, ChangeNoScoreOrGradientWhetherSomeOrAllAreFolded) {
+  const std::vector<uint64_t> values = {3, 1'000'000, 40, 300, 2, 500};
+  for (const DeepCase& shape :
+       {DeepCase{16, {70, 5, 1}, 1601}, DeepCase{3, {33, 1}, 799}, DeepCase{21, {2, 1}, 45}}) {
+    const std::vector<float> plain = LearnFromCategories(values, shape, INFINITY, 1);
+    for (const auto& [worth, threads] : {std::pair(0.0F, 1), {1.5F, 1}, {4.0F, 3}}) {
+      const std::vector<float> folded = LearnFromCategories(values, shape, worth, threads);
+      ASSERT_EQ(folded.size(), plain.size());
+      for (size_t i = 0; i < plain.size(); ++i) {
+        ASSERT_NEAR(folded[i], plain[i], 1e-3 + 1e-4 * std::abs(plain[i])) << worth << ", " << i;
+      }
+    }
+  }
+}
 
 TEST(DeepLayout, RefusesLayersThatDoNotFitEachOther) {
   pb::JobSpec job = DeepJob({2, {4, 3, 1}});

@@ -1,40 +1,90 @@
-// Scores rows with the network of network.h.
+// Scores rows with the network of network.h. A value that several rows have in a column is looked
+// up once, and multiplied once.
+#include <cmath>
 #include <numeric>
 
+#include "base/vectorize.h"
 #include "learn/calibration/day_levels.h"
+#include "learn/models/deep/column_products.h"
 #include "learn/models/deep/embedded_rows.h"
 #include "learn/models/deep/network.h"
+#include "learn/models/deep/rectified_layer.h"
 #include "learn/models/formula.h"
 
 namespace nightjar {
 namespace {
 
+// With fma by name, since the C library's build would not fuse the two steps, and the command's
+// does.
+NJ_VECTORIZED void AddItemShare(float share, std::span<const float> item, float* __restrict sums) {
+  for (size_t i = 0; i < item.size(); ++i) sums[i] = std::fma(share, item[i], sums[i]);
+}
+
+// Copies the embeddings whose `present` is 1 in whole slices, so it may read beyond the last.
+// Replaces each 1 with the embedding's number, and returns how many they are.
+NJ_VECTORIZED size_t SlicePresent(const GridView embeddings, uint8_t* present, float* to,
+                                  size_t slice_step) {
+  for (size_t first = 0; first < embeddings.columns; first += kGridLanes, to += slice_step) {
+    for (size_t i = 0, kept = 0; i < embeddings.rows; kept += present[i++]) {
+      __builtin_memcpy(to + kept * kGridLanes, embeddings.values + i * embeddings.step + first,
+                       kGridLanes * sizeof(float));
+    }
+  }
+  size_t kept = 0;
+  for (uint8_t& number : std::span(present, embeddings.rows)) {
+    kept += number;
+    number *= kept;
+  }
+  return kept;
+}
+
+// What all formulas of one model share.
+struct ServedNetwork {
+  ServedNetwork(const pb::JobSpec& job, std::span<const ServedMatrix> matrices) {
+    if (job.cross_layers() > 0) crossed.emplace(job, DeepNetwork::Use::kScoring);
+    for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
+      std::vector<Key> keys(matrices[matrix].rows());
+      std::iota(keys.begin(), keys.end(), 0);
+      std::vector<float> values(keys.size() * matrices[matrix].width());
+      matrices[matrix].Copy(keys, values);
+      if (crossed) {
+        crossed->Load(matrix, values);
+      } else if (!first_layer) {
+        first_layer.emplace(values, InputColumns(job.input()), EmbeddingWidth(job));
+      } else {
+        later_layers.emplace_back(values, LayerInputs(job, matrix));
+      }
+    }
+  }
+
+  // Cross layers mix the columns before the first layer sees them, so rows share no product.
+  std::optional<DeepNetwork> crossed;
+  std::optional<ColumnProducts> first_layer;  // These two otherwise.
+  std::vector<RectifiedLayer> later_layers;
+};
+
 class DeepFormula final : public Formula {
  public:
-  DeepFormula(const pb::JobSpec& job, std::span<const ServedMatrix> matrices)
-      : averages_(job.averages()),
-        embeddings_(matrices[kEmbeddingMatrix]),
-        lister_(job.input()),
-        network_(job, DeepNetwork::Use::kScoring) {
-    for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
-      keys_.resize(matrices[matrix].rows());
-      std::iota(keys_.begin(), keys_.end(), 0);
-      values_.resize(keys_.size() * matrices[matrix].width());
-      matrices[matrix].Copy(keys_, values_);
-      network_.Load(matrix, values_);
-    }
+  DeepFormula(const pb::JobSpec& job, const ServedMatrix& embeddings,
+              std::shared_ptr<const ServedNetwork> network)
+      : job_(job), embeddings_(embeddings), lister_(job.input()), network_(std::move(network)) {
+    if (network_->crossed) pass_.emplace(*network_->crossed);
+  }
+
+  std::unique_ptr<Formula> Share() const override {
+    return std::make_unique<DeepFormula>(job_, embeddings_, network_);
   }
 
   void Score(const Rows& rows, std::span<float> scores) override {
     items_.clear();
     uses_.clear();
     lister_.Append(rows, 0, items_, uses_);
-    for (size_t first = 0; first < rows.size(); first += NetworkPass::kMostRows) {
-      const size_t count = std::min(NetworkPass::kMostRows, rows.size() - first);
-      GatherEmbeddings(LookUp(rows, first, count), pass_.inputs(), &scores[first]);
-      pass_.Forward(scores.subspan(first, count));
+    for (size_t first = 0; first < rows.size(); first += kUsualRows) {
+      const std::span margins = scores.subspan(first, std::min(kUsualRows, rows.size() - first));
+      LookUp(rows, first, margins.size());
+      pass_ ? ScoreCrossed(margins) : ScoreByColumn(margins);
     }
-    AddDayLevels(averages_, rows, scores);
+    AddDayLevels(job_.averages(), rows, scores);
   }
 
   absl::StatusOr<Effects> Explain(const Rows& /*rows*/, size_t /*row*/) override {
@@ -43,39 +93,120 @@ class DeepFormula final : public Formula {
   }
 
  private:
-  // Each use of a feature gets a copy of its row.
-  EmbeddedRows LookUp(const Rows& rows, size_t first, size_t count) {
+  static_assert(kUsualRows <= UINT8_MAX);
+
+  // Gives each column of each row an id, whose row of `values_` includes the items of a list.
+  void LookUp(const Rows& rows, size_t first, size_t count) {
     const std::span<const ItemUse> uses = UsesOfRows(uses_, first, count);
     const size_t columns = lister_.columns();
+    has_items_.assign(columns, 0);
+    for (const ItemUse use : uses) has_items_[use.column] = 1;
+    ids_.resize(columns * count);
     keys_.resize(columns * count + uses.size());
+    first_ids_.assign(1, 0);
     for (size_t column = 0; column < columns; ++column) {
-      embeddings_.Request(lister_.Column(rows, column, first, count), &keys_[column * count]);
+      NumberColumn(lister_.Column(rows, column, first, count), has_items_[column] == 0,
+                   &ids_[column * count]);
     }
-    embeddings_.Request(std::span(items_).subspan(uses.data() - uses_.data(), uses.size()),
-                        keys_.data() + columns * count);
-    values_.resize(keys_.size() * embeddings_.width());
-    embeddings_.Copy(keys_, values_);
-    while (ids_.size() < keys_.size()) ids_.push_back(ids_.size());
-    return {.first_row = first,
-            .rows = count,
-            .columns = columns,
-            .ids = ids_.data(),
-            .column_step = count,
-            .items = uses,
-            .item_ids = ids_.data() + columns * count,
-            .width = embeddings_.width() - 1,
-            .values = values_.data()};
+    keys_.resize(first_ids_.back() + uses.size());
+    std::copy_n(items_.begin() + (uses.data() - uses_.data()), uses.size(),
+                keys_.begin() + first_ids_.back());
+    embeddings_.Request(keys_, keys_.data());
+    const size_t width = embeddings_.width();
+    values_.resize(keys_.size() * width + kGridLanes);
+    present_.assign(keys_.size(), 1);
+    const bool absent_is_zero = job_.matrices(kEmbeddingMatrix).init_scale() == 0;
+    embeddings_.Copy(keys_, values_, absent_is_zero ? present_ : std::span<uint8_t>());
+    for (const float* from = values_.data() + first_ids_.back() * width; const ItemUse use : uses) {
+      AddItemShare(use.share, {from, width},
+                   &values_[ids_[use.column * count + use.row - first] * width]);
+      from += width;
+    }
   }
 
-  const pb::ColumnAverages& averages_;
+  // Lists a column's features in `keys_`. If it `merges`, each row takes the id of the first that
+  // has its slot, provided that their features are equal. A repeat that this misses costs only
+  // time.
+  void NumberColumn(std::span<const Feature> features, bool merges, uint32_t* ids) {
+    uint8_t* const slots = first_rows_.data();
+    for (size_t row = features.size(); row-- > 0;) slots[features[row] % kSlots] = row;
+    Key* const keys = keys_.data();
+    uint32_t next = first_ids_.back();
+    std::array<uint8_t, kUsualRows> sources;  // NOLINT(*-member-init)
+    for (size_t row = 0; row < features.size(); ++row) {
+      const Feature feature = features[row];
+      const size_t earliest = slots[feature % kSlots];
+      const size_t source = merges && features[earliest] == feature ? earliest : row;
+      sources[row] = source;
+      ids[row] = next;
+      keys[next] = feature;
+      next += source == row ? 1 : 0;
+    }
+    for (size_t row = 0; row < features.size(); ++row) ids[row] = ids[sources[row]];
+    first_ids_.push_back(next);
+  }
+
+  void ScoreByColumn(std::span<float> margins) {
+    const size_t width = embeddings_.width();
+    const float* const values = values_.data();
+    shared_.Reset(margins.size(), lister_.columns());
+    embedded_.Reshape(first_ids_.back() + 1, width - 1);
+    std::ranges::fill(margins, 0.0F);
+    for (size_t column = 0, kept = 0; column < lister_.columns(); ++column) {
+      const uint32_t* const ids = &ids_[column * margins.size()];
+      const uint32_t first = first_ids_[column];
+      const GridView distinct{values + first * width + 1, first_ids_[column + 1] - first, width - 1,
+                              width};
+      const size_t count =
+          SlicePresent(distinct, &present_[first], embedded_.at(kept), embedded_.slice_step());
+      shared_.AddColumn(count, present_.data(), ids);
+      kept += count;
+      for (size_t row = 0; row < margins.size(); ++row) margins[row] += values[ids[row] * width];
+    }
+    network_->first_layer->Apply(shared_, embedded_, outputs_[0]);
+    size_t latest = 0;
+    for (const RectifiedLayer& layer : network_->later_layers) {
+      layer.Apply(margins.size(), outputs_[latest], active_, outputs_[1 - latest]);
+      latest = 1 - latest;
+    }
+    for (size_t row = 0; row < margins.size(); ++row) margins[row] += *outputs_[latest].at(row);
+  }
+
+  void ScoreCrossed(std::span<float> margins) {
+    for (size_t first = 0; first < margins.size(); first += NetworkPass::kMostRows) {
+      const size_t count = std::min(NetworkPass::kMostRows, margins.size() - first);
+      GatherEmbeddings({.rows = count,
+                        .columns = lister_.columns(),
+                        .ids = &ids_[first],
+                        .column_step = margins.size(),
+                        .width = embeddings_.width() - 1,
+                        .values = values_.data()},
+                       pass_->inputs(), &margins[first]);
+      pass_->Forward(margins.subspan(first, count));
+    }
+  }
+
+  static constexpr size_t kSlots = 8192;
+
+  const pb::JobSpec& job_;
   const ServedMatrix& embeddings_;
   FeatureLister lister_;
-  DeepNetwork network_;
-  NetworkPass pass_{network_};
+  std::shared_ptr<const ServedNetwork> network_;
+  std::optional<NetworkPass> pass_;
+  SharedInputs shared_;
+  ActiveInputs active_;
+  SlicedVectors embedded_;
+  std::array<SlicedVectors, 2> outputs_;  // The layers take turns.
+  std::array<uint8_t, kSlots> first_rows_{};
   std::vector<Feature> items_;  // These two are for all rows of a call.
   std::vector<ItemUse> uses_;
-  std::vector<Key> keys_;  // These three are for the rows of the last LookUp.
-  std::vector<uint32_t> ids_;
+
+  // The rest is for the rows of the last LookUp.
+  std::vector<uint8_t> has_items_;   // By column.
+  std::vector<uint32_t> first_ids_;  // Of each column, and then of the items.
+  PlainVector<uint32_t> ids_;        // At column * rows + row.
+  PlainVector<Key> keys_;            // These three by id.
+  std::vector<uint8_t> present_;
   PlainVector<float> values_;
 };
 
@@ -84,7 +215,8 @@ class DeepFormula final : public Formula {
 const FormulaKind kDeepFormula{
     ScoreType::kLogOdds, IsDeepModel,
     [](const pb::JobSpec& job, std::span<const ServedMatrix> matrices) -> std::unique_ptr<Formula> {
-      return std::make_unique<DeepFormula>(job, matrices);
+      return std::make_unique<DeepFormula>(job, matrices[kEmbeddingMatrix],
+                                           std::make_shared<ServedNetwork>(job, matrices));
     }};
 
 }  // namespace nightjar

@@ -20,6 +20,9 @@ struct EmbeddedRows {
   const uint32_t* item_ids = nullptr;
   size_t width = 0;  // Of an embedding.
   float* values = nullptr;
+
+  // The rows from its own number `first` on, and at most `count` of them.
+  EmbeddedRows Part(size_t first, size_t count) const;
 };
 
 // Writes the network's inputs, and each row's sum of linear weights.

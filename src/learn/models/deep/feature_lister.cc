@@ -45,7 +45,7 @@ std::span<const Feature> FeatureLister::Column(const Rows& rows, size_t column, 
     return column_;
   }
   const auto own = std::span(rows.columns[column]).subspan(first, count);
-  if (!tables_[column] || std::ranges::count(lists_, column, &List::column) > 0) return own;
+  if (!tables_[column] || HasItems(column)) return own;
   for (const Feature feature : own) column_.push_back(InTable(column, feature));
   return column_;
 }

@@ -1,6 +1,7 @@
 // The features whose embeddings a row uses, and which input each one feeds.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -25,6 +26,9 @@ class FeatureLister {
   explicit FeatureLister(const pb::InputSpec& input);
 
   size_t columns() const { return tables_.size(); }
+  bool HasItems(size_t column) const {
+    return is_libsvm_ || std::ranges::count(lists_, column, &List::column) > 0;
+  }
   // A column's own feature in `count` rows from `first` on. Valid until the next call.
   std::span<const Feature> Column(const Rows& rows, size_t column, size_t first, size_t count);
   // Appends each row's distinct items. `uses` number the rows from `first_row` on.

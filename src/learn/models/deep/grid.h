@@ -1,6 +1,7 @@
 // The matrices that a network computes with.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "learn/models/plain_vector.h"
@@ -30,7 +31,7 @@ class Grid {
   // A row takes an odd number of cache lines, so that a column spreads over all of a cache's sets.
   void Reshape(size_t rows, size_t columns) {
     step_ = PadTo(kGridBlock, columns) + kGridLanes;
-    const size_t size = PadTo(kGridBlock, rows) * step_;
+    const size_t size = PadTo(kGridBlock, std::max<size_t>(rows, 1)) * step_;
     if (size > values_.size()) values_.resize(size, 0.0F);
   }
 

@@ -8,6 +8,7 @@
 #include "data/input/encode/column_encoder.h"
 #include "data/input/plan/input_order.h"
 #include "data/input/read/level_sample.h"
+#include "job/shape.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/deep/deep_batch.h"
 #include "learn/models/deep/deep_level.h"
@@ -70,6 +71,38 @@ double RowsForEachClick(const Rows& sample) {
   return static_cast<double>(size) / static_cast<double>(rarer + 1);
 }
 
+// At full rate, frequent values would keep the chance of the last few steps' clicks. So their rate
+// fades over this many rows. A longer fade would miss a late change of the traffic.
+uint64_t FadingRows(const Rows& sample) {
+  constexpr double kFadingClicks = 8000;
+  return static_cast<uint64_t>(kFadingClicks * RowsForEachClick(sample));
+}
+
+// The job's share of all rows that the model will have learnt.
+double NewShare(const ModelRequest& request, const pb::JobSpec& job) {
+  const auto rows = static_cast<double>(request.input.estimated_rows + 1);
+  return rows / (rows + static_cast<double>(job.series().rows()));
+}
+
+// The job's rows over those of the job that the series' average row was in, and at most 1. It is
+// 1/24 for an hour after days, and stays 1 in a series of like nights, however long.
+double ShareOfUsualJob(const ModelRequest& request, const pb::JobSpec& job) {
+  const double usual = job.series().squared_rows() / static_cast<double>(job.series().rows() + 1);
+  const auto rows = static_cast<double>(request.input.estimated_rows + 1);
+  return rows / std::max(rows, usual);
+}
+
+// An hour's job may be too short for that fade, and would leave its chance in the embeddings. It
+// takes this share of their rate, unless it has much left to learn or is of the usual length. See
+// journal/hourly-jobs.md.
+double ShareOfShortJob(const ModelRequest& request, const pb::JobSpec& job) {
+  const double fades = static_cast<double>(request.input.estimated_rows * job.epochs()) /
+                       static_cast<double>(FadingRows(request.input.sample) + 1);
+  const double share =
+      std::max({fades / 2, 6 * NewShare(request, job), ShareOfUsualJob(request, job)});
+  return std::sqrt(std::min(share, 1.0));
+}
+
 // The constants of these two functions are measured in journal/deep-model.md.
 //
 // Embeddings start as zeros, so a value that the model has never seen adds nothing to a row, and an
@@ -80,21 +113,20 @@ void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job
   matrix.set_width(1 + width);
   matrix.set_rule(pb::MatrixSpec::ROWWISE_ADAGRAD);
   matrix.set_bfloat16(true);
-  matrix.set_learning_rate(0.15F);
-  matrix.set_beta(1.3F);
+  matrix.set_learning_rate(0.15F * static_cast<float>(ShareOfShortJob(request, job)));
+  matrix.set_beta(1.3F);  // It alone sets the steps of a new id, which a short job must not slow.
   matrix.set_l2(request.options.l2.value_or(0) / job.series().weight_unit());
   matrix.set_bias_values(1);
   // An error of the level moves a row's linear weights all at once, so wide rows take less each.
   const float share = std::min(1.0F, 64.0F / EmbeddingsInRow(request.input));
   matrix.set_bias_unit(0.018F * share * share);
   for (int column = 0; column < job.input().columns_size(); ++column) matrix.add_columns(column);
-  // At full rate, frequent values would keep the chance of the last few steps' clicks. But a longer
-  // fade than that takes would miss a late change of the traffic.
-  constexpr double kFadingClicks = 8000;
-  const auto fading = static_cast<uint64_t>(kFadingClicks * RowsForEachClick(request.input.sample));
   const uint64_t rows = request.input.estimated_rows * job.epochs();
   matrix.mutable_schedule()->set_job_rows(rows);
-  matrix.mutable_schedule()->set_falling_rows(std::clamp(fading, rows / 20, rows / 4));
+  matrix.mutable_schedule()->set_late_rows(RowsInFlight(job));
+  matrix.mutable_schedule()->set_earlier_rows(job.series().rows());
+  matrix.mutable_schedule()->set_falling_rows(
+      std::clamp(FadingRows(request.input.sample), rows / 20, rows / 4));
   SetExpiry(request, matrix);
   PlanAdmission(request, request.input.sample, request.options.min_count, job);
 }
@@ -224,11 +256,18 @@ bool UsesShampoo(const ModelRequest& request) {
                             &pb::MatrixSpec::rule) == 0;
 }
 
-// A network that has learnt many rows needs only this share of the round trips, and its root of the
-// rate.
+// A network that has learnt many rows needs only this share of the round trips.
 double LeftToLearn(const ModelRequest& request, const pb::JobSpec& job) {
-  const auto rows = static_cast<double>(request.input.estimated_rows + 1);
-  return std::max(rows / (rows + static_cast<double>(job.series().rows())), 1.0 / 3);
+  return std::max(NewShare(request, job), 1.0 / 3);
+}
+
+// A job of the usual length must follow a weekend's level, however many came before it. So only a
+// shorter one goes below the root of LeftToLearn. See journal/hourly-jobs.md.
+double ShareOfNetworkRate(const ModelRequest& request, const pb::JobSpec& job) {
+  const double left = LeftToLearn(request, job);
+  if (job.model() != pb::JobSpec::DEEP) return std::sqrt(left);  // Modules were not measured.
+  return std::sqrt(
+      std::max({left * ShareOfUsualJob(request, job), NewShare(request, job), 1.0 / 36}));
 }
 
 }  // namespace
@@ -241,22 +280,34 @@ void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job,
   matrix.set_beta(1e-6F);
   // Longer slopes lower tonight's rate, and leave the setting that the next night inherits.
   pb::RateSchedule& schedule = *matrix.mutable_schedule() = LinearSchedule(request, job);
+  const double share = ShareOfNetworkRate(request, job);
   const auto stretched = [&](uint64_t rows) {
-    return static_cast<uint64_t>(static_cast<double>(rows) / std::sqrt(LeftToLearn(request, job)));
+    return static_cast<uint64_t>(static_cast<double>(rows) / share);
   };
   schedule.set_rising_rows(stretched(schedule.rising_rows()));
   schedule.set_falling_rows(stretched(schedule.falling_rows()));
 }
 
-// The more rows, the finer the effects that there are to learn, and the more updates those take.
 uint64_t NetworkRowsInFlight(const ModelRequest& request, const pb::JobSpec& job) {
-  constexpr double kRowsOfFewestTrips = 4e6;
   const auto rows = static_cast<double>(request.input.estimated_rows * job.epochs());
+  const double trips = DeepKind().traits().round_trips * (UsesShampoo(request) ? 1 : 2);
+  if (job.model() == pb::JobSpec::DEEP) {
+    return static_cast<uint64_t>(
+        std::max(rows / trips, RowsWithEnoughClicks(request.input.sample, rows)));
+  }
+  // A module's loss may be of any kind, so its embeddings are not damped for late rows. It needs
+  // more trips as its job grows.
+  constexpr double kRowsOfFewestTrips = 4e6;
   const double growth = std::cbrt(rows / kRowsOfFewestTrips) * LeftToLearn(request, job);
-  const double fewest = DeepKind().traits().round_trips * (UsesShampoo(request) ? 1 : 2);
-  const double least =
-      job.model() == pb::JobSpec::DEEP ? RowsWithEnoughClicks(request.input.sample, rows) : 0;
-  return static_cast<uint64_t>(std::max(rows / fewest / std::max(growth, 1.0), least));
+  return static_cast<uint64_t>(rows / trips / std::max(growth, 1.0));
+}
+
+uint64_t PulledBytesOfRow(const ModelRequest& request) {
+  const Rows& sample = request.input.sample;
+  const uint64_t ids =
+      request.input.spec.columns_size() + 1 + sample.features.size() / (sample.size() + 1);
+  const uint64_t width = 1 + ChooseDeepShape(request).value_or(DeepShape()).width;
+  return ids * (width * sizeof(uint16_t) + 1);
 }
 
 // Admission loses an id's first occurrences, which only a small job misses. So the default rises

@@ -17,4 +17,7 @@ void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job, pb::
 // How many rows may be between a read of the network and the update that they make.
 uint64_t NetworkRowsInFlight(const ModelRequest& request, const pb::JobSpec& job);
 
+// What a row's embeddings take in a reply, if no other row has its ids.
+uint64_t PulledBytesOfRow(const ModelRequest& request);
+
 }  // namespace nightjar

@@ -15,35 +15,24 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 using FloatLanes = hn::CappedTag<float, kGridLanes>;
 constexpr size_t kVectorFloats = hn::MaxLanes(FloatLanes());
-// A tile's sums take three quarters of the registers: AVX-512 has 32, and the others 16.
-constexpr size_t kTileRows = 6;
+// A full tile has 6 rows, and takes three quarters of the registers: AVX-512 has 32, the others 16.
 constexpr size_t kTileVectors = kVectorFloats == 16 ? 4 : 2;
 
-struct Product {
-  size_t rows;
-  size_t depth;
-  const float* left;
-  size_t left_row_step;
-  size_t left_depth_step;
-  const float* right;
-  size_t right_step;
-  float* out;
-  size_t out_step;
-  bool adds;
-};
-
 template <size_t kRows, size_t kVectors>
-HWY_INLINE void MultiplyTile(const Product& product, size_t row, size_t column) {
+HWY_INLINE void MultiplyTile(const FloatProduct& product, size_t row, size_t column) {
   const FloatLanes d;
-  float* const out = product.out + row * product.out_step + column;
   const float* left = product.left + row * product.left_row_step;
   const float* right = product.right + column;
+  const auto place = [&](size_t i, size_t step) {
+    return (row + i / kVectors) * step + column + i % kVectors * kVectorFloats;
+  };
   hn::Vec<FloatLanes> sums[kRows][kVectors];
 #pragma GCC unroll 32
   for (size_t i = 0; i < kRows * kVectors; ++i) {
-    const float* at = out + i / kVectors * product.out_step + i % kVectors * kVectorFloats;
-    sums[i / kVectors][i % kVectors] = product.adds ? hn::LoadU(d, at) : hn::Zero(d);
+    sums[i / kVectors][i % kVectors] =
+        product.start ? hn::LoadU(d, product.start + place(i, product.start_step)) : hn::Zero(d);
   }
+#pragma GCC unroll 2
   for (size_t depth = 0; depth < product.depth; ++depth) {
 #pragma GCC unroll 8
     for (size_t r = 0; r < kRows; ++r) {
@@ -58,33 +47,34 @@ HWY_INLINE void MultiplyTile(const Product& product, size_t row, size_t column) 
   }
 #pragma GCC unroll 32
   for (size_t i = 0; i < kRows * kVectors; ++i) {
-    float* at = out + i / kVectors * product.out_step + i % kVectors * kVectorFloats;
-    hn::StoreU(sums[i / kVectors][i % kVectors], d, at);
+    hn::StoreU(sums[i / kVectors][i % kVectors], d, product.out + place(i, product.out_step));
   }
 }
 
+// Does the columns from `column` on, for as long as they reach the last of kVectors. A tile of
+// fewer than 8 sums waits for its own results, so narrow ones have 8 rows, and 8 are not 6 and 2.
 template <size_t kVectors>
-void MultiplyColumns(const Product product, size_t column) {
-  size_t row = 0;
-  for (; row + kTileRows <= product.rows; row += kTileRows) {
-    MultiplyTile<kTileRows, kVectors>(product, row, column);
+HWY_NOINLINE size_t MultiplyColumns(const FloatProduct product, size_t column) {
+  constexpr size_t kRows = kVectors == kTileVectors ? 6 : 8;
+  constexpr size_t kColumns = kVectors * kVectorFloats;
+  for (; column + kColumns - kVectorFloats < product.columns; column += kColumns) {
+    size_t row = 0;
+    for (; row + kRows <= product.rows && (kRows == 8 || row + 8 != product.rows); row += kRows) {
+      MultiplyTile<kRows, kVectors>(product, row, column);
+    }
+    for (; row + 4 <= product.rows; row += 4) MultiplyTile<4, kVectors>(product, row, column);
+    for (; row + 2 <= product.rows; row += 2) MultiplyTile<2, kVectors>(product, row, column);
+    if (row < product.rows) MultiplyTile<1, kVectors>(product, row, column);
   }
-  for (; row < product.rows; ++row) MultiplyTile<1, kVectors>(product, row, column);
+  return column;
 }
 
 }  // namespace
 
-void MultiplyOnTarget(const Factor& left, const Factor& right, Grid& out, bool adds) {
-  Product product{
-      left.rows(),         left.columns(),      left.given.values, left.given.step, 1,
-      right.packed.row(0), right.packed.step(), out.row(0),        out.step(),      adds};
-  if (left.turned == Turned::kYes) std::swap(product.left_row_step, product.left_depth_step);
-  constexpr size_t kTileColumns = kTileVectors * kVectorFloats;
-  size_t column = 0;
-  for (; column + kTileColumns <= right.columns(); column += kTileColumns) {
-    MultiplyColumns<kTileVectors>(product, column);
-  }
-  for (; column < right.columns(); column += kVectorFloats) MultiplyColumns<1>(product, column);
+void MultiplyOnTarget(const FloatProduct& product) {
+  size_t column = MultiplyColumns<kTileVectors>(product, 0);
+  if (kTileVectors > 2 && column < product.columns) column = MultiplyColumns<2>(product, column);
+  if (column < product.columns) MultiplyColumns<1>(product, column);
 }
 
 }  // namespace nightjar::HWY_NAMESPACE
@@ -96,32 +86,85 @@ namespace {
 
 HWY_EXPORT(MultiplyOnTarget);
 
-void CopyRight(Factor& factor) {
-  const GridView given = factor.given;
-  Grid& packed = factor.packed;
-  packed.Reshape(factor.rows(), factor.columns());
-  for (size_t row = 0; row < factor.rows(); ++row) {
-    std::fill_n(packed.row(row) + factor.columns(), kGridLanes, 0.0F);
-    if (factor.turned == Turned::kNo) std::copy_n(given.row(row), given.columns, packed.row(row));
-  }
-  if (factor.turned == Turned::kNo) return;
-  // In strips, so that each cache line of the result is written at once.
-  for (size_t first = 0; first < given.rows; first += kGridLanes) {
-    const size_t end = std::min(first + kGridLanes, given.rows);
-    for (size_t column = 0; column < given.columns; ++column) {
-      float* to = packed.row(column);
-      for (size_t row = first; row < end; ++row) to[row] = given.row(row)[column];
-    }
+void CopyRight(ListedRows matrix, Turned turned, Factor& right) {
+  right.depth = matrix.rows.size();
+  right.places = matrix.columns;
+  if (turned == Turned::kYes) std::swap(right.depth, right.places);
+  Grid& packed = right.packed;
+  packed.Reshape(right.depth, right.places);
+  if (turned == Turned::kYes) return TransposeFloats(matrix, packed.row(0), packed.step());
+  for (size_t row = 0; row < right.depth; ++row) {
+    std::copy_n(matrix.rows[row], matrix.columns, packed.row(row));
   }
 }
 
-void MultiplyFloats(const Factor& left, const Factor& right, Grid& out, bool adds) {
-  HWY_DYNAMIC_DISPATCH(MultiplyOnTarget)(left, right, out, adds);
+void PointLeft(GridView matrix, Factor& left, Factor* pile) {
+  left.places = matrix.rows;
+  left.depth = matrix.columns;
+  left.given = matrix;
+  if (pile == nullptr) return;
+  pile->places = matrix.columns;
+  pile->packed.Reshape(pile->room, matrix.columns);
+  for (size_t row = 0; row < matrix.rows; ++row) {
+    std::copy_n(matrix.row(row), matrix.columns, pile->packed.row(pile->depth++));
+  }
+  pile->given = pile->packed.First(pile->depth, matrix.columns);
+}
+
+void MultiplyFactors(const Factor& left, const Factor& right, GridView start, Grid& out) {
+  const bool turned = left.turned == Turned::kYes;
+  MultiplyFloats({.rows = left.places,
+                  .depth = left.depth,
+                  .columns = right.places,
+                  .left = left.given.values,
+                  .left_row_step = turned ? 1 : left.given.step,
+                  .left_depth_step = turned ? left.given.step : 1,
+                  .right = right.packed.row(0),
+                  .right_step = right.packed.step(),
+                  .start = start.values,
+                  .start_step = start.step,
+                  .out = out.row(0),
+                  .out_step = out.step()});
+}
+
+// Every processor has vectors of four floats, and two perfect shuffles transpose four of them.
+void TransposeFour(const float* const* rows, size_t column, float* out, size_t step) {
+  using Four = float __attribute__((vector_size(16), aligned(4), may_alias));
+  const auto load = [&](size_t row) { return *reinterpret_cast<const Four*>(rows[row] + column); };
+  const auto low = [](Four a, Four b) { return __builtin_shufflevector(a, b, 0, 4, 1, 5); };
+  const auto high = [](Four a, Four b) { return __builtin_shufflevector(a, b, 2, 6, 3, 7); };
+  const Four a = low(load(0), load(2)), b = high(load(0), load(2));
+  const Four c = low(load(1), load(3)), d = high(load(1), load(3));
+  *reinterpret_cast<Four*>(out) = low(a, c);
+  *reinterpret_cast<Four*>(out + step) = high(a, c);
+  *reinterpret_cast<Four*>(out + 2 * step) = low(b, d);
+  *reinterpret_cast<Four*>(out + 3 * step) = high(b, d);
 }
 
 }  // namespace
 
-const Multiplier kFloatMultiplier{"float32", [](Factor&) {}, CopyRight, MultiplyFloats};
+const Multiplier kFloatMultiplier{"float32", 1.5F, CopyRight, PointLeft, MultiplyFactors};
+
+void MultiplyFloats(const FloatProduct& product) {
+  HWY_DYNAMIC_DISPATCH(MultiplyOnTarget)(product);
+}
+
+// In strips, so that each cache line of the result is written at once.
+void TransposeFloats(ListedRows matrix, float* out, size_t step) {
+  for (size_t first = 0; first < matrix.rows.size(); first += kGridLanes) {
+    const size_t end = std::min(first + kGridLanes, matrix.rows.size());
+    size_t column = 0;
+    for (; end % 4 == 0 && column + 4 <= matrix.columns; column += 4) {
+      for (size_t row = first; row < end; row += 4) {
+        TransposeFour(&matrix.rows[row], column, out + column * step + row, step);
+      }
+    }
+    for (; column < matrix.columns; ++column) {
+      for (size_t row = first; row < end; ++row)
+        out[column * step + row] = matrix.rows[row][column];
+    }
+  }
+}
 
 }  // namespace nightjar
 #endif

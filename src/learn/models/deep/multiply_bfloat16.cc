@@ -1,10 +1,6 @@
-// Products in bfloat16, with AVX-512 and with AMX. Highway 1.0 has neither instruction.
-//
-// Both multiply pairs: a word of a packed factor holds two values that follow each other along the
-// depth. So a left factor has rows × depth / 2 words, and a right one depth / 2 × columns. Packing
-// fills whole blocks, with zeros beyond the matrix, and lays squares of 16 × 16 words end to end in
-// the order in which a product reads them.
-#include "learn/models/deep/multiply.h"
+// Products of packed factors, with AVX-512 and with AMX. Highway 1.0 has none of these
+// instructions.
+#include "learn/models/deep/packed_factors.h"
 
 #if defined(__x86_64__)
 #include <asm/prctl.h>
@@ -14,127 +10,52 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <cstdint>
 
-#define NJ_BFLOAT16 [[gnu::target("avx512f,avx512bw,avx512bf16,amx-tile,amx-bf16")]]
+#include "base/prefetch.h"
 
 namespace nightjar {
 namespace {
 
-// 16 values of a row, with zeros outside the matrix.
-NJ_BFLOAT16 inline __m512 LoadWithin(const GridView& matrix, size_t row, size_t column) {
-  if (row >= matrix.rows || column >= matrix.columns) return _mm512_setzero_ps();
-  const size_t count = std::min(matrix.columns - column, kGridLanes);
-  return _mm512_maskz_loadu_ps((1U << count) - 1, matrix.row(row) + column);
-}
-
-// 16 words of a matrix whose values are paired along its rows, or else down its columns.
-template <bool kAlongRows>
-NJ_BFLOAT16 inline __m512 LoadPairs(const GridView& matrix, size_t row, size_t word) {
-  if constexpr (kAlongRows) {
-    return reinterpret_cast<__m512>(_mm512_cvtne2ps_pbh(
-        LoadWithin(matrix, row, 2 * word + kGridLanes), LoadWithin(matrix, row, 2 * word)));
-  }
-  const auto halves = reinterpret_cast<__m512i>(_mm512_cvtne2ps_pbh(
-      LoadWithin(matrix, 2 * row + 1, word), LoadWithin(matrix, 2 * row, word)));
-  const __m512i in_turns =
-      _mm512_set_epi16(31, 15, 30, 14, 29, 13, 28, 12, 27, 11, 26, 10, 25, 9, 24, 8, 23, 7, 22, 6,
-                       21, 5, 20, 4, 19, 3, 18, 2, 17, 1, 16, 0);
-  return _mm512_castsi512_ps(_mm512_permutexvar_epi16(in_turns, halves));
-}
-
-// Four perfect shuffles of 16 × 16 words transpose them.
-NJ_BFLOAT16 inline void TransposeWords(__m512 (&rows)[kGridLanes]) {
-  const __m512i low = _mm512_set_epi32(23, 7, 22, 6, 21, 5, 20, 4, 19, 3, 18, 2, 17, 1, 16, 0);
-  const __m512i high =
-      _mm512_set_epi32(31, 15, 30, 14, 29, 13, 28, 12, 27, 11, 26, 10, 25, 9, 24, 8);
-#pragma GCC unroll 4
-  for (int round = 0; round < 4; ++round) {
-    __m512 mixed[kGridLanes];
+// A tile of 8 rows by 2 vectors reads the fewest cache lines for its 16 products.
+NJ_BFLOAT16 void MultiplyOnVectors(const Factor& left, const Factor& right, GridView start,
+                                   Grid& out) {
+  constexpr size_t kRows = 8;
+  for (size_t column = 0; column < right.places; column += kGridBlock) {
+    for (size_t row = 0; row < left.places; row += kRows) {
+      __m512 sums[2 * kRows];
 #pragma GCC unroll 16
-    for (size_t i = 0; i < kGridLanes; ++i) {
-      mixed[i] = _mm512_permutex2var_ps(rows[i / 2], i % 2 == 0 ? low : high, rows[i / 2 + 8]);
-    }
-#pragma GCC unroll 16
-    for (size_t i = 0; i < kGridLanes; ++i) rows[i] = mixed[i];
-  }
-}
-
-constexpr size_t kSquareWords = kGridLanes * kGridLanes;
-
-// Where the first square of a left factor's `place`th row begins, or that of a right factor's
-// column. The two halves of a block take turns, so the next along the depth is two squares on.
-constexpr size_t FirstSquare(size_t depth, size_t place) {
-  const size_t block_words = PadTo(kGridBlock, depth) / 2 * kGridBlock;
-  return place / kGridBlock * block_words + place % kGridBlock / kGridLanes * kSquareWords;
-}
-
-template <bool kAlongRows, bool kTransposes>
-NJ_BFLOAT16 void PackPairs(const GridView matrix, Grid& packed) {
-  const size_t depth = PadTo(kGridBlock, kAlongRows ? matrix.columns : matrix.rows);
-  const size_t places = PadTo(kGridBlock, kAlongRows ? matrix.rows : matrix.columns);
-  packed.Reshape(places, depth / 2);
-  for (size_t place = 0; place < places; place += kGridLanes) {
-    float* to = packed.row(0) + FirstSquare(depth, place);
-    for (size_t pair = 0; pair < depth / 2; pair += kGridLanes, to += 2 * kSquareWords) {
-      __m512 square[kGridLanes];
-#pragma GCC unroll 16
-      for (size_t i = 0; i < kGridLanes; ++i) {
-        square[i] = kAlongRows ? LoadPairs<true>(matrix, place + i, pair)
-                               : LoadPairs<false>(matrix, pair + i, place);
+      for (size_t i = 0; i < 2 * kRows; ++i) {
+        sums[i] = start.values
+                      ? _mm512_load_ps(start.row(row + i / 2) + column + i % 2 * kGridLanes)
+                      : _mm512_setzero_ps();
       }
-      if constexpr (kTransposes) TransposeWords(square);
+      const size_t within = row % kGridBlock;
+      const float* xs = left.packed.row(0) + BlockStart(left, row - within) + within * kGridLanes;
+      const float* ys = right.packed.row(0) + BlockStart(right, column);
+      for (size_t done = 0; done < left.depth; done += kGridBlock) {
+        const size_t pairs = std::min(left.depth - done + 1, kGridBlock) / 2;
+#pragma GCC unroll 1
+        for (size_t pair = 0; pair < pairs; ++pair) {
 #pragma GCC unroll 16
-      for (size_t i = 0; i < kGridLanes; ++i) _mm512_store_ps(to + i * kGridLanes, square[i]);
-    }
-  }
-}
-
-template <bool kIsLeft>
-void PackFactor(Factor& factor) {
-  if (factor.turned == Turned::kYes) return PackPairs<!kIsLeft, true>(factor.given, factor.packed);
-  PackPairs<kIsLeft, false>(factor.given, factor.packed);
-}
-
-constexpr size_t kPairTileRows = 4;
-
-template <size_t kVectors>
-NJ_BFLOAT16 void MultiplyPairColumns(const Factor& left, const Factor& right, Grid& out, bool adds,
-                                     size_t column) {
-  const size_t depth = left.columns();
-  const float* const rights = right.packed.row(0) + FirstSquare(depth, column);
-  for (size_t row = 0; row < left.rows(); row += kPairTileRows) {
-    const auto place = [&](size_t i) {
-      return out.row(row + i / kVectors) + column + i % kVectors * kGridLanes;
-    };
-    __m512 sums[kPairTileRows * kVectors];
+          for (size_t i = 0; i < 2 * kRows; ++i) {
+            const __m512 x = _mm512_set1_ps(xs[i / 2 * kGridLanes + pair]);
+            const __m512 y = _mm512_load_ps(ys + i % 2 * kSquareWords + pair * kGridLanes);
+            sums[i] = _mm512_dpbf16_ps(sums[i], reinterpret_cast<__m512bh>(x),
+                                       reinterpret_cast<__m512bh>(y));
+          }
+        }
+        xs += kBlockWords;
+        ys += kBlockWords;
+      }
+      float* const to = out.row(row) + column;
+      const size_t step = out.step();
 #pragma GCC unroll 16
-    for (size_t i = 0; i < kPairTileRows * kVectors; ++i) {
-      sums[i] = adds ? _mm512_load_ps(place(i)) : _mm512_setzero_ps();
-    }
-    const float* const lefts =
-        left.packed.row(0) + FirstSquare(depth, row) + row % kGridLanes * kGridLanes;
-    for (size_t pair = 0; 2 * pair < depth; ++pair) {
-      const size_t square = pair / kGridLanes * 2 * kSquareWords;
-      const float* const xs = lefts + square + pair % kGridLanes;
-      const float* const ys = rights + square + pair % kGridLanes * kGridLanes;
-#pragma GCC unroll 16
-      for (size_t i = 0; i < kPairTileRows * kVectors; ++i) {
-        const __m512 x = _mm512_set1_ps(xs[i / kVectors * kGridLanes]);
-        const __m512 y = _mm512_load_ps(ys + FirstSquare(depth, i % kVectors * kGridLanes));
-        sums[i] =
-            _mm512_dpbf16_ps(sums[i], reinterpret_cast<__m512bh>(x), reinterpret_cast<__m512bh>(y));
+      for (size_t i = 0; i < 2 * kRows; ++i) {
+        _mm512_store_ps(to + i / 2 * step + i % 2 * kGridLanes, sums[i]);
       }
     }
-#pragma GCC unroll 16
-    for (size_t i = 0; i < kPairTileRows * kVectors; ++i) _mm512_store_ps(place(i), sums[i]);
-  }
-}
-
-void MultiplyOnVectors(const Factor& left, const Factor& right, Grid& out, bool adds) {
-  for (size_t column = 0; column < right.columns(); column += 2 * kGridBlock) {
-    const bool is_wide = column + kGridBlock < right.columns();
-    (is_wide ? MultiplyPairColumns<4> : MultiplyPairColumns<2>)(left, right, out, adds, column);
   }
 }
 
@@ -145,55 +66,140 @@ constexpr struct alignas(64) {
   uint8_t rows[16] = {16, 16, 16, 16, 16, 16, 16, 16};
 } kTileShapes;
 
-// Tiles 0 to 3 are the quarters of a block of `out`, 4 and 5 are from `left`, 6 and 7 from `right`.
-NJ_BFLOAT16 void MultiplyOnTiles(const Factor& left, const Factor& right, Grid& out, bool adds) {
-  constexpr size_t kLineBytes = kGridLanes * sizeof(float);
-  const size_t depth = left.columns();
-  const size_t out_bytes = out.step() * sizeof(float);
+// Into the second-level cache. The word need not exist.
+[[gnu::always_inline]] inline void PrefetchWord(const Grid& grid, size_t word) {
+  const uintptr_t address = reinterpret_cast<uintptr_t>(grid.row(0)) + word * sizeof(float);
+  __builtin_prefetch(reinterpret_cast<const void*>(address), 0, 2);  // NOLINT(*-int-to-ptr)
+}
+
+// Tiles 0 to 3 are the quarters of a block of sums, 4 and 5 are from `left`, 6 and 7 from `right`.
+// The intrinsics take only literal numbers.
+#define NJ_ADD_TILE_PRODUCT(sums, x, y) \
+  if constexpr (kBytes) {               \
+    _tile_dpbssd(sums, x, y);           \
+  } else {                              \
+    _tile_dpbf16ps(sums, x, y);         \
+  }
+
+// Adds one block of each factor's depth. A tile gets its next square as soon as it has been used,
+// which gains beside a busy hyperthread.
+template <bool kBytes>
+NJ_BFLOAT16 [[gnu::always_inline]] inline void AddTileProducts(const float* xs, const float* ys,
+                                                               bool is_first, bool is_last) {
+  if (is_first) {
+    _tile_stream_loadd(4, xs, kCacheLine);
+    _tile_loadd(6, ys, kCacheLine);
+    _tile_loadd(7, ys + kSquareWords, kCacheLine);
+    _tile_stream_loadd(5, xs + kSquareWords, kCacheLine);
+  }
+  NJ_ADD_TILE_PRODUCT(0, 4, 6)
+  NJ_ADD_TILE_PRODUCT(1, 4, 7)
+  if (!is_last) _tile_stream_loadd(4, xs + kBlockWords, kCacheLine);
+  NJ_ADD_TILE_PRODUCT(2, 5, 6)
+  if (!is_last) _tile_loadd(6, ys + kBlockWords, kCacheLine);
+  NJ_ADD_TILE_PRODUCT(3, 5, 7)
+  if (is_last) return;
+  _tile_stream_loadd(5, xs + kBlockWords + kSquareWords, kCacheLine);
+  _tile_loadd(7, ys + kBlockWords + kSquareWords, kCacheLine);
+}
+
+// `from` is null for zeros.
+NJ_BFLOAT16 inline void LoadTileSums(const float* from, size_t step) {
+  if (from == nullptr) {
+    _tile_zero(0);
+    _tile_zero(1);
+    _tile_zero(2);
+    _tile_zero(3);
+    return;
+  }
+  _tile_loadd(0, from, step * sizeof(float));
+  _tile_loadd(1, from + kGridLanes, step * sizeof(float));
+  _tile_loadd(2, from + kGridLanes * step, step * sizeof(float));
+  _tile_loadd(3, from + kGridLanes * step + kGridLanes, step * sizeof(float));
+}
+
+NJ_BFLOAT16 inline void StoreTileSums(float* to, size_t step) {
+  _tile_stored(0, to, step * sizeof(float));
+  _tile_stored(1, to + kGridLanes, step * sizeof(float));
+  _tile_stored(2, to + kGridLanes * step, step * sizeof(float));
+  _tile_stored(3, to + kGridLanes * step + kGridLanes, step * sizeof(float));
+}
+
+// Stores sums of bytes, times their rows' and their columns' scales, plus `start` unless it is
+// null.
+NJ_BFLOAT16 inline void StoreScaledSums(const float* by_row, const float* by_column,
+                                        const float* start, size_t start_step, float* to,
+                                        size_t step) {
+  alignas(64) float whole[kGridBlock * kGridBlock];
+  StoreTileSums(whole, kGridBlock);
+  const __m512 scales[2] = {_mm512_load_ps(by_column), _mm512_load_ps(by_column + kGridLanes)};
+#pragma GCC unroll 4
+  for (size_t row = 0; row < kGridBlock; ++row) {
+    const __m512 scale = _mm512_set1_ps(by_row[row]);
+#pragma GCC unroll 2
+    for (size_t at = 0; at < kGridBlock; at += kGridLanes) {
+      const __m512i words = _mm512_load_si512(whole + row * kGridBlock + at);
+      // Without a mask, GCC 12 warns of an uninitialized value in its own header.
+      __m512 sums = _mm512_maskz_cvtepi32_ps(0xffff, words) * scales[at / kGridLanes] * scale;
+      if (start != nullptr) sums += _mm512_load_ps(start + row * start_step + at);
+      _mm512_store_ps(to + row * step + at, sums);
+    }
+  }
+}
+
+template <bool kBytes>
+NJ_BFLOAT16 void MultiplyOnTiles(const Factor& left, const Factor& right, GridView start,
+                                 Grid& out) {
+  const size_t depth = left.depth;
   std::atomic_signal_fence(std::memory_order_seq_cst);  // GCC is not told that a tile reads memory.
   _tile_loadconfig(&kTileShapes);
-  for (size_t column = 0; column < right.columns(); column += kGridBlock) {
-    for (size_t row = 0; row < left.rows(); row += kGridBlock) {
-      float* const upper = out.row(row) + column;
-      float* const lower = out.row(row + kGridLanes) + column;
-      if (adds) {
-        _tile_loadd(0, upper, out_bytes);
-        _tile_loadd(1, upper + kGridLanes, out_bytes);
-        _tile_loadd(2, lower, out_bytes);
-        _tile_loadd(3, lower + kGridLanes, out_bytes);
-      } else {
-        _tile_zero(0);
-        _tile_zero(1);
-        _tile_zero(2);
-        _tile_zero(3);
-      }
-      const float* xs = left.packed.row(0) + FirstSquare(depth, row);
-      const float* ys = right.packed.row(0) + FirstSquare(depth, column);
+  // Weights and gradients together exceed the cache. So each turn along the depth asks for its
+  // share of the next columns of `right`, and of the next block of `out`.
+  const auto share = [](size_t size) {
+    const size_t turns = std::max<size_t>(PadTo(kGridBlock, size) / kGridBlock, 1);
+    return PadTo(turns, kGridBlock) / turns;
+  };
+  const size_t right_lines = share(left.places);
+  const size_t out_rows = share(depth);
+  for (size_t column = 0; column < right.places; column += kGridBlock) {
+    size_t next_right = BlockStart(right, column + kGridBlock);
+    for (size_t row = 0; row < left.places; row += kGridBlock) {
+      const float* const from = start.values != nullptr ? start.row(row) + column : nullptr;
+      LoadTileSums(kBytes ? nullptr : from, start.step);
+      const float* xs = left.packed.row(0) + BlockStart(left, row);
+      const float* ys = right.packed.row(0) + BlockStart(right, column);
+      const bool is_lowest = row + kGridBlock >= left.places;
+      size_t next_out = is_lowest ? column + kGridBlock : (row + kGridBlock) * out.step() + column;
       for (size_t done = 0; done < depth; done += kGridBlock) {
-        _tile_stream_loadd(4, xs, kLineBytes);
-        _tile_loadd(6, ys, kLineBytes);
-        _tile_dpbf16ps(0, 4, 6);
-        _tile_loadd(7, ys + kSquareWords, kLineBytes);
-        _tile_dpbf16ps(1, 4, 7);
-        _tile_stream_loadd(5, xs + kSquareWords, kLineBytes);
-        _tile_dpbf16ps(2, 5, 6);
-        _tile_dpbf16ps(3, 5, 7);
-        xs += 2 * kSquareWords;
-        ys += 2 * kSquareWords;
+        AddTileProducts<kBytes>(xs, ys, done == 0, done + kGridBlock >= depth);
+        for (size_t i = 0; i < right_lines; ++i, next_right += kGridLanes) {
+          PrefetchWord(right.packed, next_right);
+        }
+        for (size_t i = 0; i < out_rows; ++i, next_out += out.step()) {
+          Prefetch(out.row(0), next_out, kGridBlock);
+        }
+        xs += kBlockWords;
+        ys += kBlockWords;
       }
-      _tile_stored(0, upper, out_bytes);
-      _tile_stored(1, upper + kGridLanes, out_bytes);
-      _tile_stored(2, lower, out_bytes);
-      _tile_stored(3, lower + kGridLanes, out_bytes);
+      float* const to = out.row(row) + column;
+      if constexpr (kBytes) {
+        StoreScaledSums(&left.scales[row], &right.scales[column], from, start.step, to, out.step());
+      } else {
+        StoreTileSums(to, out.step());
+      }
     }
   }
   _tile_release();
 }
 
-constexpr Multiplier kVectorMultiplier{"bfloat16 with AVX-512", PackFactor<true>, PackFactor<false>,
+constexpr Multiplier kByteMultiplier{"bytes with AMX", INFINITY, PackRightBytes, PackLeftBytes,
+                                     MultiplyOnTiles<true>};
+constexpr Multiplier kVectorMultiplier{"bfloat16 with AVX-512", 4, PackRightPairs, PackLeftPairs,
                                        MultiplyOnVectors};
-constexpr Multiplier kTileMultiplier{"bfloat16 with AMX", PackFactor<true>, PackFactor<false>,
-                                     MultiplyOnTiles};
+// AMX multiplies an embedding in about the time that vectors take to add its product.
+constexpr Multiplier kTileMultiplier{"bfloat16 with AMX",    INFINITY,
+                                     PackRightPairs,         PackLeftPairs,
+                                     MultiplyOnTiles<false>, &kByteMultiplier};
 
 }  // namespace
 }  // namespace nightjar

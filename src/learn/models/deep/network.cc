@@ -1,5 +1,9 @@
 #include "learn/models/deep/network.h"
 
+#include <cmath>
+#include <numeric>
+#include <utility>
+
 #include "base/vectorize.h"
 
 namespace nightjar {
@@ -19,135 +23,274 @@ NJ_VECTORIZED void ReplaceActive(size_t rows, const Grid& slopes, Grid& activati
   }
 }
 
-// out = a × b + c, value by value. `c` may be null, and `out` may be one of the others.
-NJ_VECTORIZED void MultiplyEach(size_t rows, const Grid& a, const Grid& b, const Grid* c,
-                                Grid& out) {
-  const float* x = a.row(0);
-  const float* y = b.row(0);
-  const float* z = c != nullptr ? c->row(0) : nullptr;
-  float* to = out.row(0);
-  for (size_t i = 0, end = rows * a.step(); i < end; ++i) {
-    to[i] = x[i] * y[i] + (z != nullptr ? z[i] : 0);
+// after = before + inputs × gates, value by value. `after` may be `before`.
+NJ_VECTORIZED void AdvanceThroughGates(size_t rows, const Grid& inputs, const Grid& gates,
+                                       const Grid& before, Grid& after) {
+  const float* const x = inputs.row(0);
+  const float* const gate = gates.row(0);
+  const float* const from = before.row(0);
+  float* const to = after.row(0);
+  const size_t size = rows * inputs.step();
+#pragma omp simd
+  for (size_t i = 0; i < size; ++i) to[i] = x[i] * gate[i] + from[i];
+}
+
+// Replaces the gates with their slopes, and sets `to` to `from` plus the inputs' slopes through the
+// gates. `from` may be null or `to`. With `joins` it adds `slopes` too, and `to` may then be those.
+NJ_VECTORIZED void RetreatThroughGates(size_t rows, const Grid& inputs, const float* slopes,
+                                       float* gates, const float* from, bool joins, float* to) {
+  const float* const x = inputs.row(0);
+  const float own = joins ? 1 : 0;
+  const size_t size = rows * inputs.step();
+  const auto retreat = [&](auto earlier) __attribute__((always_inline)) {
+#pragma omp simd
+    for (size_t i = 0; i < size; ++i) {
+      const float slope = slopes[i];
+      to[i] = slope * (gates[i] + own) + earlier(i);
+      gates[i] = slope * x[i];
+    }
+  };
+  if (from == nullptr) return retreat([](size_t) { return 0.0F; });
+  retreat([from](size_t i) { return from[i]; });
+}
+
+// `sums` has room for whole blocks.
+NJ_VECTORIZED void AddUpRows(GridView rows, float* __restrict sums) {
+  for (size_t column = 0; column < rows.columns; column += kGridBlock) {
+    float block[kGridBlock] = {};
+    for (size_t row = 0; row < rows.rows; ++row) {
+      const float* const from = rows.row(row) + column;
+#pragma omp simd
+      for (size_t i = 0; i < kGridBlock; ++i) block[i] += from[i];
+    }
+    for (size_t i = 0; i < kGridBlock; ++i) sums[column + i] += block[i];
   }
 }
+
+NJ_VECTORIZED void AdvanceToOutput(const Grid& inputs, std::span<const float> weights, float bias,
+                                   std::span<float> margins) {
+  for (size_t row = 0; row < margins.size(); ++row) {
+    const float* const values = inputs.row(row);
+    float sums[kGridLanes] = {bias};
+    size_t first = 0;
+    for (; first + kGridLanes <= weights.size(); first += kGridLanes) {
+#pragma omp simd
+      for (size_t i = 0; i < kGridLanes; ++i) sums[i] += values[first + i] * weights[first + i];
+    }
+    float sum = 0;
+    for (; first < weights.size(); ++first) sum += values[first] * weights[first];
+    for (size_t i = 0; i < 4; ++i) sum += (sums[i] + sums[i + 4]) + (sums[i + 8] + sums[i + 12]);
+    margins[row] += sum;
+  }
+}
+
+// Replaces the inputs with their slopes. Inputs of at most `floor` are inactive.
+NJ_VECTORIZED void RetreatFromOutput(std::span<const float> slopes, std::span<const float> weights,
+                                     float floor, Grid& inputs, float* gradients) {
+  for (size_t row = 0; row < slopes.size(); ++row) {
+    float* const values = inputs.row(row);
+    const float slope = slopes[row];
+#pragma omp simd
+    for (size_t i = 0; i < weights.size(); ++i) {
+      const float passed = slope * weights[i];
+      gradients[i] += slope * values[i];
+      values[i] = values[i] > floor ? passed : 0;
+    }
+  }
+}
+
+constexpr size_t kPassesInPile = 4;
 
 }  // namespace
 
 DeepNetwork::DeepNetwork(const pb::JobSpec& job, Use use, const Multiplier& multiplier)
     : use_(use),
       multiplier_(multiplier),
+      width_(EmbeddingWidth(job)),
       layers_end_(LayersEnd(job)),
       layers_(job.matrices_size()) {
   for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
     const size_t rows = job.matrices(matrix).rows();
     const size_t width = job.matrices(matrix).width();
-    layers_[matrix] = IsCrossUp(job, matrix) ? Layer{width - 1, rows, Turned::kYes}
-                                             : Layer{rows - 1, width, Turned::kNo};
+    Layer& layer = layers_[matrix];
+    layer = IsCrossUp(job, matrix) ? Layer{width - 1, rows, Turned::kYes}
+                                   : Layer{rows - 1, width, Turned::kNo};
+    const bool is_coarse = multiplier.coarse != nullptr && layer.stored == Turned::kNo;
+    layer.backward_multiplier = is_coarse ? multiplier.coarse : &multiplier;
+    layer.biases.resize(PadTo(kGridBlock, layer.outputs), 0.0F);
   }
 }
 
+void DeepNetwork::Arrange(std::span<const uint32_t> places, size_t folded) {
+  places_.assign(places.begin(), places.end());
+  layers_[kFirstLayerMatrix].inputs = (places.size() - folded) * width_;
+  layers_[kFirstLayerMatrix].folded = folded * width_;
+}
+
+size_t DeepNetwork::PlaceOfRow(int matrix, size_t row) const {
+  return layers_[matrix].folded == 0 ? row : places_[row / width_] * width_ + row % width_;
+}
+
 void DeepNetwork::Load(int matrix, std::span<const float> values) {
+  for (int part = 0; part < kLoadParts; ++part) LoadPart(matrix, part, values);
+}
+
+void DeepNetwork::LoadPart(int matrix, int part, std::span<const float> values) {
   Layer& layer = layers_[matrix];
+  const bool is_backward = part % 2 == 1;
+  const bool is_folded = part / 2 == 1;
+  if ((is_backward && use_ == Use::kScoring) || (is_folded && layer.folded == 0)) return;
   const bool turned = layer.stored == Turned::kYes;
-  GridView weights{values.data(), layer.inputs + 1, layer.outputs};
-  if (turned) std::swap(weights.rows, weights.columns);
-  weights.step = weights.columns;
-  multiplier_.SetRight(layer.forward, weights, layer.stored);
-  if (use_ == Use::kScoring) return;
-  --(turned ? weights.columns : weights.rows);
-  multiplier_.SetRight(layer.backward, weights, turned ? Turned::kNo : Turned::kYes);
+  const size_t step = turned ? layer.inputs + 1 : layer.outputs;
+  for (size_t unit = 0; part == 0 && unit < layer.outputs; ++unit) {
+    layer.biases[unit] = turned ? values[unit * step + layer.inputs] : values.last(step)[unit];
+  }
+  if (matrix + 1 == layers_end_) {
+    if (part == 0) last_.assign(values.begin(), values.end() - 1);
+    return;
+  }
+
+  std::vector<const float*> rows(turned ? layer.outputs : layer.inputs + layer.folded);
+  for (size_t row = 0; row < rows.size(); ++row)
+    rows[PlaceOfRow(matrix, row)] = &values[row * step];
+  const ListedRows weights{is_folded ? std::span(rows).last(layer.folded)
+                                     : std::span(rows).first(rows.size() - layer.folded),
+                           turned ? layer.inputs : layer.outputs};
+  if (is_folded)
+    return is_backward ? folded_.LoadBackward(weights, width_)
+                       : folded_.LoadForward(weights, values.last(step));
+  if (!is_backward) return multiplier_.pack_right(weights, layer.stored, layer.forward);
+  layer.backward_multiplier->pack_right(weights, static_cast<Turned>(!turned), layer.backward);
 }
 
 NetworkPass::NetworkPass(const DeepNetwork& network)
     : network_(network),
       matrices_(static_cast<int>(network.layers_.size())),
       first_(network.layers_end_ < matrices_ ? network.layers_end_ : int{kFirstLayerMatrix}),
-      stages_(matrices_),
-      outputs_(kMostRows, 1) {
+      last_(network.layers_end_ - 1),
+      stages_(matrices_) {
   for (int matrix = kFirstLayerMatrix; matrix < matrices_; ++matrix) {
     const DeepNetwork::Layer& layer = network.layers_[matrix];
     Stage& stage = stages_[matrix];
     const bool turned = layer.stored == Turned::kYes;
-    stage.values = Grid(kMostRows, layer.inputs + 1);
-    if (turned) stage.gates = Grid(kMostRows, layer.outputs + 1);
-    if (network.use_ == DeepNetwork::Use::kScoring) continue;
-    stage.gradients =
-        turned ? Grid(layer.outputs, layer.inputs + 1) : Grid(layer.inputs + 1, layer.outputs);
+    const bool works_in_place = matrix > last_ + 1 && !turned;  // As later cross layers do.
+    if (!works_in_place) stage.values = Grid(kMostRows, layer.inputs + layer.folded);
+    if (turned) stage.gates = Grid(kMostRows, layer.outputs);
+    stage.piled_values = EmptyPile(kPassesInPile * kMostRows, static_cast<Turned>(!turned));
+    stage.piled_slopes = EmptyPile(kPassesInPile * kMostRows, layer.stored);
+    stage.bias_gradients.resize(layer.biases.size());
   }
+  stages_[last_].gradients.Reshape(1, network.layers_[last_].inputs);
 }
 
-Grid& NetworkPass::AfterLayer(int matrix) {
-  return matrix + 1 < network_.layers_end_ ? stages_[matrix + 1].values : outputs_;
-}
-
-Grid& NetworkPass::AfterCross(int down) {
-  return stages_[down + 2 < matrices_ ? down + 2 : kFirstLayerMatrix].values;
-}
-
-void NetworkPass::Advance(int matrix, size_t rows, Grid& outputs) {
+void NetworkPass::Advance(int matrix, size_t rows, const Grid& values, Grid& outputs,
+                          GridView start) {
   const DeepNetwork::Layer& layer = network_.layers_[matrix];
-  Grid& values = stages_[matrix].values;
-  for (size_t row = 0; row < rows; ++row) values.row(row)[layer.inputs] = 1;
-  network_.multiplier_.SetLeft(left_, values.First(rows, layer.inputs + 1));
-  network_.multiplier_.multiply(left_, layer.forward, outputs, false);
+  Stage& stage = stages_[matrix];
+  const bool learns = network_.use_ == DeepNetwork::Use::kLearning;
+  network_.multiplier_.pack_left(values.First(rows, layer.inputs), left_,
+                                 learns ? &stage.piled_values : nullptr);
+  if (layer.folded == 0) start = {.values = layer.biases.data()};
+  network_.multiplier_.multiply(left_, layer.forward, start, outputs);
 }
 
-void NetworkPass::Forward(std::span<float> margins) {
+void NetworkPass::Forward(std::span<float> margins, GridView folded) {
   const size_t rows = margins.size();
-  for (int down = network_.layers_end_; down < matrices_; down += 2) {
+  for (int down = last_ + 1; down < matrices_; down += 2) {
     Stage& up = stages_[down + 1];
-    Advance(down, rows, up.values);
-    Advance(down + 1, rows, up.gates);
-    MultiplyEach(rows, inputs(), up.gates, &stages_[down].values, AfterCross(down));
+    Grid& after = stages_[kFirstLayerMatrix].values;
+    const Grid& before = down == first_ ? inputs() : after;
+    Advance(down, rows, before, up.values);
+    Advance(down + 1, rows, up.values, up.gates);
+    AdvanceThroughGates(rows, inputs(), up.gates, before, after);
   }
-  for (int matrix = kFirstLayerMatrix; matrix < network_.layers_end_; ++matrix) {
-    if (matrix != kFirstLayerMatrix) Rectify(rows, stages_[matrix].values);
-    Advance(matrix, rows, AfterLayer(matrix));
+  for (int matrix = kFirstLayerMatrix; matrix < last_; ++matrix) {
+    Advance(matrix, rows, stages_[matrix].values, stages_[matrix + 1].values, folded);
+    Rectify(rows, stages_[matrix + 1].values);
   }
-  for (size_t row = 0; row < rows; ++row) margins[row] += *outputs_.row(row);
+  AdvanceToOutput(stages_[last_].values, network_.last_, network_.layers_[last_].biases[0],
+                  margins);
 }
 
 void NetworkPass::Retreat(int matrix, size_t rows, const Grid& output_slopes, Grid& input_slopes,
                           bool adds) {
   const DeepNetwork::Layer& layer = network_.layers_[matrix];
-  const Multiplier& multiplier = network_.multiplier_;
-  const GridView values = stages_[matrix].values.First(rows, layer.inputs + 1);
   const GridView slopes = output_slopes.First(rows, layer.outputs);
-  const bool turned = layer.stored == Turned::kYes;
-  multiplier.SetLeft(left_, turned ? slopes : values, Turned::kYes);
-  multiplier.SetRight(right_, turned ? values : slopes);
-  multiplier.multiply(left_, right_, stages_[matrix].gradients, has_gradients_);
-  multiplier.SetLeft(left_, slopes);
-  multiplier.multiply(left_, layer.backward, input_slopes, adds);
+  AddUpRows(slopes, stages_[matrix].bias_gradients.data());
+  layer.backward_multiplier->pack_left(slopes, left_, &stages_[matrix].piled_slopes);
+  const GridView start = adds ? input_slopes.First(rows, layer.inputs) : GridView();
+  layer.backward_multiplier->multiply(left_, layer.backward, start, input_slopes);
 }
 
 GridView NetworkPass::Backward(std::span<const float> slopes) {
   const size_t rows = slopes.size();
-  for (size_t row = 0; row < rows; ++row) *outputs_.row(row) = slopes[row];
-  for (int matrix = network_.layers_end_ - 1; matrix != kFirstLayerMatrix; --matrix) {
-    spare_slopes_.Reshape(kMostRows, network_.layers_[matrix].inputs + 1);
-    Retreat(matrix, rows, AfterLayer(matrix), spare_slopes_, false);
+  Stage& last = stages_[last_];
+  if (!has_gradients_ && piled_passes_ == 0) {
+    for (Stage& stage : stages_) std::ranges::fill(stage.bias_gradients, 0.0F);
+    std::fill_n(last.gradients.row(0), network_.last_.size(), 0.0F);
+  }
+  last.bias_gradients[0] += std::accumulate(slopes.begin(), slopes.end(), 0.0F);
+  RetreatFromOutput(slopes, network_.last_, last_ == kFirstLayerMatrix ? -INFINITY : 0, last.values,
+                    last.gradients.row(0));
+  for (int matrix = last_ - 1; matrix > int{kFirstLayerMatrix}; --matrix) {
+    spare_slopes_.Reshape(kMostRows, network_.layers_[matrix].inputs);
+    Retreat(matrix, rows, stages_[matrix + 1].values, spare_slopes_, false);
     ReplaceActive(rows, spare_slopes_, stages_[matrix].values);
   }
   const size_t columns = network_.layers_[kFirstLayerMatrix].inputs;
   Grid& by_input = stages_[kFirstLayerMatrix].values;
-  Retreat(kFirstLayerMatrix, rows, AfterLayer(kFirstLayerMatrix), by_input, false);
+  if (last_ != kFirstLayerMatrix) Retreat(kFirstLayerMatrix, rows, first_slopes(), by_input, false);
 
   // The inputs also multiply every gate. Those slopes gather apart, and join the others at the end.
-  const Grid* through_gates = nullptr;
-  for (int down = matrices_ - 2; down >= network_.layers_end_; down -= 2) {
+  const float* through_gates = nullptr;
+  for (int down = matrices_ - 2; down > last_; down -= 2) {
     Stage& up = stages_[down + 1];
-    spare_slopes_.Reshape(kMostRows, columns + 1);
-    MultiplyEach(rows, by_input, inputs(), nullptr, spare_slopes_);
-    MultiplyEach(rows, by_input, up.gates, std::exchange(through_gates, &up.gates), up.gates);
-    Retreat(down + 1, rows, spare_slopes_, up.values, false);
+    const bool joins = down == first_;
+    spare_slopes_.Reshape(kMostRows, columns);
+    float* const to = (joins ? by_input : spare_slopes_).row(0);
+    RetreatThroughGates(rows, inputs(), by_input.row(0), up.gates.row(0),
+                        std::exchange(through_gates, to), joins, to);
+    Retreat(down + 1, rows, up.gates, up.values, false);
     Retreat(down, rows, up.values, by_input, true);
   }
-  if (through_gates != nullptr) {
-    AddFloats({through_gates->row(0), through_gates->row(rows)}, by_input.row(0));
+  if (++piled_passes_ == kPassesInPile) FinishGradients();
+  return by_input.First(rows, columns);
+}
+
+void NetworkPass::FinishGradients() {
+  if (std::exchange(piled_passes_, 0) == 0) return;
+  for (int matrix = kFirstLayerMatrix; matrix < matrices_; ++matrix) {
+    if (matrix == last_) continue;
+    Stage& stage = stages_[matrix];
+    const bool turned = network_.layers_[matrix].stored == Turned::kYes;
+    Factor& left = turned ? stage.piled_slopes : stage.piled_values;
+    Factor& right = turned ? stage.piled_values : stage.piled_slopes;
+    Grid& sums = stage.gradients;
+    sums.Reshape(left.places, right.places);
+    const GridView start = has_gradients_ ? sums.First(left.places, right.places) : GridView();
+    network_.multiplier_.multiply(left, right, start, sums);
+    left.depth = right.depth = 0;
   }
   has_gradients_ = true;
-  return by_input.First(rows, columns);
+}
+
+void NetworkPass::AddGradients(int matrix, size_t row, const FoldedColumns& folded,
+                               float* sums) const {
+  if (!has_gradients_) return;
+  const DeepNetwork::Layer& layer = network_.layers_[matrix];
+  const Stage& stage = stages_[matrix];
+  if (layer.stored == Turned::kYes) {
+    AddFloats({stage.gradients.row(row), layer.inputs}, sums);
+    sums[layer.inputs] += stage.bias_gradients[row];
+  } else if (row == layer.inputs + layer.folded) {
+    AddFloats({stage.bias_gradients.data(), layer.outputs}, sums);
+  } else if (matrix == last_) {
+    *sums += stage.gradients.row(0)[row];
+  } else if (const size_t place = network_.PlaceOfRow(matrix, row); place < layer.inputs) {
+    AddFloats({stage.gradients.row(place), layer.outputs}, sums);
+  } else {
+    folded.AddGradients(place - layer.inputs, sums);
+  }
 }
 
 NJ_VECTORIZED void AddFloats(std::span<const float> values, float* __restrict sums) {

@@ -5,21 +5,34 @@
 #include <span>
 #include <vector>
 
+#include "learn/models/deep/folded_columns.h"
 #include "learn/models/deep/layout.h"
 #include "learn/models/deep/multiply.h"
 
 namespace nightjar {
 
+// Whether the embeddings go straight into a hidden layer, as FoldedColumns needs.
+inline bool CanFoldColumns(const pb::JobSpec& job) {
+  return job.cross_layers() == 0 && LayersEnd(job) > int{kFirstLayerMatrix} + 1;
+}
+
 // The weights, which any number of passes may read at once.
 class DeepNetwork {
  public:
   enum class Use { kScoring, kLearning };
+  static constexpr int kLoadParts = 4;
 
   // `job` must pass IsDeepModel.
   DeepNetwork(const pb::JobSpec& job, Use use, const Multiplier& multiplier = kFloatMultiplier);
 
-  // Copies all rows of one matrix. Several threads may load different matrices.
+  // From the next Load on, a pass gets each column at its place, except for the last `folded`
+  // places, which are left to FoldedColumns.
+  void Arrange(std::span<const uint32_t> places, size_t folded);
+  // Copies all rows of one matrix. Several threads may load different matrices, or different parts.
   void Load(int matrix, std::span<const float> values);
+  void LoadPart(int matrix, int part, std::span<const float> values);
+
+  const FoldedWeights& folded() const { return folded_; }
 
  private:
   friend class NetworkPass;
@@ -29,58 +42,73 @@ class DeepNetwork {
     size_t inputs = 0;
     size_t outputs = 0;
     Turned stored = Turned::kNo;
+    size_t folded = 0;  // Further inputs, which a pass does not see.
+    PlainVector<float> biases;
     Factor forward;
-    Factor backward;  // The transpose, without the biases.
+    Factor backward;  // The transpose.
+    const Multiplier* backward_multiplier = nullptr;
   };
+
+  size_t PlaceOfRow(int matrix, size_t row) const;
 
   Use use_;
   const Multiplier& multiplier_;
+  size_t width_;  // Of an embedding.
   int layers_end_;
-  std::vector<Layer> layers_;  // By matrix.
+  std::vector<uint32_t> places_;  // By column. Empty while each is at its own.
+  std::vector<Layer> layers_;     // By matrix.
+  std::vector<float> last_;       // The last layer's weights: its one unit is not worth packing.
+  FoldedWeights folded_;
 };
 
 // One thread's way through a network, a few rows at a time.
 class NetworkPass {
  public:
-  // A whole number of every multiplier's tiles, and few enough that their values stay in cache.
-  static constexpr size_t kMostRows = 192;
+  // A whole number of blocks, and few enough that their values stay in cache.
+  static constexpr size_t kMostRows = 96;
 
   explicit NetworkPass(const DeepNetwork& network);
 
   // To be filled before Forward.
   Grid& inputs() { return stages_[first_].values; }
-  // Adds the network's output to each row's margin.
-  void Forward(std::span<float> margins);
-
-  void ClearGradients() { has_gradients_ = false; }
+  // Adds the network's output to each row's margin. If the network has folded columns, `folded`
+  // has these rows of their sums.
+  void Forward(std::span<float> margins, GridView folded = {});
   // Follows Forward, with the loss's derivative by each margin. Adds to the gradients, and returns
   // the derivatives by the inputs.
   GridView Backward(std::span<const float> slopes);
-  bool has_gradients() const { return has_gradients_; }
-  const Grid& gradients(int matrix) const { return stages_[matrix].gradients; }
+  // After Backward: the derivatives by the first layer's sums.
+  const Grid& first_slopes() const { return stages_[kFirstLayerMatrix + 1].values; }
+
+  // The gradients lack the last rows until this is called.
+  void FinishGradients();
+  void ClearGradients() { has_gradients_ = false; }
+  // Adds those of one row of a matrix, if there are any.
+  void AddGradients(int matrix, size_t row, const FoldedColumns& folded, float* sums) const;
 
  private:
   struct Stage {
-    // Each row's inputs to the layer, and a 1 for the biases. Backward leaves their slopes here.
-    Grid values;
-    Grid gates;  // The outputs of a cross layer's second half.
+    Grid values;  // Each row's inputs to the layer. Backward leaves their slopes here.
+    Grid gates;   // The outputs of a cross layer's second half.
+    // A product of these two reads and writes all gradients, so they gather several passes' rows.
+    Factor piled_values;
+    Factor piled_slopes;
     Grid gradients;
+    PlainVector<float> bias_gradients;
   };
 
-  Grid& AfterLayer(int matrix);
-  Grid& AfterCross(int down);
-  void Advance(int matrix, size_t rows, Grid& outputs);
+  void Advance(int matrix, size_t rows, const Grid& values, Grid& outputs, GridView start = {});
   void Retreat(int matrix, size_t rows, const Grid& output_slopes, Grid& input_slopes, bool adds);
 
   const DeepNetwork& network_;
   int matrices_;
   int first_;                  // The matrix that meets the inputs.
+  int last_;                   // The one that gives the output.
   std::vector<Stage> stages_;  // By matrix.
-  Grid outputs_;
   Grid spare_slopes_;
   Factor left_;
-  Factor right_;
   bool has_gradients_ = false;
+  size_t piled_passes_ = 0;
 };
 
 void AddFloats(std::span<const float> values, float* sums);

@@ -1,9 +1,12 @@
 #include "learn/models/deep/step_features.h"
 
+#include <numeric>
+
 namespace nightjar {
 
 StepFeatures::StepFeatures(const pb::InputSpec& input)
-    : lister_(input), groups_(lister_.columns() + 1) {
+    : lister_(input), groups_(lister_.columns() + 1), places_(lister_.columns()) {
+  std::iota(places_.begin(), places_.end(), 0);
   for (int column = 0; column < input.encodings_size(); ++column) {
     if (input.encodings(column).octave_bits() > 0) groups_.MarkAsNumbers(column);
   }
@@ -18,30 +21,44 @@ void StepFeatures::Clear() {
 void StepFeatures::Add(const Rows& rows) {
   if (rows.size() == 0) return;
   for (size_t column = 0; column < lister_.columns(); ++column) {
-    std::vector<Feature>& features = groups_.features(column);
-    const std::span<const Feature> added = lister_.Column(rows, column, 0, rows.size());
-    features.insert(features.end(), added.begin(), added.end());
+    groups_.Add(column, lister_.Column(rows, column, 0, rows.size()));
   }
   lister_.Append(rows, rows_, groups_.features(lister_.columns()), items_);
   rows_ += rows.size();
 }
 
-void StepFeatures::Seal(uint32_t often, uint32_t often_for_numbers) {
-  ids_.resize((groups_.size() - 1) * column_step() + items_.size());
-  groups_.Seal(often, often_for_numbers,
-               [this](size_t group) { return ids_.data() + group * column_step(); });
+void StepFeatures::FoldColumns(size_t rows, float repeats) {
+  rows = std::min(rows, rows_);
+  folded_ = 0;
+  for (size_t column = 0; column < places_.size(); ++column) {
+    const auto distinct = static_cast<float>(groups_.DistinctAmongFirst(column, rows));
+    const bool folds = !lister_.HasItems(column) && distinct * repeats < static_cast<float>(rows);
+    places_[column] = folds ? places_.size() - ++folded_ : column - folded_;
+  }
 }
 
-EmbeddedRows StepFeatures::OfRows(size_t first_row, size_t count) const {
-  const size_t columns = groups_.size() - 1;
-  const std::span<const ItemUse> items = UsesOfRows(items_, first_row, count);
-  return {.first_row = first_row,
-          .rows = count,
-          .columns = columns,
-          .ids = ids_.data() + first_row,
+void StepFeatures::Seal(uint32_t often, uint32_t often_for_numbers) {
+  ids_.resize(places_.size() * column_step() + items_.size());
+  groups_.Seal(often, often_for_numbers, [this](size_t group) {
+    return ids_.data() + (group < places_.size() ? places_[group] : group) * column_step();
+  });
+  for (ItemUse& item : items_) item.column = places_[item.column];
+}
+
+EmbeddedRows StepFeatures::Unfolded() const {
+  return {.rows = rows_,
+          .columns = places_.size() - folded_,
+          .ids = ids_.data(),
           .column_step = column_step(),
-          .items = items,
-          .item_ids = ids_.data() + columns * column_step() + (items.data() - items_.data())};
+          .items = items_,
+          .item_ids = ids_.data() + places_.size() * column_step()};
+}
+
+EmbeddedRows StepFeatures::Folded() const {
+  return {.rows = rows_,
+          .columns = folded_,
+          .ids = ids_.data() + (places_.size() - folded_) * column_step(),
+          .column_step = column_step()};
 }
 
 }  // namespace nightjar

@@ -14,6 +14,9 @@ class StepFeatures {
 
   void Clear();
   void Add(const Rows& rows);
+  // Before Seal: folds the columns that have at least `repeats` rows for each distinct feature,
+  // among the first `rows`.
+  void FoldColumns(size_t rows, float repeats);
   // These five are as in GroupedIds.
   void Seal(uint32_t often, uint32_t often_for_numbers);
   std::span<const Key> keys() const { return groups_.keys(); }
@@ -22,11 +25,14 @@ class StepFeatures {
   uint32_t repeated() const { return groups_.repeated(); }
 
   std::span<const uint32_t> ColumnIds(size_t column) const {
-    return std::span(ids_).subspan(column * column_step(), rows_);
+    return std::span(ids_).subspan(places_[column] * column_step(), rows_);
   }
   std::span<const uint32_t> DistinctIds(size_t column) const { return groups_.DistinctIds(column); }
-  // Leaves the width and the values to the caller.
-  EmbeddedRows OfRows(size_t first_row, size_t count) const;
+  // By column: its place among the others. The folded ones come last.
+  std::span<const uint32_t> places() const { return places_; }
+  // All rows, in the columns of each kind. These leave the width and the values to the caller.
+  EmbeddedRows Unfolded() const;
+  EmbeddedRows Folded() const;
 
  private:
   // An odd number of cache lines, or a row's ids would all compete for one set of the cache.
@@ -34,10 +40,12 @@ class StepFeatures {
 
   FeatureLister lister_;
   size_t rows_ = 0;
-  GroupedIds groups_;  // One for each column, and then one for all lists' items.
-  std::vector<ItemUse> items_;
+  GroupedIds groups_;           // One for each column, and then one for all lists' items.
+  std::vector<ItemUse> items_;  // Seal replaces their columns with places.
+  std::vector<uint32_t> places_;
+  size_t folded_ = 0;
 
-  PlainVector<uint32_t> ids_;  // Of each group's features, a column_step() apart.
+  PlainVector<uint32_t> ids_;  // Of each place's features, a column_step() apart.
 };
 
 }  // namespace nightjar

@@ -61,9 +61,22 @@ void LinearFormula::AddColumns(const Chunk& chunk, std::span<float> scores) {
     column.matrix->Request({&chunk.rows.columns[column.index][chunk.begin], count}, keys);
     keys += count;
   }
+  for (size_t first = 0, next = 1; next <= columns_.size(); ++next) {
+    const ServedMatrix* const matrix = columns_[next - 1].matrix;
+    if (next < columns_.size() && columns_[next].matrix == matrix) continue;
+    if (matrix->finds_ahead()) {
+      found_.resize(keys_.size());
+      matrix->Find({&keys_[first], next * count - first}, &found_[first]);
+    }
+    first = next * count;
+  }
   std::array<float, kRowsAtOnce> weights;  // NOLINT(*-member-init)
   for (const Key* keys = keys_.data(); const Column& column : columns_) {
-    column.matrix->GetWeights({keys, count}, weights.data());
+    if (column.matrix->finds_ahead()) {
+      for (size_t i = 0; i < count; ++i) weights[i] = *found_[keys - keys_.data() + i];
+    } else {
+      column.matrix->GetWeights({keys, count}, weights.data());
+    }
     const std::span features(&chunk.rows.columns[column.index][chunk.begin], count);
     AddApplied(column.average, features, weights.data(), &scores[chunk.begin]);
     AddDayLevels(*column.levels, features, scores.subspan(chunk.begin));

@@ -94,7 +94,7 @@ double LogisticBatch::Learn(const StepContext& step, std::span<const float> term
   if (IsWide()) {
     // Every task sees the same drift, and undoes its share.
     bias_ -= drift_.PerStep(*design_, parts_, curvatures_, step.number) /
-             static_cast<float>(job_.workers());
+             static_cast<float>(step.workers > 0 ? step.workers : job_.workers());
   }
   if (ThinningLeavesTraces(job_)) weights_ = values_;
   std::ranges::fill(values_, 0);

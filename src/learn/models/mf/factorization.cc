@@ -27,38 +27,67 @@ float Restraint(const pb::JobSpec& job) {
   return std::max({share * share, 0.65F * std::sqrt(share), 0.15F});
 }
 
-// A factor that has yet to grow out of its noise has nothing to forget, and under the restraint
-// small nights would never grow it. Returns how many times more gradient each of a row's values
-// gets for that, or nothing if none does. The constants are fitted, like those of the restraint.
-std::vector<float> YoungFactorGains(const pb::JobSpec& job, float restraint,
-                                    std::span<const uint32_t> ids, size_t width,
-                                    std::span<const float> values) {
-  constexpr float kRestraintOfNoise = 0.5F;
+// The factors of some of a step's ratings, end to end.
+std::vector<float> SampleFactors(std::span<const uint32_t> ids, size_t width,
+                                 std::span<const float> values) {
   constexpr size_t kSampledRatings = 1024;
-  // A mean square, which has the penalty's unit. A high rank spreads the same tastes more thinly.
-  constexpr float kFittedRank = 8;
-  const float thinning = std::min(1.0F, kFittedRank / static_cast<float>(width - 1));
-  const float grown = 1.2F * job.factor_l2() * thinning;
-  if (restraint >= kRestraintOfNoise || grown <= 0 || ids.empty()) return {};
-  std::vector<float> squares(width);
-  float sampled = 0;
+  std::vector<float> factors;
   for (size_t at = 0; at < ids.size(); at += ids.size() / kSampledRatings + 1) {
     const std::span row = values.subspan(ids[at] * width, width);
-    for (size_t i = 1; i < width; ++i) squares[i] += row[i] * row[i];
+    factors.insert(factors.end(), row.begin() + 1, row.end());
+  }
+  return factors;
+}
+
+// A factor that has yet to grow out of its noise has nothing to forget, and under the restraint
+// small nights would never grow it. Returns how many times more gradient each factor gets for that.
+// The constants are fitted, like those of the restraint.
+std::vector<float> YoungFactorGains(const pb::JobSpec& job, float restraint, size_t rank,
+                                    std::span<const float> factors) {
+  constexpr float kRestraintOfNoise = 0.5F;
+  std::vector<float> gains(rank, 1);
+  if (restraint >= kRestraintOfNoise || job.factor_l2() <= 0) return gains;
+  // A mean square, which has the penalty's unit. A high rank spreads the same tastes more thinly.
+  constexpr float kFittedRank = 8;
+  const float thinning = std::min(1.0F, kFittedRank / static_cast<float>(rank));
+  const float grown = 1.2F * job.factor_l2() * thinning;
+  std::vector<float> squares(rank);
+  float sampled = 0;
+  for (size_t first = 0; first < factors.size(); first += rank) {
+    for (size_t i = 0; i < rank; ++i) squares[i] += factors[first + i] * factors[first + i];
     ++sampled;
   }
-  std::vector<float> gains(width, 1);
-  for (size_t i = 1; i < width; ++i) {
+  for (size_t i = 0; i < rank; ++i) {
     const float youth = 1 - squares[i] / sampled / grown;
     if (youth > 0) gains[i] += youth * (kRestraintOfNoise / restraint - 1);
   }
-  return std::ranges::max(gains) > 1 ? gains : std::vector<float>();
+  return gains;
 }
 
-void ScaleRows(std::span<const float> gains, std::span<float> rows) {
-  if (gains.empty()) return;
-  for (size_t first = 0; first < rows.size(); first += gains.size()) {
-    for (size_t i = 0; i < gains.size(); ++i) rows[first + i] *= gains[i];
+// Now and then a small first job misses one taste, and fits noise in its place. Under the restraint
+// that took over ten nights to mend, so the direction that lags is freed from a part of it. Returns
+// what it gains beyond `gains`. See journal/bugs/mf-series-misses-a-taste.md.
+float LaggardsGain(const WeakestDirection& weakest, float restraint, std::span<const float> gains) {
+  constexpr float kMostGain = 3;  // With more, a spare factor fits the noise of small nights.
+  float gain = std::min({weakest.lag() * weakest.lag(), kMostGain, 1 / restraint});
+  for (size_t i = 0; const float part : weakest.direction()) gain -= gains[i++] * part * part;
+  return std::max(gain, 0.0F);
+}
+
+// Gives more of `gradients` to what a warm start has yet to learn. `factors` are sampled.
+void FreeUnlearntFactors(const pb::JobSpec& job, float restraint, std::span<const float> factors,
+                         WeakestDirection& weakest, std::span<float> gradients) {
+  if (factors.empty()) return;
+  weakest.Refine(factors);
+  const std::span<const float> direction = weakest.direction();
+  const size_t rank = direction.size();
+  const std::vector<float> gains = YoungFactorGains(job, restraint, rank, factors);
+  const float extra = LaggardsGain(weakest, restraint, gains);
+  for (size_t first = 1; first < gradients.size(); first += 1 + rank) {
+    const std::span row = gradients.subspan(first, rank);
+    const float added =
+        extra * std::transform_reduce(row.begin(), row.end(), direction.begin(), 0.0F);
+    for (size_t i = 0; i < rank; ++i) row[i] = gains[i] * row[i] + added * direction[i];
   }
 }
 
@@ -82,7 +111,8 @@ void FreeCommonError(float restraint, std::span<const uint32_t> ids, std::span<c
 FactorizationBatch::FactorizationBatch(const pb::JobSpec& job)
     : job_(job),
       width_(job.matrices(kUserMatrix).width()),
-      sides_{Side{FactorRows(width_)}, Side{FactorRows(width_)}},
+      sides_{Side{FactorRows(width_), WeakestDirection(width_ - 1)},
+             Side{FactorRows(width_), WeakestDirection(width_ - 1)}},
       mean_row_(width_) {}
 
 void FactorizationBatch::Clear() {
@@ -137,9 +167,10 @@ double FactorizationBatch::Learn(const StepContext& step) {
                                          job_.factor_l2(), targets_);
   const float restraint = Restraint(job_);
   for (Side& side : sides_) {
-    const std::vector gains = YoungFactorGains(job_, restraint, side.ids, width_, side.values);
+    const std::vector factors =
+        restraint < 1 ? SampleFactors(side.ids, width_, side.values) : std::vector<float>();
     side.rows.StoreGradients(restraint * Cooling(job_, step.job_rows), side.values);
-    ScaleRows(gains, side.values);
+    FreeUnlearntFactors(job_, restraint, factors, side.weakest, side.values);
     FreeCommonError(restraint, side.ids, targets_.weights, width_, side.values);
   }
   std::ranges::fill(mean_row_, 0);

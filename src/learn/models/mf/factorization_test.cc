@@ -86,5 +86,44 @@ TEST(FactorizationBatch, AWarmStartRestrainsAFactorLessUntilItHasGrown) {
   EXPECT_NEAR(pushed[2], 0.5 * -0.9 * 0.001, 1e-6);
 }
 
+// The users' factors are (1, 0.5) times +-2, and across that (-0.5, 1) times +-`weak`. Returns how
+// much of the gradient is pushed in each of those two directions.
+std::array<float, 2> PushedShares(uint64_t earlier_rows, float weak) {
+  pb::JobSpec job;
+  for (int i = 0; i < 2; ++i) job.add_matrices()->set_width(3);
+  job.set_epochs(1);
+  job.set_cooled_at_rows(1000);
+  job.mutable_series()->set_rows(earlier_rows);
+  Rows rows;
+  rows.columns = {{1, 2}, {1, 1}};
+  rows.labels = {0, 0};
+  FactorizationBatch batch(job);
+  std::span<float> users;
+  for (int step = 0; step < 10; ++step) {
+    const std::vector<KeyedValues> parts = batch.Hold(rows);
+    const auto values = [&](size_t i) { return std::get<std::span<float>>(parts[i].values); };
+    users = values(0);
+    std::ranges::copy(std::array{0.0F, 2 - weak / 2, 1 + weak, 0.0F, 2 + weak / 2, 1 - weak},
+                      users.begin());
+    std::ranges::copy(std::array{0.0F, 0.0F, 1.0F}, values(1).begin());
+    values(2)[0] = 3;
+    batch.Learn({});
+  }
+  const float error = 4 + weak;  // The first user's gradient is (0, error).
+  return {(users[1] + users[2] / 2) / (error / 2), (users[2] - users[1] / 2) / error};
+}
+
+TEST(FactorizationBatch, AWarmStartRestrainsALaggingDirectionLessThoughNoFactorIsSmall) {
+  const auto expect = [](std::array<float, 2> found, float strong, float weak) {
+    EXPECT_NEAR(found[0], strong, 1e-4);
+    EXPECT_NEAR(found[1], weak, 1e-4);
+  };
+  expect(PushedShares(1'000'000, 0.5F), 0.15F, 0.45F);
+  expect(PushedShares(1'000'000, 0), 0.15F, 0.45F);
+  expect(PushedShares(1'000'000, 2), 0.15F, 0.15F);
+  expect(PushedShares(1000, 0.5F), 0.65F * std::sqrt(0.5F), 1);
+  expect(PushedShares(0, 0.5F), 1, 1);
+}
+
 }  // namespace
 }  // namespace nightjar

@@ -1,4 +1,4 @@
-#include "cluster/store/earlier_jobs.h"
+#include "cluster/records/earlier_jobs.h"
 
 #include <gtest/gtest.h>
 
@@ -40,29 +40,17 @@ TEST(EarlierJobs, SuccessesDoNotCountAgainstTheUnfinishedJobs) {
   EXPECT_NE(FindJobRecord(current, "100"), nullptr);
 }
 
-pb::CurrentJob Urgent(const pb::CurrentJob& current, uint32_t priority) {
-  pb::CurrentJob next;
-  next.set_job(std::to_string(100 + priority));
-  next.set_out(next.job());
-  next.set_priority(priority);
-  next.set_logins("logins");
-  return Succeed(current, next);
-}
-
-TEST(EarlierJobs, SuspendedJobsAreNeverForgottenAndResumeInOrderOfPriority) {
-  pb::CurrentJob current;
-  for (uint32_t priority = 0; priority <= 12; ++priority) current = Urgent(current, priority);
-  for (int priority = 11; priority >= 0; --priority) {
-    EXPECT_FALSE(ResumeSuspended(current));
-    current.set_ended(true);
-    ASSERT_TRUE(ResumeSuspended(current));
-    EXPECT_EQ(current.priority(), priority);
-    EXPECT_EQ(current.run(), 1);
-    EXPECT_EQ(current.logins(), "logins");
-  }
-  current.set_ended(true);
-  EXPECT_FALSE(ResumeSuspended(current));
-  EXPECT_EQ(NewestJob(current), "112");
+TEST(EarlierJobs, ALongJobIsRememberedAfterItsEndHoweverManyStartedBesideIt) {
+  pb::CurrentJob current = Follow({}, 100, "night", false);
+  current.clear_ended();
+  for (int id = 101; id < 150; ++id) current = Follow(current, id, "hourly", true);
+  pb::CurrentJob* night = FindJobRecord(current, "100");
+  ASSERT_TRUE(night != nullptr && IsRunning(*night));
+  night->set_ended(true);
+  night->set_succeeded(true);
+  for (int id = 150; id < 152; ++id) current = Follow(current, id, "hourly", true);
+  EXPECT_NE(FindJobRecord(current, "100"), nullptr);
+  EXPECT_EQ(FindJobRecord(Follow(current, 152, "hourly", true), "100"), nullptr);
 }
 
 }  // namespace

@@ -1,50 +1,57 @@
-#include "cluster/store/earlier_jobs.h"
+#include "cluster/records/earlier_jobs.h"
 
 namespace nightjar {
 namespace {
 
 // A command that follows a job may see its end only after the next job has started.
-constexpr int kAlwaysRemembered = 2;
+constexpr uint32_t kAlwaysRemembered = 2;
 // Every agent reads the list, and keeps the replicas of the unfinished jobs in it.
 constexpr int kMostRemembered = 8;
 
-// Like Succeed, but forgets no job.
-pb::CurrentJob Displace(pb::CurrentJob current, pb::CurrentJob next) {
+void TakeAgentsAway(pb::CurrentJob& job) {
+  ReleaseMaster(job);
+  job.clear_page();
+  job.clear_loans();
+  job.clear_gathering();
+}
+
+}  // namespace
+
+pb::CurrentJob PutFirst(pb::CurrentJob current, pb::CurrentJob next) {
   next.set_newest_job(NewestJob(current));
   next.clear_earlier();
   // A cluster is named after its first job.
   next.set_cluster(current.cluster().empty() ? next.job() : current.cluster());
   if (current.job().empty()) return next;
   std::vector<pb::CurrentJob> jobs(current.earlier().begin(), current.earlier().end());
-  if (!current.ended() && !Outranks(next.priority(), next.out(), current)) {
-    current.set_abandoned(kReplacedByFresh);
-    current.set_ended(true);
-  }
+  current.set_suspended(current.suspended());  // Left out, it would be read as true.
   current.clear_earlier();
   current.clear_newest_job();
   current.clear_cluster();
-  current.clear_agent();
-  current.clear_address();
-  current.clear_page();
   jobs.insert(jobs.begin(), std::move(current));
   for (pb::CurrentJob& job : jobs) {
     if (job.job() == next.job()) continue;
-    if (job.ended()) job.clear_logins();  // The command that resumes it brings its own.
-    if (job.out() == next.out()) job.set_discarded(true);  // It could no longer publish.
+    if (job.out() == next.out()) {  // It could no longer publish.
+      if (!job.ended()) job.set_abandoned(kReplacedByFresh);
+      job.set_ended(true);
+      job.set_discarded(true);
+    }
+    if (job.ended()) {
+      TakeAgentsAway(job);
+      job.clear_logins();  // The command that resumes it brings its own.
+    }
     *next.add_earlier() = std::move(job);
   }
   return next;
 }
 
-}  // namespace
-
 pb::CurrentJob Succeed(pb::CurrentJob current, pb::CurrentJob next) {
-  next = Displace(std::move(current), std::move(next));
+  next = PutFirst(std::move(current), std::move(next));
   int resumable = 0;
   for (pb::CurrentJob& job : std::exchange(*next.mutable_earlier(), {})) {
-    const bool stays =
-        !job.ended() || (NeedsReplicas(job) ? ++resumable <= kMostRemembered
-                                            : next.earlier_size() < kAlwaysRemembered);
+    if (job.ended()) job.set_starts_since_end(job.starts_since_end() + 1);
+    const bool stays = !job.ended() || (NeedsReplicas(job) && ++resumable <= kMostRemembered) ||
+                       job.starts_since_end() <= kAlwaysRemembered;
     if (stays) *next.add_earlier() = std::move(job);
   }
   return next;
@@ -56,8 +63,9 @@ pb::CurrentJob NextRun(pb::CurrentJob job) {
   if (job.ended() && job.abandoned().empty()) job.clear_publishing();
   job.clear_ended();
   job.clear_abandoned();
-  job.clear_agent();
-  job.clear_address();
+  job.clear_suspended();
+  job.clear_starts_since_end();
+  TakeAgentsAway(job);
   job.clear_fruitless_claims();
   job.clear_stranded();
   job.clear_failed_on();
@@ -68,16 +76,25 @@ pb::CurrentJob NextRun(pb::CurrentJob job) {
   return job;
 }
 
-bool ResumeSuspended(pb::CurrentJob& current) {
-  const auto suspended = std::ranges::find(current.earlier(), false, &pb::CurrentJob::ended);
-  if (!current.ended() || suspended == current.earlier().end()) return false;
-  current = Displace(current, NextRun(*suspended));
-  return true;
+void ReleaseMaster(pb::CurrentJob& job) {
+  job.clear_agent();
+  job.clear_address();
+}
+
+void Suspend(pb::CurrentJob& job) {
+  job.set_suspended(true);
+  TakeAgentsAway(job);
 }
 
 const pb::CurrentJob* FindJobRecord(const pb::CurrentJob& current, const std::string& job) {
   if (current.job() == job) return &current;
   const auto found = std::ranges::find(current.earlier(), job, &pb::CurrentJob::job);
+  return found == current.earlier().end() ? nullptr : &*found;
+}
+
+const pb::CurrentJob* FindJobFor(const pb::CurrentJob& current, const std::string& out) {
+  if (current.out() == out) return &current;
+  const auto found = std::ranges::find(current.earlier(), out, &pb::CurrentJob::out);
   return found == current.earlier().end() ? nullptr : &*found;
 }
 

@@ -1,5 +1,5 @@
-// What a cluster remembers of the jobs before its current one, so that their owners can learn how
-// they ended, and resume them, after other jobs have run.
+// The jobs that started before a cluster's latest one. Some still run or are suspended. The others
+// are remembered so that their owners can learn how they ended, and resume them.
 #pragma once
 
 #include <utility>
@@ -16,21 +16,27 @@ inline bool Outranks(uint32_t priority, const std::string& out, const pb::Curren
   return priority > started.priority() && out != started.out();
 }
 
-// Returns `next` as the record that follows `current`. If that job has not ended, it is suspended
-// if `next` outranks it, and otherwise ended.
+// Returns `next` as the record that follows `current`. It ends any other job for the same --out.
+pb::CurrentJob PutFirst(pb::CurrentJob current, pb::CurrentJob next);
+// Likewise, and forgets the jobs that ended long ago.
 pb::CurrentJob Succeed(pb::CurrentJob current, pb::CurrentJob next);
 
 // The record with which an earlier job starts again.
 pb::CurrentJob NextRun(pb::CurrentJob job);
 
-// If the current job has ended, puts the latest suspended one in its place. Otherwise false.
-bool ResumeSuspended(pb::CurrentJob& current);
+// Ends the master's claim, so that the job's agents elect another at once.
+void ReleaseMaster(pb::CurrentJob& job);
+// Takes a running job's agents and master away.
+void Suspend(pb::CurrentJob& job);
 
 // The record of the current job or of an earlier one. Null if the cluster has forgotten that job.
 const pb::CurrentJob* FindJobRecord(const pb::CurrentJob& current, const std::string& job);
 inline pb::CurrentJob* FindJobRecord(pb::CurrentJob& current, const std::string& job) {
   return const_cast<pb::CurrentJob*>(FindJobRecord(std::as_const(current), job));
 }
+
+// The latest job for this --out, or null.
+const pb::CurrentJob* FindJobFor(const pb::CurrentJob& current, const std::string& out);
 
 // Marks the replicas of an ended job for deletion. False if there is no such job.
 bool DiscardCopies(pb::CurrentJob& current, const std::string& job);

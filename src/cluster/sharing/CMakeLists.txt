@@ -1,0 +1,1 @@
+nightjar_module(sharing nightjar_master nightjar_records)

@@ -1,0 +1,240 @@
+#include "cluster/sharing/division.h"
+
+#include <map>
+#include <set>
+
+#include "cluster/records/earlier_jobs.h"
+
+namespace nightjar {
+
+Division::Division(pb::CurrentJob current, const PresentAgents& agents)
+    : current_(std::move(current)) {
+  for (const pb::CurrentJob* job : RunningJobs(current_)) {
+    shares_.push_back({.job = job,
+                       .least = LeastAssets(job->demand()),
+                       .in_domain = std::vector<int>(agents.size())});
+  }
+  std::map<std::string, size_t> domains;
+  for (const pb::AgentRecord* agent : agents) {
+    const pb::AgentReport& machine = agent->machine();
+    const std::string& domain = machine.domain().empty() ? machine.host() : machine.domain();
+    Lot lot{.agent = agent,
+            .kind = machine.runs_workers()   ? kRunsWorkers
+                    : machine.runs_servers() ? kRunsServers
+                                             : kRunsOnlyMasters,
+            .weight = machine.runs_workers() ? machine.cores() : 1,
+            .domain = domains.try_emplace(domain, domains.size()).first->second};
+    if (machine.draining()) lot.weight = 0;
+    for (const Share& share : shares_) lot.assets.push_back(AssetsOf(*share.job, *agent));
+    FindOwner(lots_.emplace_back(std::move(lot)));
+  }
+  for (size_t share = 0; share < shares_.size(); ++share) {
+    for (uint8_t asset = 0; asset < kNeededAssets; ++asset) Supply(share, Asset{asset});
+    TrimToMaxCores(share);
+  }
+  for (size_t share = 0; share < shares_.size(); ++share) Supply(share, kSpareMasterMachines);
+  ShareTheRest();
+}
+
+size_t Division::IndexOf(const std::string& job) const {
+  const auto found =
+      std::ranges::find_if(shares_, [&](const Share& share) { return share.job->job() == job; });
+  return found == shares_.end() ? kNobody : found - shares_.begin();
+}
+
+void Division::FindOwner(Lot& lot) {
+  const pb::AgentRecord& agent = *lot.agent;
+  const pb::CurrentJob* owner = BorrowerOf(current_, agent.machine().name());
+  const bool has_master = owner != nullptr && owner->agent() == agent.machine().name();
+  lot.pinned = agent.machine().draining();
+  // Only a job's master can move or discard its replicas, so their agent must go there first.
+  for (const Share& share : shares_) {
+    if (lot.pinned || !HoldsFilesOf(agent, *share.job) || agent.job() == share.job->job()) continue;
+    // A job that runs has done without these replicas. One that resumes may have no others.
+    if (has_master && !share.job->gathering()) continue;
+    owner = share.job;
+    lot.pinned = true;
+  }
+  lot.pinned |= has_master;
+  if (owner != nullptr) Give(lot, IndexOf(owner->job()));
+  lot.first_owner = lot.owner;
+}
+
+void Division::Give(Lot& lot, size_t to) {
+  const auto count = [&](size_t index, int sign) {
+    if (index == kNobody) return;
+    Share& share = shares_[index];
+    for (size_t asset = 0; asset < kAssets; ++asset) {
+      const uint64_t amount = lot.assets[index][asset];
+      share.held[asset] = sign > 0 ? share.held[asset] + amount : share.held[asset] - amount;
+    }
+    share.weight[lot.kind] += sign * lot.weight;
+    share.in_domain[lot.domain] += sign;
+  };
+  count(std::exchange(lot.owner, to), -1);
+  count(to, 1);
+}
+
+// Looks at the assets before `end`.
+bool Division::OwnerCanSpare(const Lot& lot, Asset end) const {
+  if (lot.pinned) return false;
+  if (lot.owner == kNobody) return true;
+  const Share& share = shares_[lot.owner];
+  for (size_t asset = 0; asset < end; ++asset) {
+    const uint64_t amount = lot.assets[lot.owner][asset];
+    if (amount > 0 && share.held[asset] - amount < share.least[asset]) return false;
+  }
+  return true;
+}
+
+bool Division::FitsWithinMaxCores(const Lot& lot, size_t share) const {
+  const uint32_t most = shares_[share].job->max_cores();
+  return most == 0 || shares_[share].held[kLentCores] + lot.assets[share][kLentCores] <= most;
+}
+
+bool Division::HoldsOwnersFiles(const Lot& lot) const {
+  return lot.owner != kNobody && HoldsFilesOf(*lot.agent, *shares_[lot.owner].job);
+}
+
+// The job has that agent's loan, or the agent has yet to leave it.
+bool Division::IsAtHome(const Lot& lot, size_t share) const {
+  return lot.first_owner == share || lot.agent->job() == shares_[share].job->job();
+}
+
+// As if the job did not have the agent.
+Division::Entitlement Division::EntitlementTo(const Lot& lot, size_t share) const {
+  if (share == kNobody) return {false, 0, INT64_MIN};
+  const Share& own = shares_[share];
+  const bool has_it = lot.owner == share;
+  const auto adds = [&](Asset asset, uint64_t most) {
+    const uint64_t amount = lot.assets[share][asset];
+    return amount > 0 && own.held[asset] - (has_it ? amount : 0) < most;
+  };
+  const pb::Demand& demand = own.job->demand();
+  const bool uses =
+      adds(kWorkerPlaces, demand.most_workers()) || adds(kServerMachines, demand.servers());
+  return {uses, uses ? own.job->priority() : 0, (has_it ? lot.weight : 0) - own.weight[lot.kind]};
+}
+
+// A worker moves in a moment, while a replica has to be copied.
+auto Division::CostOfMove(const Lot& lot, size_t to) const {
+  const auto [is_used, priority, minus_share] = EntitlementTo(lot, lot.owner);
+  const int64_t owners_share = lot.owner == kNobody ? 0 : shares_[lot.owner].weight[lot.kind];
+  return std::tuple(!IsAtHome(lot, to), lot.owner != kNobody, is_used, priority,
+                    HoldsOwnersFiles(lot), -owners_share, shares_[to].in_domain[lot.domain]);
+}
+
+void Division::Supply(size_t share, Asset asset) {
+  const Share& own = shares_[share];
+  const bool is_needed = asset < kNeededAssets;
+  const auto cost = [&](const Lot& lot) {
+    int lacks_met = 0;
+    for (size_t each = 0; each < kNeededAssets; ++each) {
+      lacks_met += own.held[each] < own.least[each] && lot.assets[share][each] > 0 ? 1 : 0;
+    }
+    const uint64_t cores = own.job->max_cores() == 0 ? 0 : lot.assets[share][kLentCores];
+    return std::tuple(cores, -lacks_met, CostOfMove(lot, share));
+  };
+  while (own.held[asset] < own.least[asset]) {
+    Lot* best = nullptr;
+    for (Lot& lot : lots_) {
+      if (lot.owner == share || lot.assets[share][asset] == 0) continue;
+      // For a needed agent, TrimToMaxCores may give up others.
+      const bool may_move = is_needed
+                                ? OwnerCanSpare(lot, kNeededAssets)
+                                : OwnerCanSpare(lot, kAssets) && FitsWithinMaxCores(lot, share);
+      if (may_move && (best == nullptr || cost(lot) < cost(*best))) best = &lot;
+    }
+    if (best == nullptr) return;
+    Give(*best, share);
+  }
+}
+
+void Division::TrimToMaxCores(size_t share) {
+  const Share& own = shares_[share];
+  const auto cost = [&](const Lot& lot) {
+    return std::tuple(!OwnerCanSpare(lot, kNeededAssets), lot.first_owner == share,
+                      !OwnerCanSpare(lot, kAssets), HoldsOwnersFiles(lot));
+  };
+  while (own.job->max_cores() != 0 && own.held[kLentCores] > own.job->max_cores()) {
+    Lot* best = nullptr;
+    for (Lot& lot : lots_) {
+      if (lot.owner != share || lot.pinned || lot.assets[share][kLentCores] == 0) continue;
+      if (best == nullptr || cost(lot) < cost(*best)) best = &lot;
+    }
+    if (best == nullptr) return;
+    Give(*best, best->first_owner == share ? kNobody : best->first_owner);
+  }
+}
+
+void Division::ShareTheRest() {
+  // Each agent moves at most once here, so this ends.
+  std::vector<Lot*> unmoved;
+  unmoved.reserve(lots_.size());
+  for (Lot& lot : lots_) unmoved.push_back(&lot);
+  while (true) {
+    Lot* best = nullptr;
+    size_t taker = kNobody;
+    Entitlement greatest;
+    for (Lot* lot : unmoved) {
+      if (!OwnerCanSpare(*lot, kAssets)) continue;
+      const Entitlement owners = EntitlementTo(*lot, lot->owner);
+      for (size_t share = 0; share < shares_.size(); ++share) {
+        const Entitlement own = EntitlementTo(*lot, share);
+        if (own <= owners || !FitsWithinMaxCores(*lot, share)) continue;
+        if (!std::get<bool>(own) && HoldsOwnersFiles(*lot)) continue;  // No copying for a spare.
+        if (best == nullptr || own > greatest ||
+            (own == greatest && CostOfMove(*lot, share) < CostOfMove(*best, taker))) {
+          std::tie(best, taker, greatest) = std::tuple(lot, share, own);
+        }
+      }
+    }
+    if (best == nullptr) return;
+    Give(*best, taker);
+    std::erase(unmoved, best);
+  }
+}
+
+PresentAgents Division::AgentsOf(const std::string& job) const {
+  const size_t share = IndexOf(job);
+  PresentAgents agents;
+  for (const Lot& lot : lots_) {
+    if (lot.owner == share) agents.push_back(lot.agent);
+  }
+  return agents;
+}
+
+pb::CurrentJob Division::Record() const {
+  pb::CurrentJob next = current_;
+  for (size_t index = 0; index < shares_.size(); ++index) {
+    const Share& share = shares_[index];
+    pb::CurrentJob& job = *FindJobRecord(next, share.job->job());
+    std::set<uint64_t> loans(job.loans().begin(), job.loans().end());
+    Assets arrived{};
+    uint32_t arrivals = 0;
+    bool awaits_some = false;
+    for (const Lot& lot : lots_) {
+      const uint64_t key = LoanKey(lot.agent->machine().name());
+      loans.erase(key);
+      if (lot.owner != index && lot.agent->machine().name() == job.agent()) ReleaseMaster(job);
+      if (lot.owner != index) continue;
+      loans.insert(key);
+      if (lot.agent->job() != job.job()) {
+        awaits_some |= HoldsFilesOf(*lot.agent, job);
+        continue;
+      }
+      ++arrivals;
+      std::ranges::transform(arrived, lot.assets[index], arrived.begin(), std::plus());
+    }
+    job.mutable_loans()->Assign(loans.begin(), loans.end());
+    for (size_t asset = 0; asset < kNeededAssets; ++asset) {
+      awaits_some |= arrived[asset] < std::min(share.least[asset], share.held[asset]);
+    }
+    if (!job.gathering() || awaits_some) continue;
+    job.clear_gathering();
+    job.set_agents(arrivals);
+  }
+  return next;
+}
+
+}  // namespace nightjar

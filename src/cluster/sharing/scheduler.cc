@@ -1,0 +1,166 @@
+#include "cluster/sharing/scheduler.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "cluster/records/earlier_jobs.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kBeatLasts = 4s;
+// Machines that only restart are back by then, and the job still recovers within its promise.
+constexpr Duration kStuckPatience = 10s;
+
+// A job that an earlier release started says what it needs only once it has a master again.
+bool StatesNoDemand(const pb::CurrentJob* job) { return !job->has_demand(); }
+
+pb::CurrentJob AloneInCluster(pb::CurrentJob job) {
+  job.clear_earlier();
+  return job;
+}
+
+pb::CurrentJob WithLoans(pb::CurrentJob current, const PresentAgents& agents) {
+  if (IsShared(current)) return Division(std::move(current), agents).Record();
+  for (const pb::CurrentJob* only : RunningJobs(current)) {
+    pb::CurrentJob& job = *FindJobRecord(current, only->job());
+    job.clear_loans();
+    job.clear_gathering();
+  }
+  return current;
+}
+
+// An asset of which `held` has less than both the job's least and `otherwise`.
+std::optional<Asset> FindShortage(const pb::CurrentJob& job, const Assets& held,
+                                  const Assets& otherwise) {
+  const Assets least = LeastAssets(job.demand());
+  for (uint8_t asset = 0; asset < kNeededAssets; ++asset) {
+    if (held[asset] < std::min(least[asset], otherwise[asset])) return Asset{asset};
+  }
+  return std::nullopt;
+}
+
+// What keeps the job at the head from running beside the others. Empty if nothing does.
+std::string FindObstacle(const pb::CurrentJob& current, const PresentAgents& agents) {
+  const JobsByRank running = RunningJobs(current);
+  if (std::ranges::any_of(running, StatesNoDemand)) {
+    return "a job of an earlier release has yet to say what it needs";
+  }
+  pb::CurrentJob without = current;
+  Suspend(without);
+  const Division before(std::move(without), agents);
+  const Division after(current, agents);
+  for (const pb::CurrentJob* job : running) {
+    const Assets otherwise =
+        job == &current ? LeastAssets(job->demand()) : before.HeldBy(job->job());
+    if (const auto asset = FindShortage(*job, after.HeldBy(job->job()), otherwise)) {
+      return absl::StrCat("the cluster is short of ", NameOfAsset(*asset));
+    }
+  }
+  return "";
+}
+
+// Some job stands still for want of agents that the others have.
+bool IsSomeJobCrowdedOut(const pb::CurrentJob& current, const PresentAgents& agents) {
+  const JobsByRank running = RunningJobs(current);
+  if (running.size() < 2) return false;
+  const Division shared(current, agents);
+  return std::ranges::any_of(running, [&](const pb::CurrentJob* job) {
+    return !LetsJobAdvance(job->demand(), shared.HeldBy(job->job())) &&
+           LetsJobAdvance(job->demand(), Division(AloneInCluster(*job), agents).HeldBy(job->job()));
+  });
+}
+
+std::optional<pb::CurrentJob> ResumeOne(const pb::CurrentJob& current,
+                                        const PresentAgents& agents) {
+  for (const pb::CurrentJob* job : SuspendedJobs(current)) {
+    absl::StatusOr<pb::CurrentJob> next =
+        MakeRoom(current, PutFirst(current, NextRun(*job)), agents);
+    if (next.ok()) return *std::move(next);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+absl::StatusOr<pb::CurrentJob> MakeRoom(const pb::CurrentJob& before, pb::CurrentJob after,
+                                        const PresentAgents& agents) {
+  // A job that ran alone has had its agents without loans. This also drops those of lost agents.
+  for (pb::CurrentJob& job : *after.mutable_earlier()) {
+    job.clear_loans();
+    if (!IsRunning(job)) continue;
+    for (const pb::AgentRecord* agent : agents) {
+      const std::string& name = agent->machine().name();
+      if (BorrowerOf(before, name) == FindJobRecord(before, job.job()))
+        job.add_loans(LoanKey(name));
+    }
+    std::ranges::sort(*job.mutable_loans());
+  }
+  after.set_gathering(true);
+  while (RunningJobs(after).size() > 1) {
+    const std::string obstacle = FindObstacle(after, agents);
+    if (obstacle.empty()) break;
+    const pb::CurrentJob& last = *RunningJobs(after).back();
+    if (!Outranks(after.priority(), after.out(), last)) {
+      return absl::ResourceExhaustedError(obstacle);
+    }
+    Suspend(*FindJobRecord(after, last.job()));
+  }
+  return WithLoans(std::move(after), agents);
+}
+
+absl::StatusOr<PresentAgents> AgentsWithinMaxCores(const pb::CurrentJob& job,
+                                                   const PresentAgents& agents) {
+  pb::CurrentJob unlimited = AloneInCluster(job);
+  unlimited.clear_max_cores();
+  const Division within(AloneInCluster(job), agents);
+  const std::optional<Asset> asset = FindShortage(
+      job, within.HeldBy(job.job()), Division(std::move(unlimited), agents).HeldBy(job.job()));
+  if (!asset) return within.AgentsOf(job.job());
+  return absl::FailedPreconditionError(
+      absl::StrCat("--max-cores ", job.max_cores(), " leaves the job short of ",
+                   NameOfAsset(*asset), ", as agents are lent whole. Raise it"));
+}
+
+std::optional<pb::CurrentJob> ResumeInIdleCluster(const pb::CurrentJob& current) {
+  return RunningJobs(current).empty() ? ResumeOne(current, {}) : std::nullopt;
+}
+
+std::string Scheduler::Observe(Time now, const pb::CurrentJob& current) {
+  std::string agent;
+  const auto before = std::exchange(beats_, {});
+  for (const pb::CurrentJob* job : RunningJobs(current)) {
+    const auto last = before.find(job->job());
+    const bool is_same = last != before.end() && last->second.first == job->beats();
+    const Time since = is_same ? last->second.second : now;
+    beats_[job->job()] = {job->beats(), since};
+    if (agent.empty() && now - since < kBeatLasts && !job->isolated()) agent = job->agent();
+  }
+  return agent;
+}
+
+bool Scheduler::HasWork(const pb::CurrentJob& current) {
+  const auto has_shared = [](const pb::CurrentJob* job) {
+    return job->gathering() || !job->loans().empty();
+  };
+  return IsShared(current) || !SuspendedJobs(current).empty() ||
+         std::ranges::any_of(RunningJobs(current), has_shared);
+}
+
+std::optional<pb::CurrentJob> Scheduler::Decide(Time now, const pb::CurrentJob& current,
+                                                const PresentAgents& agents) {
+  const bool is_stuck = IsSomeJobCrowdedOut(current, agents);
+  const bool has_watched = now - std::exchange(decided_, now) < kBeatLasts;
+  if (!is_stuck || !has_watched) stuck_since_ = Time::max();
+  if (is_stuck) stuck_since_ = std::min(stuck_since_, now);
+  pb::CurrentJob next = current;
+  if (!is_stuck) {
+    if (std::optional<pb::CurrentJob> resumed = ResumeOne(current, agents)) return resumed;
+  } else if (now - stuck_since_ >= kStuckPatience) {
+    Suspend(*FindJobRecord(next, RunningJobs(current).back()->job()));
+  }
+  next = WithLoans(std::move(next), agents);
+  if (next.SerializeAsString() == current.SerializeAsString()) return std::nullopt;
+  return next;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,144 @@
+#include "core/master/judgement/seats.h"
+
+#include <algorithm>
+#include <numeric>
+#include <queue>
+
+#include "core/master/judgement/placement.h"
+
+namespace nightjar {
+namespace {
+
+uint32_t CountSeats(const Cluster& cluster, const MachineView& machine, uint32_t taken,
+                    const Needs& needs) {
+  const Slot slot = Slot::Worker(0);
+  if (machine.report.draining()) return 0;
+  // A silent machine keeps its tasks until they are found lost.
+  if (!Accepts(cluster, machine, slot)) return taken;
+  const uint32_t by_cores = SeatsOn(cluster.job, machine.report);
+  Occupancy filled(cluster.job, machine);
+  filled.workers = std::min(taken, by_cores);
+  const bool is_sound = !InTrouble(cluster, machine) && !FoundSlow(cluster, machine) &&
+                        !machine.launch_failed[slot.role];
+  while (is_sound && filled.workers < by_cores &&
+         HasRoom(machine, slot, filled.With(slot), needs)) {
+    ++filled.workers;
+  }
+  return filled.workers;
+}
+
+}  // namespace
+
+Seats::Seats(const Cluster& cluster) : cluster_(cluster), taken_(cluster.machines.size()) {
+  for (const pb::TaskState& task : cluster.draft.tasks()) {
+    if (task.leaving()) {
+      leaving_ += task.retired() ? 0 : 1;
+      continue;
+    }
+    ++staying_;
+    open_ += task.last() ? 0 : 1;
+    unfed_ += !task.last() && task.splits().empty() ? 1 : 0;
+    if (task.attempt().has_machine()) ++taken_[task.attempt().machine()];
+  }
+  const Needs needs(cluster.job, cluster.draft);
+  for (MachineId id = 0; id < taken_.size(); ++id) {
+    seats_.push_back(CountSeats(cluster, cluster.machines[id], taken_[id], needs));
+  }
+  wanted_ = std::clamp(std::reduce(seats_.begin(), seats_.end()), LeastWorkers(cluster.job),
+                       cluster.job.workers());
+}
+
+bool Seats::MayLeave(TaskIndex id) const {
+  const pb::TaskState& task = cluster_.task(id);
+  // A split that crashes every worker must fail the job, and not pass from task to task.
+  const bool is_on_trial = task.attempt().crashes() > 0 || task.attempt().stalls() > 0;
+  // A program may leave what is done only once to the first step of task 0, as `mf` does.
+  const bool must_begin = id < LeastWorkers(cluster_.job) && task.steps() == 0;
+  const bool takes_the_rest = !task.last() && open_ == 1;
+  return !task.leaving() && !task.done() && !must_begin && !takes_the_rest &&
+         !(is_on_trial && task.stage() == pb::JOINED);
+}
+
+std::vector<TaskIndex> Seats::ChooseLeavers() {
+  std::vector<TaskIndex> leavers;
+  // Those between two attempts go first, since only they can give splits back.
+  for (const bool between_attempts : {true, false}) {
+    for (auto id = static_cast<uint32_t>(cluster_.workers.size());
+         id-- > 0 && staying_ > wanted_;) {
+      const pb::TaskState& task = cluster_.task(id);
+      const pb::AttemptState& attempt = task.attempt();
+      if (attempt.needs_fence() != between_attempts || !MayLeave(id)) continue;
+      if (attempt.has_machine()) {
+        if (taken_[attempt.machine()] <= seats_[attempt.machine()]) continue;
+        --taken_[attempt.machine()];
+      }
+      --staying_;
+      ++leaving_;
+      open_ -= task.last() ? 0 : 1;
+      leavers.emplace_back(id);
+    }
+  }
+  return leavers;
+}
+
+std::vector<MachineId> Seats::ChooseForNewTasks() {
+  // Leaving tasks still have rows in flight, so they count against the most.
+  const uint32_t most = cluster_.job.workers() - std::min(cluster_.job.workers(), leaving_);
+  const uint32_t allowed = std::min(wanted_, most);
+  if (allowed <= staying_ || UngrantedSplits(cluster_) <= unfed_) return {};
+  const auto count = std::min<uint64_t>({allowed - staying_, UngrantedSplits(cluster_) - unfed_,
+                                         kMostTasks - cluster_.workers.size()});
+
+  using Vacancy = std::pair<double, MachineId>;  // The least crowded machine comes first.
+  std::priority_queue<Vacancy, std::vector<Vacancy>, std::greater<>> vacancies;
+  const auto offer = [&](MachineId id) {
+    if (taken_[id] >= seats_[id]) return;
+    Occupancy after(cluster_.job, cluster_.machines[id]);
+    after.workers = taken_[id] + 1;
+    vacancies.emplace(after.Pressure(cluster_), id);
+  };
+  for (MachineId id = 0; id < seats_.size(); ++id) offer(id);
+  std::vector<MachineId> chosen;
+  while (chosen.size() < count && !vacancies.empty()) {
+    const MachineId id = chosen.emplace_back(vacancies.top().second);
+    vacancies.pop();
+    ++staying_;
+    ++taken_[id];
+    offer(id);
+  }
+  return chosen;
+}
+
+std::optional<MachineId> ChooseLodging(const Cluster& cluster) {
+  const Needs needs(cluster.job, cluster.draft);
+  const auto spare_memory = [&](MachineId id) {
+    const MachineView& machine = cluster.machines[id];
+    return static_cast<int64_t>(machine.report.memory_bytes() -
+                                machine.workers * needs.worker_memory -
+                                machine.servers.size() * needs.server_memory);
+  };
+  std::optional<MachineId> best;
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    if (!Accepts(cluster, cluster.machines[id], Slot::Worker(0))) continue;
+    if (!best || spare_memory(id) > spare_memory(*best)) best = id;
+  }
+  return best;
+}
+
+int64_t FreeLodgings(const Cluster& cluster) {
+  const Slot slot = Slot::Worker(0);
+  const Needs needs(cluster.job);
+  int64_t free = -std::ranges::count_if(cluster.draft.tasks(), [](const pb::TaskState& task) {
+    return !task.attempt().has_machine() && !task.attempt().vacant();
+  });
+  for (const MachineView& machine : cluster.machines) {
+    if (!Accepts(cluster, machine, slot)) continue;
+    for (Occupancy after = Occupancy(cluster.job, machine).With(slot);
+         free < cluster.job.workers() && HasRoom(machine, slot, after, needs); ++after.workers) {
+      ++free;
+    }
+  }
+  return free;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,71 @@
+// A local file in memory that all processes share, and whose bytes stay as they were whatever
+// happens to the file. journal/mapped-models.md has the options that lost.
+//
+// Removing or renaming over a file leaves a mapping alone, but writing into it does not. So the
+// mapping holds a read lease, under which the kernel makes a writer wait. A thread looks at the
+// leases, replaces the mapping of a wanted file by a private copy, and then lets the writer go on.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <atomic>
+#include <memory>
+
+#include "base/time.h"
+#include "io/blob/blob.h"
+
+namespace nightjar {
+
+class OpenFile;
+
+// How long the kernel makes a writer wait for a lease's holder.
+Duration LeaseBreakTime();
+
+// Thread-safe.
+class LeasedMapping {
+ public:
+  // The error says why the file must be read instead.
+  static absl::StatusOr<std::unique_ptr<LeasedMapping>> Open(
+      const BlobInfo& blob, Duration break_time = LeaseBreakTime());
+  LeasedMapping(const LeasedMapping&) = delete;
+  LeasedMapping& operator=(const LeasedMapping&) = delete;
+  ~LeasedMapping();
+
+  const char* data() const { return data_; }
+
+  // Whether all that was read from data() so far is right. It fails for good if a writer came while
+  // this process stood still for the whole break time, or had no memory for the copy.
+  absl::Status CheckIntact() const;
+  // A quick test that spares CheckIntact for every mapping of this process.
+  static bool AllAreIntact();
+  // Fails if the path now names another file.
+  absl::Status CheckIsAtItsPath() const;
+
+  // These change only the speed of the next reads, and what counts as this process's memory.
+  void MapAllPages() const;
+  void UnmapAllPages() const;
+
+  // A child shares its parent's leases, and a writer waits for both. Without a thread, a child
+  // looks at them only in CheckIntact.
+  static void BeforeFork();
+  static void AfterForkInParent();
+  static void AfterForkInChild(bool may_start_thread);
+
+ private:
+  class Watcher;
+
+  LeasedMapping(OpenFile file, const struct stat& status, char* data, Duration patience);
+  void Advise(int advice) const;
+  void LookAtLease();
+  bool ReplaceByCopy();
+
+  const std::string path_;
+  const struct stat status_;
+  char* const data_;
+  const size_t size_;
+  const Duration patience_;         // A writer surely waits this long.
+  std::unique_ptr<OpenFile> file_;  // While it is leased. Under the watcher's lock.
+  std::atomic<Time> intact_until_;
+};
+
+}  // namespace nightjar

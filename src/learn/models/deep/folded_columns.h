@@ -1,0 +1,72 @@
+// The first layer, for columns in which many rows share an id.
+//
+// A column adds its embedding times its rows of the layer to a row's sums. That product is the same
+// wherever the id is, so it is taken once for a group of rows, and each row only adds it. On the
+// way back, the rows' slopes are added up by id before they are multiplied. The results are those
+// of the plain product, to rounding. See journal/folded-columns.md.
+#pragma once
+
+#include "learn/models/deep/embedded_rows.h"
+#include "learn/models/deep/multiply.h"
+
+namespace nightjar {
+
+// The folded columns' rows of the layer, in strips of kGridBlock units.
+class FoldedWeights {
+ public:
+  // Each column has `width` rows. Two threads may call one of these each.
+  void LoadForward(ListedRows weights, std::span<const float> biases);
+  void LoadBackward(ListedRows weights, size_t width);
+
+ private:
+  friend class FoldedColumns;
+
+  PlainVector<float> biases_;
+  PlainVector<float> forward_;   // By strip, input and unit.
+  PlainVector<float> backward_;  // By strip, column, unit and place in the padded embedding.
+};
+
+// One thread's work on them, a group of rows at a time.
+class FoldedColumns {
+ public:
+  // More rows would share more ids, but their sums would leave the cache.
+  static constexpr size_t kMostRows = 768;
+
+  FoldedColumns(const FoldedWeights& weights, size_t units) : weights_(weights), units_(units) {}
+
+  // Sets each row of sums() to the biases plus the columns' products, and adds their linear weights
+  // to the margins. The ids from `repeated` on occur once, and `group` has no items.
+  void Forward(const EmbeddedRows& group, uint32_t repeated, float* margins);
+  Grid& sums() { return sums_; }
+  // Follows Forward, once sums() holds the derivatives by those sums. Adds to the layer's
+  // gradients, and treats the embeddings as ScatterSlopes does.
+  void Backward(const float* margin_slopes, uint32_t repeated, float* id_sums);
+
+  void ClearGradients() { has_gradients_ = false; }
+  void AddGradients(size_t input, float* sums) const;
+
+ private:
+  void NumberIds(const EmbeddedRows& group, uint32_t repeated);
+  size_t columns() const { return starts_.size() - 1; }
+  size_t inputs() const { return columns() * distinct_.width; }
+  size_t place_step() const { return PadTo(kGridBlock, rows_) + kGridLanes; }
+  size_t EndOfBand(size_t first_column) const;
+
+  const FoldedWeights& weights_;
+  size_t units_;
+  size_t rows_ = 0;
+  std::vector<uint32_t> marks_;   // By id: zeros, but for 1 + its place while a group is numbered.
+  PlainVector<uint32_t> ids_;     // The group's distinct ids, column after column.
+  std::vector<uint32_t> starts_;  // Each column's first place among them, and then their number.
+  PlainVector<uint32_t> places_;  // Of each row's id, at column * place_step() + row.
+  EmbeddedRows distinct_;         // `ids_` as one long column.
+  Grid embeddings_;               // These three are by place.
+  Grid slopes_;
+  std::vector<float> linear_;  // The weight, and then its slope.
+  PlainVector<float> strips_;  // For a band's places: a strip of products, or of summed slopes.
+  Grid sums_;
+  PlainVector<float> gradients_;  // As FoldedWeights::forward_.
+  bool has_gradients_ = false;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,115 @@
+#include "serving/service/served_model.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+
+namespace nightjar {
+namespace {
+
+constexpr std::chrono::duration<double> kFolderPoll = 1s;
+// Each order of inputs needs a scorer of its own, and a client may send a new order every time.
+constexpr size_t kMostIdleScorers = 128;
+
+absl::Status CheckIsVersion(const Model& model, std::string_view version) {
+  if (version.empty() || version == std::to_string(model.version())) return absl::OkStatus();
+  return absl::NotFoundError(
+      fmt::format("version {} is not being served; {} is", Excerpt(version), model.version()));
+}
+
+void LogIfUnshared(const Model& model) {
+  if (const absl::Status sharing = model.sharing(); !sharing.ok()) {
+    spdlog::info("version {} was read into memory, and not mapped: {}", model.version(),
+                 std::string(sharing.message()));
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<ServedModel>> ServedModel::Open(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(std::unique_ptr<LiveModel> live,
+                      LiveModel::Open(url, kFolderPoll.count(), LiveModel::Columns::kOfEachCall));
+  NJ_RETURN_IF_ERROR(CheckPredicts(live->current()->job()));
+  LogIfUnshared(*live->current());
+  live->PollAtLowPriority();
+  return std::unique_ptr<ServedModel>(new ServedModel(std::move(live)));
+}
+
+ServedModel::ServedModel(std::unique_ptr<LiveModel> live)
+    : live_(std::move(live)), watcher_([this](const std::stop_token& stop) { Watch(stop); }) {}
+
+absl::StatusOr<std::shared_ptr<const Model>> ServedModel::Find(std::string_view version) const {
+  std::shared_ptr<const Model> model = live_->current();
+  NJ_RETURN_IF_ERROR(CheckIsVersion(*model, version));
+  return model;
+}
+
+absl::StatusOr<ServedModel::Scores> ServedModel::Predict(const InferRequest& request,
+                                                         std::string_view version) {
+  std::shared_ptr<const Model> model = live_->VersionFor(request.names);
+  NJ_RETURN_IF_ERROR(CheckIsVersion(*model, version));
+  const uint32_t used = model->version();
+  NJ_ASSIGN_OR_RETURN(std::unique_ptr<TensorScorer> scorer,
+                      Borrow(std::move(model), request.names));
+  absl::StatusOr<std::vector<float>> predictions = scorer->Predict(request);
+  GiveBack(std::move(scorer));
+  NJ_RETURN_IF_ERROR(predictions.status());
+  return Scores{used, *std::move(predictions)};
+}
+
+absl::StatusOr<std::unique_ptr<TensorScorer>> ServedModel::Borrow(
+    std::shared_ptr<const Model> model, const Names& names) {
+  std::unique_lock lock(mutex_);
+  const auto found = std::ranges::find_if(idle_, [&](const auto& scorer) {
+    return &scorer->model() == model.get() && scorer->names() == names;
+  });
+  if (found == idle_.end()) {
+    lock.unlock();
+    return TensorScorer::Create(std::move(model), names);
+  }
+  std::unique_ptr<TensorScorer> scorer = std::move(*found);
+  idle_.erase(found);
+  return scorer;
+}
+
+void ServedModel::GiveBack(std::unique_ptr<TensorScorer> scorer) {
+  Scorers dropped;  // Freed after the lock is.
+  const std::lock_guard lock(mutex_);
+  idle_.push_front(std::move(scorer));
+  if (idle_.size() > kMostIdleScorers) dropped.splice(dropped.end(), idle_, std::prev(idle_.end()));
+}
+
+// Scorers keep their version in memory, so it is freed here, and not by its last request.
+void ServedModel::DropScorersOfOtherVersions() {
+  const std::shared_ptr<const Model> current = live_->current();
+  Scorers dropped;  // Freed after the lock is.
+  const std::lock_guard lock(mutex_);
+  for (std::unique_ptr<TensorScorer>& scorer : idle_) {
+    if (&scorer->model() != current.get()) dropped.push_back(std::move(scorer));
+  }
+  idle_.remove(nullptr);
+}
+
+void ServedModel::Watch(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  uint32_t logged_version = version();
+  absl::Status logged;
+  while (!stopped.wait_for(lock, stop, kFolderPoll, [&] { return stop.stop_requested(); })) {
+    DropScorersOfOtherVersions();
+    const absl::Status status = live_->status();
+    const uint32_t in_use = version();
+    if (status == logged && in_use == logged_version) continue;
+    if (status.ok()) {
+      spdlog::info("serving version {}", in_use);
+      LogIfUnshared(*live_->current());
+    } else {
+      spdlog::warn("{}", std::string(status.message()));
+    }
+    logged = status;
+    logged_version = in_use;
+  }
+}
+
+}  // namespace nightjar
