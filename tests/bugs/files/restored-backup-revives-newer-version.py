@@ -1,0 +1,45 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""A version that the operator undid with a backup becomes current again.
+
+The model's folder is backed up at version 2. Version 3 is published, and the backup is copied over
+the folder, so that 2 is current. Then report.json is lost. `rollback` exits 0 and makes 3 current.
+
+Kind: loss
+Cause: ModelFolder (src/registry/model_io/model_folder.cc) trusts the newest record of what was
+  current. A restore puts the older records back, but leaves the newer ones.
+Fix: keep that record under one name, which a restore overwrites. Where records disagree, ask for
+  the version's number.
+Seen: 3 of 3 runs, control 3 of 3.
+--control: the backup is restored into an empty folder.
+"""
+
+import os
+import shutil
+
+import rig
+
+
+def case():
+    one, two, three = rig.nights(3)
+    rig.must(*rig.night(one, "m"))
+    rig.must(*rig.night(two, "m"))
+    rig.call("tar", "-cf", "backup.tar", "m")
+    rig.must(*rig.night(three, "m"))
+    if rig.CONTROL:
+        shutil.rmtree("m")
+    rig.call("tar", "-xf", "backup.tar")
+    if rig.versions("m").get(2) != "current":
+        raise rig.CannotJudge(f"the restore gave {rig.versions('m')}")
+    os.remove("m/report.json")
+    back = rig.run("rollback", "m")
+    if back.code != 0 and rig.report("m") is None:
+        back = rig.must("rollback", "m", 2)
+    version = rig.report("m")["version"]
+    return (
+        version != 2,
+        f"2 was current, and rollback restored {version}: {rig.last_line(back.text)}",
+    )
+
+
+rig.main(case)

@@ -1,0 +1,53 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""With no fault, the first push to a dense matrix of gigabytes gets a healthy server replaced.
+
+Two servers each hold 6.6 GB of an `adagrad` matrix with a size and a width of 16. The first step
+pushes 20,000 scattered rows, and so touches every huge page. The event loop faults them all in, and
+the server reports nothing meanwhile. The master replaces it as `silent`. The time grows with the
+shard, and depends on the machine: this was a virtual one, with transparent huge pages on `madvise`.
+The script needs 14 GB of memory, and 45 GB of free disk that it does not use.
+
+Kind: hang.
+Cause: ShardWeights::Allocate in src/core/table/weights.cc touches only `packed_memory_` while it
+  loads, for this very reason. `direct_` in RowStore (row_store.h) is left to the first steps.
+Fix: touch every large dense table while loading, which counts as progress. A replica that replays
+  its first entries pays the same, and shows no progress within an entry.
+Seen: 2 of 3 runs on memory that had lain idle, with steps of 17 to 26 s; control 1 of 1 there.
+  Right after a like run, 0 of 2, with steps of 2 to 3 s.
+--control: as many bytes in a matrix of width 1.
+"""
+
+import time
+
+import rig
+
+WORKER = """
+import time, numpy as np, nightjar
+task = nightjar.join()
+matrix = task.job.matrices[0]
+while True:
+    keys = np.random.default_rng(task.step).integers(0, matrix.rows, 20000)
+    began = time.time()
+    task.push(task.route(0, keys), np.ones((len(keys), matrix.width), np.float32))
+    task.wait_until_saved(task.commit())
+    print(time.time() - began, file=open(task.job.params["times"], "a"), flush=True)
+    time.sleep(0.2)
+"""
+
+folder = rig.begin(200)
+time.sleep(35)  # Memory that was freed just now has not yet gone back to the host.
+width, size = (1, 825_000_000) if rig.CONTROL else (16, 50_000_000)
+table = f"[[matrix]]\nname = 'a'\nrule = 'adagrad'\nwidth = {width}\nsize = {size}\n"
+state, times = rig.path("state"), folder / "times"
+times.write_text("")
+options = ["--servers", 2, "--workers", 1, "--state", state, "--out", "model"]
+job = rig.start_worker(table, WORKER, *options, "--param", f"times={times}")
+rig.until(lambda: job.code is not None or len(times.read_text().split()) > 10, 150, "steps", 0.2)
+if job.code is not None:
+    rig.give_up(job.last)
+longest = max(map(float, times.read_text().split()))
+replaced = rig.replacements(rig.status("--state", state))
+rig.conclude(
+    replaced or longest > 30, f"the longest step took {longest:.1f} s; replaced: {replaced}"
+)

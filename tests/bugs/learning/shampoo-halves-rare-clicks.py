@@ -1,0 +1,48 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""`deep` predicts about half of the clicks after a night in which clicks are rare.
+
+Each night has 600,000 rows and about 90 clicks, at a steady rate, and no time of day. Default
+settings, no fault. The model is too low on every night, by far more than chance. It is published
+with exit 0, or now and then the gate refuses the sound night for `calibration`. With
+`--optimizer adam` the same nights average 0.9. Two million rows with 245 clicks were still
+21 and 29% low. This is not the known scatter of the last rows' level, which goes both ways.
+
+Kind: wrong answer.
+Cause: src/core/table/shampoo.cc, Shampoo::Whiten, scales every window's gradient to the usual
+norm, however small or large it was. A window without a click then pushes the level down as hard as
+one with clicks pushes it up. So the network settles where the median window is right, not the mean.
+RowsWithEnoughClicks (src/learn/models/deep/kind.cc) does not help, as it stops at 1/64 of the rows.
+Fix: keep a window's size relative to the others: scale by a running mean of the whitened norms,
+not by the window's own. At 0.2% clicks, --step-rows 256 was a fifth low. Custom workers and
+PyTorch modules use the same rule.
+Seen: 2 of 2 runs (0.29 to 0.65 on 8 of 8 nights), control 2 of 2 (0.75 to 1.02).
+--control: --optimizer adam.
+"""
+
+import numpy as np
+from rig import CONTROL, clicks, end, give_up, named, predict, run, said, sigmoid, write_csv
+
+ROWS, NEW_ROWS, RATE = 600_000, 20_000, 1.5e-4
+size, ratios, codes = ROWS + NEW_ROWS, [], []
+for seed in range(1, 5):
+    rng = np.random.default_rng(seed)
+    columns, margins = {}, np.full(size, -9.0)
+    for number, values in enumerate([5, 20, 30, 100, 1000, 3000]):
+        drawn = (values ** rng.random(size)).astype(int)
+        margins += rng.normal(0, 0.33, values)[drawn]
+        columns[f"c{number}"] = np.array(named("v", drawn))
+    labels = columns["click"] = clicks(rng, margins - np.log(sigmoid(margins).mean() / RATE))
+    write_csv("night.csv", {name: values[:ROWS] for name, values in columns.items()})
+    write_csv("new.csv", {name: values[ROWS:] for name, values in columns.items()})
+    options = ["--format", "csv", "--label", "click", "--model", "deep"]
+    options += ["--optimizer", "adam"] * CONTROL
+    result = run("train", "--data", "night.csv", "--out", f"m{seed}", *options)
+    if result.code not in (0, 3):
+        give_up(f"exit {result.code}: {said(result)}")
+    codes.append(result.code)
+    ratios.append(predict(f"m{seed}/versions/1.json", "new.csv").mean() / labels[:ROWS].mean())
+end(
+    np.mean(ratios) < 0.75,
+    f"predicted over true clicks on four nights: {np.round(ratios, 2)}, exits {codes}",
+)

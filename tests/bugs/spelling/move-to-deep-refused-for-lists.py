@@ -1,0 +1,42 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""Replacing an `lr` series by `deep`, on the very same logs, is refused if they have a list.
+
+Three nights of `lr` are in the folder. A job of `--model deep` without --init then reads those three
+files and the next night's. It exits 2: "unseen: the usual values of 'tags' are gone, and others take
+their place". No value has changed. The message advises `accept = ["unseen:tags"]` in the job file,
+which would switch a sound check off for good. Going from `deep` to `lr` is refused too.
+
+Kind: false refusal, with an untrue statement.
+Cause: src/registry/gate/input_checks.cc, CheckSample, compares the hashes of the parent's sample with
+  those of a job that did not inherit its encodings. `deep` tags a list's items (TagItems in
+  src/data/input/schema/schema.cc), and `lr` by default does not, so every item has another hash.
+Fix: without --init, profile the sample with the parent's encodings for the comparison, or compare only
+  columns that both encode alike. --share changes hashes too. CheckColumnsRemain has the same mistake:
+  once a series has gained `COL.cuts2`, a retraining from nothing is refused with "the input lacks the
+  parent's 'COL.cuts2'".
+Seen: 2 of 2 runs, control 1 of 1.
+--control: retrains as `fm`.
+"""
+
+import numpy as np
+from rig import CONTROL, clicks, end, must, named, run, scratch, write_csv
+
+rng = np.random.default_rng(1)
+SITE, TAG = rng.normal(0, 0.5, (2, 30))
+
+with scratch():
+    train = ["train", "--format", "csv", "--label", "click", "--out", "m"]
+    paths = [f"{night}.csv" for night in range(4)]
+    for path in paths:
+        site, tags = rng.integers(0, 30, 15000), rng.integers(0, 30, (15000, 2))
+        lists = ['"[' + ", ".join(named("t", row)) + ']"' for row in tags]
+        labels = clicks(rng, -2 + SITE[site] + TAG[tags].sum(1))
+        write_csv(path, dict(click=labels, site=named("s", site), tags=lists))
+    for path in paths[:3]:
+        must(*train, "--init", "m", "--data", path)
+    result = run(*train, "--model", "fm" if CONTROL else "deep", "--data", *paths)
+    if result.code == 0:
+        end(0, "the new model was published")
+    objections = [line.strip() for line in result.text.splitlines() if "unseen: " in line]
+    end(1 if objections else 2, f"the job exited {result.code}: {(objections or [result.last])[0]}")

@@ -1,0 +1,82 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""etcd keeps its quorum, but answers each request after 1.1 s. The job trains on. Then the master's machine
+is lost. Nobody ever claims the master, so the job stands still beside three healthy machines for as long as
+etcd stays slow. At 0.5 s a request the tasks went on after 45 s, and at 0.8 s after 77 s (one run each).
+
+Kind: hang
+Cause: src/cluster/agent/election.cc, Election::Observe, sets `unchanged_for_` to zero after every read that
+  took over kSlowRead, so the patience never runs out. Seating::Observe does the same for a dead delegate.
+Fix: let a slow store lengthen the patience, by a few times its answer time, and never start it over. Or give
+  the limit on etcd's speed with promise 5.
+Seen: 3 of 3 runs, control 3 of 3.
+--control: the relay to etcd adds no delay.
+"""
+
+import contextlib
+import socket
+import threading
+import time
+
+import rig
+
+folder = rig.begin(200)
+toml, worker = rig.ticking_job(folder)
+code = (folder / "worker.py").read_text()
+beat = "    open(f\"{os.environ['WORK']}/steps{task.id}\", 'a').write('.')\n"
+(folder / "worker.py").write_text(code.replace("task.finish()", beat + "task.finish()"))
+cluster = rig.Machines(folder, ["master,server,worker"] * 4, worker, boot=False)
+
+
+def carry(source, sink, is_reply):
+    with contextlib.suppress(OSError):
+        while data := source.recv(1 << 20):
+            time.sleep(0 if is_reply or not data.startswith(b"POST") else delay)
+            sink.sendall(data)
+        sink.shutdown(socket.SHUT_WR)
+
+
+def relay(listener):
+    while True:
+        near, far = listener.accept()[0], socket.create_connection((cluster.etcds[0].ip, 2379))
+        for way in (near, far, False), (far, near, True):
+            way[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            threading.Thread(target=carry, args=way, daemon=True).start()
+
+
+delay = 0
+threading.Thread(
+    target=relay, args=[socket.create_server(("10.77.0.1", 2379))], daemon=True
+).start()
+for box in cluster.boxes:
+    box.words[box.words.index(cluster.store)] = "etcd://10.77.0.1:2379"
+    box.boot()
+job = cluster.start(
+    "run", toml, "--workers", 4, "--servers", 3, "--agents", 4, "--out", folder / "model"
+)
+status = rig.until(
+    lambda: (s := cluster.status()) and s["tasks"] and min(rig.steps_of(s)) > 50 and s, 50, "steps"
+)
+
+
+def all_advance(seconds):
+    def steps():
+        return [(folder / f"steps{n}").stat().st_size for n in range(4)]
+
+    before = steps()
+    return rig.wait_for(
+        lambda: all(b > a + 20 for a, b in zip(before, steps(), strict=True)), seconds
+    )
+
+
+delay = 0 if rig.CONTROL else 1.1
+time.sleep(10)
+all_advance(10) or rig.give_up("no steps with a slow etcd")
+cluster.box_at(status["master"]["host"]).crash()
+began = rig.clock()
+time.sleep(1)
+went_on = all_advance(130)
+rig.conclude(
+    not went_on,
+    f"etcd answers in {delay} s; {rig.clock() - began:.0f} s after the master's machine was lost, the tasks {'went on' if went_on else 'still stood still'}",
+)
