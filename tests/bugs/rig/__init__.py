@@ -46,6 +46,7 @@ from .processes import (
     until,
     wait_for,
 )
+from .series import flip_middle_bit, train_hour, weights_files
 from .storage import S3, Nginx, Proxy, Server
 from .verdicts import CONTROL, CannotJudge, begin, conclude, end, give_up, main, need_pyarrow
 from .workloads import (
