@@ -388,6 +388,24 @@ INSTANTIATE_TEST_SUITE_P(Keys, SharedEtcdTest,
                                          std::pair("/billing/rate", true),
                                          std::pair("/nightjar2/rate", true)));
 
+// etcd's size includes pages that its next commit frees, so a store may stop a few megabytes early
+// and then find room again. This adds values until those alone are over the line.
+void TopUpToTheLine(EtcdGateway& etcd) {
+  constexpr uint64_t kLine = 64 << 20;
+  constexpr uint64_t kValueBytes = 1'000'000;
+  nlohmann::json entry{{"key", EtcdEncoded("/nightjar/k")}};
+  uint64_t values = EtcdNumber(etcd.Call("kv/range", entry).value().body["kvs"].at(0), "version");
+  entry["value"] = EtcdEncoded(std::string(kValueBytes, 'x'));
+  for (; values * kValueBytes < kLine; ++values) {
+    ASSERT_EQ(etcd.Call("kv/put", entry).status(), absl::OkStatus());
+  }
+  const auto size = [&] {
+    auto status = etcd.Call("maintenance/status", nlohmann::json::object());
+    return EtcdNumber(status.value().body, "dbSizeInUse");
+  };
+  for (int tries = 0; tries < 300 && size() < kLine; ++tries) std::this_thread::sleep_for(100ms);
+}
+
 TEST_P(SharedEtcdTest, IsNeitherCompactedNorFilled) {
   const EtcdCluster etcd(1, kSmallQuota);
   EtcdGateway other({.members = etcd.addresses()});
@@ -399,6 +417,7 @@ TEST_P(SharedEtcdTest, IsNeitherCompactedNorFilled) {
 
   EXPECT_THAT(WriteBeyondTheQuota(etcd.url()).message(), HasSubstr("near its quota"));
   EXPECT_EQ(other.Call("kv/range", old).value().body["count"], "1");
+  TopUpToTheLine(other);
   const auto store = Store::Open(etcd.url()).value();
   EXPECT_THAT(store->CheckHasRoom().message(), HasSubstr("--auto-compaction-retention"));
 
