@@ -19,7 +19,7 @@ from rig import NIGHTJAR, end
 WORKER = """
 import os, sys, time, numpy as np, nightjar
 task = nightjar.join()
-while not task.retired and not os.path.exists(sys.argv[1]):
+while not task.retired and (task.redo(task.step) or not os.path.exists(sys.argv[1])):
     task.push(task.route(0, np.arange(60, dtype=np.uint64)), np.ones(60, np.int64))
     task.wait_until_saved(task.commit())
     time.sleep(0.002)

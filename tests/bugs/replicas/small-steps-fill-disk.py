@@ -21,7 +21,7 @@ import os, sys, numpy as np, nightjar
 task = nightjar.join()
 keys = task.route(0, np.arange(int(sys.argv[1]), dtype=np.uint64))
 ones = np.ones(len(keys), np.int64)
-while not task.retired and not os.path.exists(sys.argv[2]):
+while not task.retired and (task.redo(task.step) or not os.path.exists(sys.argv[2])):
     task.pull([keys]).wait()
     task.push(keys, ones)
     task.commit()

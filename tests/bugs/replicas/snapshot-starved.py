@@ -22,7 +22,7 @@ def push(matrix, keys):
     task.push(task.route(matrix, keys), np.ones((len(keys), 256), np.float32))
 dense = task.route(1, np.arange(int(sys.argv[1]), dtype=np.uint64))
 gradient = np.ones((len(dense), 256), np.float32)
-while not task.retired and not os.path.exists(sys.argv[2]):
+while not task.retired and (task.redo(task.step) or not os.path.exists(sys.argv[2])):
     if task.step < 10:
         push(0, np.arange(task.step, 100000, 10, dtype=np.uint64))
     else:

@@ -15,7 +15,7 @@ user grant-role nj nj; role grant-permission nj readwrite /nightjar/ --prefix; a
 WORKER = """
 import nightjar, os, sys, time
 task = nightjar.join()
-while not task.retired and not os.path.exists(sys.argv[1]):
+while not task.retired and (task.redo(task.step) or not os.path.exists(sys.argv[1])):
     task.push(task.route(0, [0]), [1])
     task.commit()
     time.sleep(0.1)
