@@ -10,7 +10,7 @@ pytest.register_assert_rewrite("audit", "harness")
 
 from audit import CountedInput  # noqa: E402
 from browser import Tab  # noqa: E402
-from harness import Etcd, Lab  # noqa: E402
+from harness import Brake, Etcd, Lab  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
 
@@ -23,6 +23,27 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
     lab.close()
     for store in tmp_path.glob("etcd-[0-9]"):  # Each reserves over 100 MB.
         shutil.rmtree(store)
+
+
+@pytest.fixture(scope="session")
+def brake_library(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Built without any sanitizer, since nginx and Python load it too."""
+    library = tmp_path_factory.mktemp("brake") / "libbrake.so"
+    source = Path(__file__).with_name("brake.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return library
+
+
+@pytest.fixture
+def brake(lab: Lab, brake_library: Path) -> Brake:
+    """For any test that acts on a running job. It must come before fixtures that start agents."""
+    lab.env |= {
+        "ASAN_OPTIONS": lab.env.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
+        "LD_PRELOAD": str(brake_library),
+        "NIGHTJAR_TEST_BRAKE": str(lab.brake.file),
+    }
+    lab.brake.apply()
+    return lab.brake
 
 
 @pytest.fixture

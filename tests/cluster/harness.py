@@ -19,9 +19,6 @@ ROOT = Path(__file__).resolve().parents[2]
 BUILD = (ROOT / os.environ.get("NIGHTJAR_BUILD", "build")).resolve()
 NIGHTJAR = BUILD / "nightjar"
 SANITIZED = bool(os.environ.get("NIGHTJAR_SANITIZE"))
-# For a job that must outlast several faults. Under ASan each look at its status can take a second,
-# while its steps, which wait for syncs, are hardly slower. So there it gets five times the steps.
-SLOW_STEP_ROWS = 1 if "address" in os.environ.get("NIGHTJAR_SANITIZE", "") else 5
 PATIENCE = 240.0  # Seconds. Only a hang should reach it, also on two cores under a sanitizer.
 
 Status = dict[str, Any]
@@ -93,11 +90,35 @@ def parent_of(pid: int) -> int:
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
 
+class Brake:
+    """Makes jobs crawl, so that a slow test's faults still come before their job's end.
+
+    Each sync of a replica takes 0.1 s, so 3,000 steps in lockstep outlast PATIENCE. Whenever
+    `Job.wait_for` returns, the job gets a short run-up, and a fault then strikes it at full speed.
+    `Job.finish` releases the brake.
+    """
+
+    def __init__(self, file: Path) -> None:
+        self.file = file
+
+    def apply(self) -> None:
+        self.file.touch()
+
+    def allow_run_up(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            os.truncate(self.file, self.file.stat().st_size + 1)
+            time.sleep(0.01)  # Longer than a nap of brake.c.
+
+    def release(self) -> None:
+        self.file.unlink(missing_ok=True)
+
+
 class Lab:
     """One test's folder and processes. Every descendant carries the lab's tag."""
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self.brake = Brake(folder / "brake")  # Off, unless the test has the fixture of that name.
         self._tag = uuid.uuid4().hex
         self._started: list[Process] = []
         self.trainings: list[Process] = []  # A failure's summary quotes the last ones.
@@ -178,7 +199,9 @@ class Lab:
 
     def close(self) -> None:
         for process in self._started:
-            process.kill()
+            if process.running():  # Its group may hold nginx's workers, which overwrite the tag.
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
         for pid in self.living():
             try:
                 os.kill(pid, signal.SIGKILL)
@@ -244,7 +267,19 @@ class Job:
             status = self.status()
             return status if status and holds(status) else None
 
-        return wait_until(probe, what)
+        status = wait_until(probe, what)
+        self.lab.brake.allow_run_up()
+        return status
+
+    def wait_for_rows(self, rows: int) -> Status:
+        """A braked job gets one run-up for each look, so slow looks cannot miss it by far."""
+
+        def reached(status: Status) -> bool:
+            if status["rows_trained"] <= rows:
+                self.lab.brake.allow_run_up()
+            return status["rows_trained"] > rows
+
+        return self.wait_for(reached, f"more than {rows} rows")
 
     def wait_for_progress(self, since: Status | None = None) -> Status:
         """Until every role has a process, every copy is in sync, and more rows are trained."""
@@ -269,6 +304,7 @@ class Job:
 
     def finish(self) -> Status:
         """Waits for success, and returns report.json."""
+        self.lab.brake.release()
         assert self.process.wait() == 0, self.process.output
         return json.loads((self.out / "report.json").read_text())
 

@@ -33,7 +33,7 @@ def test_agents_serve_one_job_after_another(lab, etcd):
     wait_until(lambda: not list(lab.folder.glob("machine-*/servers/*")), "copies to be removed")
 
 
-def test_job_outlives_its_terminal_its_masters_machine_and_an_etcd_member(lab, counted):
+def test_job_outlives_its_terminal_its_masters_machine_and_an_etcd_member(lab, brake, counted):
     etcd = Etcd(lab, size=3)
     agents = start_agents(lab, etcd, 4)
     options = counted.slow_options(store=etcd.url, agents=4)
@@ -49,7 +49,7 @@ def test_job_outlives_its_terminal_its_masters_machine_and_an_etcd_member(lab, c
     assert "Following" in job.process.output
 
 
-def test_an_outage_of_the_store_replaces_nobody(lab, etcd, counted):
+def test_an_outage_of_the_store_replaces_nobody(lab, brake, etcd, counted):
     start_agents(lab, etcd, 3)
     job = lab.train(**counted.slow_options(store=etcd.url, agents=3))
     job.wait_for_progress()
@@ -61,7 +61,7 @@ def test_an_outage_of_the_store_replaces_nobody(lab, etcd, counted):
     assert (status["master"]["attempt"], status["attempts_replaced"]) == (1, 0)
 
 
-def test_job_resumes_when_every_machine_comes_back(lab, etcd, counted):
+def test_job_resumes_when_every_machine_comes_back(lab, brake, etcd, counted):
     agents = start_agents(lab, etcd, 3)
     job = lab.train(**counted.slow_options(store=etcd.url, agents=3))
     job.wait_for_progress()
@@ -72,7 +72,7 @@ def test_job_resumes_when_every_machine_comes_back(lab, etcd, counted):
 
 
 @pytest.mark.parametrize("role", ["master", "servers"])
-def test_sigterm_drains_a_machine(lab, etcd, counted, role):
+def test_sigterm_drains_a_machine(lab, brake, etcd, counted, role):
     agents = start_agents(lab, etcd, 4, drain_seconds=1000)
     job = lab.train(**counted.slow_options(store=etcd.url, agents=4))
     status = job.wait_for_progress()
@@ -85,7 +85,7 @@ def test_sigterm_drains_a_machine(lab, etcd, counted, role):
     counted.check(job)
 
 
-def test_sigterm_to_an_agent_and_all_its_children_drains_too(lab, etcd, counted):
+def test_sigterm_to_an_agent_and_all_its_children_drains_too(lab, brake, etcd, counted):
     agents = start_agents(lab, etcd, 4, drain_seconds=1000)
     job = lab.train(**counted.slow_options(store=etcd.url, agents=4))
     status = job.wait_for_progress()
@@ -113,7 +113,7 @@ def test_a_machine_that_returns_drops_the_files_of_a_server_that_has_moved(lab, 
     job.wait_for_progress(since=job.wait_for(bool))
 
 
-def test_sigterm_to_a_server_alone_ends_it(lab, counted):
+def test_sigterm_to_a_server_alone_ends_it(lab, brake, counted):
     job = lab.train(**counted.slow_options())
     os.kill(job.wait_for_progress()["servers"][0]["pid"], signal.SIGTERM)
     status = job.wait_for(lambda now: now["timeline"], "a replacement")
@@ -121,7 +121,7 @@ def test_sigterm_to_a_server_alone_ends_it(lab, counted):
     counted.check(job)
 
 
-def test_a_late_agent_takes_work_from_shared_machines(lab, etcd):
+def test_a_late_agent_takes_work_from_shared_machines(lab, brake, etcd):
     logs = CountedInput(lab.folder / "logs", rows=45_000, files=120)
     started, moved = threading.Event(), threading.Event()
 
@@ -154,7 +154,7 @@ def test_train_waits_for_enough_machines_to_keep_copies_apart(lab, etcd, counted
     counted.check(job)
 
 
-def test_agents_keep_to_their_roles(lab, etcd, counted):
+def test_agents_keep_to_their_roles(lab, brake, etcd, counted):
     masters = lab.agent(etcd.url, "boss", roles="master")
     workers = lab.agent(etcd.url, "hands", roles="worker")
     servers = start_agents(lab, etcd, 3, roles="server")
@@ -176,7 +176,7 @@ def test_agents_keep_to_their_roles(lab, etcd, counted):
     assert "Resuming" in job.process.output
 
 
-def test_master_that_no_other_agent_can_reach_is_replaced(lab, etcd, counted):
+def test_master_that_no_other_agent_can_reach_is_replaced(lab, brake, etcd, counted):
     first = lab.agent(etcd.url, "first", roles="master")
     start_agents(lab, etcd, 3, roles="server,worker")
     job = lab.train(**counted.slow_options(store=etcd.url, agents=4))

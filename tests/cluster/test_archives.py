@@ -8,12 +8,11 @@ import subprocess
 from collections import Counter
 
 import pytest
-from harness import SLOW_STEP_ROWS
 from storage_servers import put_s3, start_nginx, start_s3
 
 ROWS = 40_000
 COUNT = {"format": "csv", "label": "click", "model": "count", "workers": 3, "servers": 2}
-SLOW = {"staleness": 0, "step_rows": SLOW_STEP_ROWS, "report_interval_ms": 100}
+SLOW = {"staleness": 0, "step_rows": 5, "report_interval_ms": 100}
 
 
 def zstd(text):
@@ -31,7 +30,9 @@ def make_log():
 @pytest.mark.parametrize(
     ("storage", "compress"), [("path", gzip.compress), ("http", zstd), ("s3", gzip.compress)]
 )
-def test_an_archive_is_counted_exactly_with_workers_and_master_killed(lab, storage, compress):
+def test_an_archive_is_counted_exactly_with_workers_and_master_killed(
+    lab, brake, storage, compress
+):
     text, counts = make_log()
     root = lab.folder / "www"
     if storage == "s3":
@@ -46,13 +47,13 @@ def test_an_archive_is_counted_exactly_with_workers_and_master_killed(lab, stora
     status = job.wait_for_progress()
     assert storage == "s3" or list(lab.folder.glob("www/model/.restart-points/*"))
     for tenths, victim in enumerate((0, 1, "master", 2), start=1):
-        rows = tenths * ROWS // 10  # Not counted from the last fault, or slow looks would add up.
-        status = job.wait_for(lambda status, rows=rows: status["rows_trained"] > rows)
+        status = job.wait_for_rows(tenths * ROWS // 10)
         process = status["master"] if victim == "master" else status["tasks"][victim]
         os.kill(process["pid"], signal.SIGKILL)
         status = job.wait_for_progress(since=status)
         if victim != "master":
             status = job.wait_for_step(victim, since=status)
+    brake.release()
     assert job.process.wait() == 0, job.process.output
     assert sorted(int(line[2]) for line in lab.dump(f"{root}/model")) == sorted(counts)
     assert "for want of its restart point" not in job.process.output

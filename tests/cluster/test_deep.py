@@ -280,7 +280,7 @@ def test_a_value_gets_its_row_at_its_min_count_which_warm_starts_keep(lab):
     assert ids == [0, 0, 500, 1500]
 
 
-def test_losing_workers_a_server_and_the_master_loses_no_row_and_no_quality(lab):
+def test_losing_workers_a_server_and_the_master_loses_no_row_and_no_quality(lab, brake):
     write_night(lab.folder / "night", 100_000, 1)
     _, best = write_night(lab.folder / "test", 10_000, 2)
     options = {"workers": 3, "step_rows": 64, "epochs": 4, "snapshot_bytes": 1 << 20}

@@ -32,7 +32,9 @@ def guarded(lab):
 
 
 @pytest.mark.parametrize("login", ["none", "file", "url"])
-def test_every_command_works_and_a_job_outlives_a_restart_of_etcd(lab, guarded, counted, login):
+def test_every_command_works_and_a_job_outlives_a_restart_of_etcd(
+    lab, brake, guarded, counted, login
+):
     options = guarded.options
     if login != "none":
         guarded.demand_passwords()
@@ -164,7 +166,7 @@ def recent_etcd(etcd):
         recent.shutdown()
 
 
-def test_a_full_etcd_is_named_to_a_user_who_is_not_root(lab, counted):
+def test_a_full_etcd_is_named_to_a_user_who_is_not_root(lab, brake, counted):
     lab.env["ETCD_QUOTA_BACKEND_BYTES"] = "1000000"
     etcd = Etcd(lab)
     for i in range(3):

@@ -17,7 +17,7 @@ def test_rows_that_changed_under_the_same_size_and_time_are_trained(lab):
         assert max(int(line[2]) for line in lab.dump("m")) == 300 * nights
 
 
-def test_an_interrupted_job_does_not_resume_from_a_parent_that_was_rolled_back(lab, counted):
+def test_an_interrupted_job_does_not_resume_from_a_parent_that_was_rolled_back(lab, brake, counted):
     for rows in 100, 200:
         earlier = CountedInput(lab.folder / f"night-{rows}", rows, seed=rows)
         lab.run("train", *flags(**earlier.options(init="parent", out="parent")))

@@ -165,7 +165,7 @@ def test_experiments_may_reuse_a_folder(lab, good, clicks):
     assert train(lab, **clicks, label=None)[0] == 0
 
 
-def test_the_verdict_and_the_clicks_survive_deaths_on_a_cluster(lab, etcd, good):
+def test_the_verdict_and_the_clicks_survive_deaths_on_a_cluster(lab, brake, etcd, good):
     for machine in range(3):
         lab.agent(etcd.url, f"machine-{machine}")
     options = night(lab, 1, FAULTS["labels shuffled"][1]) | {"accept": "slices"}
@@ -173,6 +173,7 @@ def test_the_verdict_and_the_clicks_survive_deaths_on_a_cluster(lab, etcd, good)
     status = job.wait_for_progress()
     for process in status["master"], status["tasks"][0], status["servers"][0]:
         os.kill(process["pid"], signal.SIGKILL)
+    brake.release()
     assert job.process.wait() == 3 and "no-signal" in job.process.output
     assert job.status()["master"]["attempt"] > 1 and current(lab) == good
     lab.run("promote", "model")

@@ -40,7 +40,7 @@ def write_messy_folder(folder, rows_a_file=6000):
     return counts, 4 * rows_a_file // 500
 
 
-def test_a_messy_folder_is_counted_exactly_with_workers_killed(lab):
+def test_a_messy_folder_is_counted_exactly_with_workers_killed(lab, brake):
     counts, damaged = write_messy_folder(lab.folder / "logs")
     job = lab.train(data="logs", **COUNT, **SLOW)
     status = None
@@ -81,12 +81,13 @@ def test_a_file_that_is_reached_twice_is_refused(lab, data):
     assert "names one file twice" in job.process.output
 
 
-def test_a_file_that_changes_after_it_was_read_fails_the_job(lab, counted):
+def test_a_file_that_changes_after_it_was_read_fails_the_job(lab, brake, counted):
     first = lab.folder / "first.csv"
     first.write_text("click,a,b,c\n1,x,y,z\n")
     job = lab.train(**counted.slow_options(data=[first, counted.folder]))
-    job.wait_for(lambda status: status["rows_trained"] > 1000)
+    job.wait_for_rows(1000)
     first.write_text("click,a,b,c\n0,x,y,z\n")
+    brake.release()
     assert job.process.wait() != 0
     assert "first.csv changed" in job.process.output
     assert not (job.out / "report.json").exists()

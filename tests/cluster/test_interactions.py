@@ -147,7 +147,7 @@ def test_fm_seldom_misses_an_interaction_at_the_greatest_delay(lab):
 
 
 @pytest.mark.skipif(SANITIZED, reason="it needs many rows to leave time for the faults")
-def test_fm_survives_a_killed_worker_and_server(lab):
+def test_fm_survives_a_killed_worker_and_server(lab, brake):
     night(lab.folder / "monday", 30_000, 1)
     night(lab.folder / "test", 4000, 9)
     files = {"data": lab.folder / "monday", "eval": lab.folder / "test", "ignore": "request"}

@@ -70,7 +70,7 @@ def test_a_worker_gets_a_key_that_opens_only_its_own_part_of_its_own_job(lab):
     assert "handshake failure" in send(address, key, cancel(later_id))
 
 
-def test_a_job_key_cannot_submit_or_cancel_through_the_store(lab, etcd, counted):
+def test_a_job_key_cannot_submit_or_cancel_through_the_store(lab, brake, etcd, counted):
     agents = [lab.agent(etcd.url, f"machine-{i}") for i in range(3)]
     job = lab.train(**counted.slow_options(store=etcd.url, agents=3))
     job.wait_for_progress()

@@ -285,7 +285,7 @@ def test_factors_that_have_learnt_their_rows_by_heart_are_calibrated_for_new_row
     assert score == pytest.approx(np.average(clicks, weights=weights), rel=0.05)
 
 
-def test_two_dozen_archives_keep_their_level_when_every_worker_is_lost(lab):
+def test_two_dozen_archives_keep_their_level_when_every_worker_is_lost(lab, brake):
     """Each archive is an hour. A sample of the rows after the loss would be far off."""
     random = np.random.default_rng(1)
     (lab.folder / "night").mkdir()
@@ -298,7 +298,7 @@ def test_two_dozen_archives_keep_their_level_when_every_worker_is_lost(lab):
         packed = subprocess.check_output(["zstd", "-1"], input=text)
         (lab.folder / f"night/{hour:02}.csv.zst").write_bytes(packed)
     job = lab.train(data="night", format="csv", label="click", step_rows=20, staleness=0, **SHAPE)
-    status = job.wait_for(lambda status: status["rows_trained"] > 100_000)
+    status = job.wait_for_rows(100_000)
     for process in *status["tasks"], status["servers"][0]:
         os.kill(process["pid"], signal.SIGKILL)
     assert job.finish()["rows_trained"] == 24 * 12_000

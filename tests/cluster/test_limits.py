@@ -83,12 +83,12 @@ def test_a_full_disk_is_named_and_the_job_resumes_once_there_is_room(lab, counte
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer must be the first library that is loaded")
-def test_wall_seconds_survive_a_clock_that_is_set_back(lab, counted):
+def test_wall_seconds_survive_a_clock_that_is_set_back(lab, brake, counted):
     (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
     offset = lab.folder / "offset"
     offset.write_text("+1d")
     lab.env |= {
-        "LD_PRELOAD": str(library),
+        "LD_PRELOAD": f"{library} {lab.env['LD_PRELOAD']}",
         "FAKETIME_TIMESTAMP_FILE": str(offset),
         "FAKETIME_CACHE_DURATION": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",

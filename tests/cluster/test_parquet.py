@@ -9,13 +9,13 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BUILD, ROOT, SLOW_STEP_ROWS, flags, parent_of, wait_until
+from harness import BUILD, ROOT, flags, parent_of, wait_until
 from storage_servers import Proxy, put_s3, start_nginx, start_s3
 
 PYARROW = ROOT / ".tools/pyarrow/bin/python"
 ROWS = 30_000
 COUNT = {"label": "click", "model": "count", "workers": 3, "servers": 2}
-SLOW = {"staleness": 0, "step_rows": SLOW_STEP_ROWS, "report_interval_ms": 100}
+SLOW = {"staleness": 0, "step_rows": 5, "report_interval_ms": 100}
 
 pytestmark = pytest.mark.skipif(
     not (PYARROW.exists() and (BUILD / "libexec/nightjar/parquet-reader").exists()),
@@ -60,7 +60,7 @@ def test_every_writer_gives_the_counts_of_csv(lab, logs):
 
 
 @pytest.mark.parametrize("storage", ["path", "http", "s3"])
-def test_counts_are_exact_with_workers_and_their_readers_killed(lab, logs, storage):
+def test_counts_are_exact_with_workers_and_their_readers_killed(lab, brake, logs, storage):
     # One row group. Each page of the second file goes through the reader program.
     data = logs / ("second.parquet" if storage == "path" else "overflow.parquet")
     if storage == "http":
@@ -74,8 +74,7 @@ def test_counts_are_exact_with_workers_and_their_readers_killed(lab, logs, stora
     job = lab.train(data=data, format="parquet", matrices=1, weights=1 << 20, **COUNT, **SLOW)
     status = job.wait_for_progress()
     for tenths, task in enumerate((0, 1, 2, 0), start=1):
-        rows = tenths * ROWS // 10  # Not counted from the last fault, or slow looks would add up.
-        status = job.wait_for(lambda status, rows=rows: status["rows_trained"] > rows)
+        status = job.wait_for_rows(tenths * ROWS // 10)
         worker = status["tasks"][task]["pid"]
         victim = wait_until(lambda worker=worker: reader_of(worker), "a reader")
         os.kill(victim if task == 1 else worker, signal.SIGKILL)

@@ -131,7 +131,7 @@ def test_a_second_night_starts_from_the_model_that_the_first_published(lab, shar
     assert max(int(line[2]) for line in lab.dump()) == 600
 
 
-def test_an_unfinished_job_resumes_after_others_have_run(lab, shared, counted):
+def test_an_unfinished_job_resumes_after_others_have_run(lab, brake, shared, counted):
     options = counted.slow_options(store=shared.url, agents=3, owner="ads")
     job = lab.train(**options)
     job.wait_for_progress()
@@ -200,7 +200,9 @@ def test_a_bare_cancel_spares_another_owners_job(lab, shared):
     assert long.process.wait() == 130
 
 
-def test_a_suspended_job_resumes_without_its_command_and_counts_each_row_once(lab, shared, counted):
+def test_a_suspended_job_resumes_without_its_command_and_counts_each_row_once(
+    lab, brake, shared, counted
+):
     options = counted.slow_options(store=shared.url, agents=3)
     low = lab.train(**options)
     rows = low.wait_for_progress()["rows_trained"]

@@ -88,7 +88,7 @@ def test_new_rows_under_the_same_wide_header_and_name_are_trained(lab):
     assert rows_in(lab) == 100
 
 
-def test_the_fingerprint_is_exact_through_kills_and_a_resume(lab, counted):
+def test_the_fingerprint_is_exact_through_kills_and_a_resume(lab, brake, counted):
     options = counted.slow_options(epochs=2, step_rows=12, snapshot_bytes=100_000)
     job = lab.train(**options)
     status = None

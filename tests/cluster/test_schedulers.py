@@ -29,7 +29,7 @@ def publish_clicks(lab):
 
 
 @pytest.mark.skipif(SANITIZED or not shutil.which("kube-apiserver"), reason="needs Kubernetes")
-def test_the_charts_pods_train_a_night_through_an_eviction(lab, etcd, counted):
+def test_the_charts_pods_train_a_night_through_an_eviction(lab, brake, etcd, counted):
     cluster = Kubernetes(lab, etcd)
     cluster.run(
         "kubectl", "label", "ns", "default", "pod-security.kubernetes.io/enforce=restricted"

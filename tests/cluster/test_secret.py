@@ -49,7 +49,7 @@ def assert_refused(lab, *words):
     assert done.returncode == 1 and "another secret" in done.stderr, done.stderr
 
 
-def test_another_secret_cannot_submit_replace_or_cancel(lab, etcd, counted, wrong):
+def test_another_secret_cannot_submit_replace_or_cancel(lab, brake, etcd, counted, wrong):
     start_agents(lab, etcd)
     intruder = flags(**counted.options(**wrong), store=etcd.url, out="stolen")
     assert_refused(lab, "train", *intruder)
@@ -64,7 +64,9 @@ def test_another_secret_cannot_submit_replace_or_cancel(lab, etcd, counted, wron
     assert job.status()["state"] == "succeeded" and not (lab.folder / "stolen").exists()
 
 
-def test_a_job_left_in_an_empty_store_without_the_secret_never_runs(lab, etcd, counted, wrong):
+def test_a_job_left_in_an_empty_store_without_the_secret_never_runs(
+    lab, brake, etcd, counted, wrong
+):
     strangers = [lab.agent(etcd.url, f"stranger-{i}", **wrong) for i in range(3)]
     theirs = lab.train(**counted.slow_options(**wrong), store=etcd.url, agents=3, out="stolen")
     wait_until(lambda: "Starting" in theirs.process.output, "the submission")
@@ -82,7 +84,7 @@ def test_a_job_left_in_an_empty_store_without_the_secret_never_runs(lab, etcd, c
     counted.check(lab.train(**options, fresh=True))
 
 
-def test_a_forged_record_deletes_no_folder_and_ends_no_job(lab, etcd, counted):
+def test_a_forged_record_deletes_no_folder_and_ends_no_job(lab, brake, etcd, counted):
     precious = lab.folder / "precious"
     precious.mkdir()
     name = bytes(precious)
@@ -101,7 +103,7 @@ def test_a_forged_record_deletes_no_folder_and_ends_no_job(lab, etcd, counted):
 
 
 @pytest.mark.parametrize("way", ["agents", "local job file"])
-def test_passwords_in_urls_work_and_are_kept_nowhere(lab, etcd, counted, way):
+def test_passwords_in_urls_work_and_are_kept_nowhere(lab, brake, etcd, counted, way):
     digest = base64.b64encode(hashlib.sha1(PASSWORD.encode()).digest()).decode()
     (lab.folder / "users").write_text(f"alice:{{SHA}}{digest}\n")
     guard = f"auth_basic logs; auth_basic_user_file {lab.folder}/users;"
@@ -132,7 +134,7 @@ def test_passwords_in_urls_work_and_are_kept_nowhere(lab, etcd, counted, way):
             assert b"sesame" not in path.read_bytes(), path
 
 
-def test_cancel_spares_another_jobs_master_at_the_same_address(lab, counted):
+def test_cancel_spares_another_jobs_master_at_the_same_address(lab, brake, counted):
     for state in "old", "state":
         (lab.folder / state).mkdir()
         (lab.folder / state / "secret").write_text("the same secret for both")
@@ -157,7 +159,7 @@ def test_cancel_spares_another_jobs_master_at_the_same_address(lab, counted):
     counted.check(job)
 
 
-def test_a_full_etcd_is_named_with_its_remedy(lab, counted):
+def test_a_full_etcd_is_named_with_its_remedy(lab, brake, counted):
     lab.env["ETCD_QUOTA_BACKEND_BYTES"] = "1000000"
     etcd = Etcd(lab)
     start_agents(lab, etcd)

@@ -20,7 +20,9 @@ def start_job(lab, etcd, counted):
     return lab.train(**counted.slow_options(store=etcd.url, agents=len(ROLES), servers=3))
 
 
-def test_a_job_survives_losing_both_backups_of_a_shard_and_then_its_primary(lab, etcd, counted):
+def test_a_job_survives_losing_both_backups_of_a_shard_and_then_its_primary(
+    lab, brake, etcd, counted
+):
     agents = start_agents(lab, etcd)
     job = start_job(lab, etcd, counted)
     status = job.wait_for_progress()
@@ -40,7 +42,7 @@ def test_a_job_survives_losing_both_backups_of_a_shard_and_then_its_primary(lab,
     counted.check(job)
 
 
-def test_a_spread_job_resumes_when_every_machine_comes_back(lab, etcd, counted):
+def test_a_spread_job_resumes_when_every_machine_comes_back(lab, brake, etcd, counted):
     agents = start_agents(lab, etcd)
     job = start_job(lab, etcd, counted)
     assert len(job.wait_for_progress()["servers"]) == 9

@@ -57,13 +57,14 @@ def test_https_trusts_only_a_known_certificate_for_that_host(lab, counted):
     assert lab.dump(f"https://127.0.0.1:{port}/model") == lab.dump("www/model")
 
 
-def test_status_explains_an_outage_of_the_input_and_the_job_rides_it_out(lab, counted):
+def test_status_explains_an_outage_of_the_input_and_the_job_rides_it_out(lab, brake, counted):
     url = start_nginx(lab, lab.folder / "www")
     storage = int((lab.folder / "nginx/pid").read_text())
     os.symlink(counted.folder, lab.folder / "www/logs")
     job = lab.train(**counted.slow_options(data=url + "/logs", workers=1, step_rows=10))
     job.wait_for_progress()
     os.kill(storage, signal.SIGSTOP)
+    brake.release()
     job.wait_for(lambda status: "reading input" in status["explanation"], "an explanation")
     os.kill(storage, signal.SIGCONT)
     counted.check(job)

@@ -33,7 +33,7 @@ def test_report_counts_the_cpu_time_of_all_processes(lab, counted):
     assert 0.5 < reported / (usage.ru_utime + usage.ru_stime) <= 1.01
 
 
-def test_status_shows_every_process_and_clock(lab, counted):
+def test_status_shows_every_process_and_clock(lab, brake, counted):
     job = lab.train(**counted.slow_options(matrices=2))
     job.wait_for_progress()
     status = job.wait_for(lambda status: all(min(t["clocks"]) > 0 for t in status["tasks"]))
@@ -44,7 +44,7 @@ def test_status_shows_every_process_and_clock(lab, counted):
     assert "server    2" in lab.run("status", *job.where).stdout
 
 
-def test_local_cluster_keeps_to_loopback_and_keeps_its_secret(lab, counted):
+def test_local_cluster_keeps_to_loopback_and_keeps_its_secret(lab, brake, counted):
     lab.train(**counted.slow_options()).wait_for_progress()
     secret_file = lab.folder / "state/secret"
     secret = secret_file.read_bytes().strip()
@@ -73,7 +73,7 @@ def test_local_cluster_keeps_to_loopback_and_keeps_its_secret(lab, counted):
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
-def test_interrupted_job_leaves_no_process_and_resumes(lab, counted, number):
+def test_interrupted_job_leaves_no_process_and_resumes(lab, brake, counted, number):
     job = lab.train(**counted.slow_options())
     before = job.wait_for_progress()
     os.kill(before["tasks"][0]["pid"], signal.SIGSTOP)
@@ -91,7 +91,7 @@ def test_interrupted_job_leaves_no_process_and_resumes(lab, counted, number):
     counted.check(job)
 
 
-def test_stopped_processes_do_not_outlive_a_killed_command(lab, counted):
+def test_stopped_processes_do_not_outlive_a_killed_command(lab, brake, counted):
     job = lab.train(**counted.slow_options())
     job.wait_for_progress()
     for pid in lab.living():
@@ -101,7 +101,7 @@ def test_stopped_processes_do_not_outlive_a_killed_command(lab, counted):
     wait_until(lambda: not lab.living(), "every process to end")
 
 
-def test_counts_are_exact_when_lagging_tasks_skip_steps_and_die(lab, counted):
+def test_counts_are_exact_when_lagging_tasks_skip_steps_and_die(lab, brake, counted):
     job = lab.train(**counted.slow_options(staleness=3, step_rows=2))
     status = job.wait_for_progress()
 
@@ -127,7 +127,7 @@ def test_counts_are_exact_when_lagging_tasks_skip_steps_and_die(lab, counted):
     counted.check(job)
 
 
-def test_counts_are_exact_with_every_role_killed(lab, counted):
+def test_counts_are_exact_with_every_role_killed(lab, brake, counted):
     job = lab.train(**counted.slow_options())
     status = None
     for victim in (
@@ -146,7 +146,7 @@ def test_counts_are_exact_with_every_role_killed(lab, counted):
     assert lab.living() == []
 
 
-def test_paused_master_is_replaced_and_exits_when_it_wakes(lab, counted):
+def test_paused_master_is_replaced_and_exits_when_it_wakes(lab, brake, counted):
     job = lab.train(**counted.slow_options())
     zombie = job.wait_for_progress()["master"]["pid"]
     os.kill(zombie, signal.SIGSTOP)
@@ -157,7 +157,7 @@ def test_paused_master_is_replaced_and_exits_when_it_wakes(lab, counted):
     counted.check(job)
 
 
-def test_cancel_ends_the_job_and_train_resumes_it(lab, counted):
+def test_cancel_ends_the_job_and_train_resumes_it(lab, brake, counted):
     job = lab.train(**counted.slow_options())
     job.wait_for_progress()
     lab.run("cancel", *job.where)
@@ -193,7 +193,7 @@ def test_one_state_folder_serves_night_after_night(lab):
     assert list((lab.folder / "state/servers").iterdir()) == []
 
 
-def test_unfinished_job_is_guarded(lab, counted):
+def test_unfinished_job_is_guarded(lab, brake, counted):
     job = lab.train(**counted.slow_options())
     job.wait_for_progress()
     rival = lab.train(**counted.slow_options())
@@ -209,7 +209,7 @@ def test_unfinished_job_is_guarded(lab, counted):
 
 
 @pytest.mark.parametrize("loss", ["restored", "deleted"])
-def test_store_older_than_the_servers_is_never_acted_on(lab, counted, loss):
+def test_store_older_than_the_servers_is_never_acted_on(lab, brake, counted, loss):
     store, backup = lab.folder / "state/store", lab.folder / "backup"
     status = None
     for _ in range(2):
@@ -233,10 +233,11 @@ def test_store_older_than_the_servers_is_never_acted_on(lab, counted, loss):
     counted.check(lab.train(**counted.slow_options()))
 
 
-def test_failed_export_resumes_once_the_folder_is_repaired(lab, counted):
+def test_failed_export_resumes_once_the_folder_is_repaired(lab, brake, counted):
     job = lab.train(**counted.slow_options())
     job.wait_for_progress()
     (job.out / "parts").write_text("in the way")
+    brake.release()
     assert job.process.wait() == 1
     assert "could not be exported" in job.process.output
     (job.out / "parts").unlink()
@@ -245,7 +246,7 @@ def test_failed_export_resumes_once_the_folder_is_repaired(lab, counted):
     assert "Resuming" in job.process.output
 
 
-def test_a_warm_job_keeps_its_parent_when_that_folder_moves_on(lab, counted):
+def test_a_warm_job_keeps_its_parent_when_that_folder_moves_on(lab, brake, counted):
     for rows in 100, 200:
         earlier = CountedInput(lab.folder / f"night-{rows}", rows, seed=rows)
         lab.run("train", *flags(**earlier.options(init="parent", out="parent")))

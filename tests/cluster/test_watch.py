@@ -88,7 +88,7 @@ def test_bad_requests_are_refused(full_size):
     assert get(full_size, Host="localhost:8080")[0] == 200
 
 
-def test_page_follows_a_real_job_through_a_kill_and_a_new_master(lab, counted):
+def test_page_follows_a_real_job_through_a_kill_and_a_new_master(lab, brake, counted):
     job = lab.train(**counted.slow_options())
     status = job.wait_for_progress()
     page = status["page"]
@@ -114,7 +114,7 @@ def test_page_follows_a_real_job_through_a_kill_and_a_new_master(lab, counted):
 
 
 def test_beyond_loopback_it_needs_the_token_and_shows_only_what_is_confirmed(
-    lab, etcd, counted, tab
+    lab, brake, etcd, counted, tab
 ):
     first, last = free_range(4)
     options = {"roles": "master", "listen": "0.0.0.0", "host": "127.0.0.1"}
