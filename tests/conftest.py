@@ -6,7 +6,6 @@ NIGHTJAR_RECORD_COSTS=FILE appends new lines for that table to FILE.
 """
 
 import contextlib
-import fcntl
 import itertools
 import os
 import re
@@ -18,10 +17,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 import pytest
+from turns import turn, turn_on_cores
 
 HERE = Path(__file__).resolve().parent
-SHARES_PER_CORE = 4
-ALL_SHARES = SHARES_PER_CORE * len(os.sched_getaffinity(0))
 # The table is for the optimized build, and a sanitized test keeps more threads busy.
 SANITIZER_FACTOR = 1.5 if os.environ.get("NIGHTJAR_SANITIZE") else 1
 LISTED_FROM_SECONDS = 10
@@ -52,28 +50,6 @@ def name_of(item):
 
 def cost_of(item):
     return COSTS.get(name_of(item), Cost())
-
-
-@contextlib.contextmanager
-def turn(pool, wanted, size):
-    """Holds `wanted` of a pool's `size` places. Each is a lock, which ends with its owner."""
-    folder = HERE.parent / ".pytest_cache"
-    folder.mkdir(exist_ok=True)
-    with open(folder / f"{pool}.queue", "a") as queue, open(folder / pool, "a") as places:
-        # Only the head of the queue gathers places, so small tests cannot keep a large one waiting.
-        fcntl.lockf(queue, fcntl.LOCK_EX)
-        held = set()
-        while True:
-            for place in range(size):
-                if len(held) < wanted:
-                    with contextlib.suppress(BlockingIOError):
-                        fcntl.lockf(places, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, place)
-                        held.add(place)
-            if len(held) == wanted:
-                break
-            time.sleep(0.02)
-        fcntl.lockf(queue, fcntl.LOCK_UN)
-        yield
 
 
 def look_at_family():
@@ -107,6 +83,13 @@ def recording(name, table):
             file.write(f"{name}\t{seconds:.0f}\t{cores:.1f}\t{mib:.0f}\n")
 
 
+def pytest_configure(config):
+    # Linux shares the cores out by session first, and each agent and etcd of a test has its own. In
+    # one session, all tests' commands, proxies and browsers together would get one agent's share.
+    if hasattr(config, "workerinput"):
+        os.setsid()
+
+
 def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: -cost_of(item).seconds)
 
@@ -114,13 +97,12 @@ def pytest_collection_modifyitems(items):
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_protocol(item):
     cost = cost_of(item)
-    shares = round(cost.cores * SHARES_PER_CORE * SANITIZER_FACTOR)
     with contextlib.ExitStack() as held:
         if PINNED.search(item.name):
             held.enter_context(turn("last-cores", 1, 1))
         if cost.written_mib > DISK_HOG_MIB_PER_SECOND * cost.seconds:
             held.enter_context(turn("disk", 1, DISK_HOGS_AT_ONCE))
-        held.enter_context(turn("cores", min(max(shares, 1), ALL_SHARES), ALL_SHARES))
+        held.enter_context(turn_on_cores(cost.cores * SANITIZER_FACTOR))
         if table := os.environ.get("NIGHTJAR_RECORD_COSTS"):
             held.enter_context(recording(name_of(item), table))
         yield
