@@ -18,6 +18,10 @@ constexpr uint64_t kRunBit = 2;      // It is of a run of consecutive rows, and 
 
 // In place of Tally::file, for the rows that InputSummary.watched names.
 constexpr uint64_t kWatchedRows = 1;
+// Likewise, for a sample of ratings or totals by their *keys*, which are hashes of their features.
+// A key's kOutcomeBits are replaced by a hash of the row's label and weight.
+constexpr uint64_t kKeyedRows = 2;
+constexpr uint64_t kOutcomeBits = 0xfff;
 
 // How often one sampled hash came in a file or, if `hash` is 0, the file's totals. The totals of a
 // column have its seed for `file`, and only a `sum`: see RowHasher::AddClicks.

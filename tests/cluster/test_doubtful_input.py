@@ -152,6 +152,23 @@ def test_a_replay_can_settle_what_a_night_had_left_open(lab, line, option, value
 
 
 @pytest.mark.parametrize("storage", ["path", "http", "s3"])
+def test_an_empty_inner_folder_is_refused_until_it_is_accepted(lab, storage):
+    full = write_night(lab, "logs/day/europe/part-0.csv", header=True)
+    for name in "asia", "hour=3":
+        (lab.folder / "logs/day" / name).mkdir()
+    root = start_nginx(lab, lab.folder / "logs") if storage == "http" else "logs"
+    if storage == "s3":
+        root = start_s3(lab)
+        for name in "europe/", "asia/", "hour%3D3/":
+            put_s3(lab, f"{root}/day/{name}", b"")
+        put_s3(lab, f"{root}/day/europe/part-0.csv", full.read_bytes())
+    train = ["train", *flags(**CSV), "--data"]
+    for data in "day", "day/*/*.csv":
+        assert "day/asia/ has no files" in refusal(lab, *train, f"{root}/{data}")
+    lab.run(*train, f"{root}/day", "--accept=empty-folder")
+
+
+@pytest.mark.parametrize("storage", ["path", "http", "s3"])
 def test_a_named_folder_without_input_is_refused(lab, storage):
     full = write_night(lab, "logs/europe/part-0.csv", header=True)
     other = write_night(lab, "other.csv", header=True)

@@ -114,7 +114,7 @@ def downsampled_visits(seed):
 
 
 def mixed(old, new, share):
-    taken = np.arange(len(old["click"])) < share * len(old["click"])
+    taken = np.arange(len(old["user"])) < share * len(old["user"])
     order = np.random.default_rng(0).permutation(len(taken))
     return {name: np.where(taken, old[name], new[name])[order] for name in old}
 
@@ -139,29 +139,63 @@ def test_weighted_rows_that_are_twice_in_a_night_or_held_out_too(lab):
     assert train(lab, data=data.parent, weight="weight")[:2] == (2, ["copies"])
 
 
-@pytest.mark.parametrize("later", [[], ["--weight=weight"]], ids=["a new column", "weights"])
-def test_train_says_when_rows_cannot_be_compared(lab, later):
-    assert warm(lab, "1.csv", downsampled_visits(1), "--ignore=weight").returncode == 0
-    copy = warm(lab, "copy.csv", downsampled_visits(1), *later, "--accept=all")
-    assert copy.returncode == 2 and "already holds rows" in copy.stderr  # A whole night is known.
+@pytest.mark.parametrize(
+    "later",
+    [[], ["--weight=weight"], ["--ignore=weight,user"]],
+    ids=["a new column", "weights", "an ignored column"],
+)
+def test_rows_are_compared_across_a_change_of_columns(lab, later):
+    first = downsampled_visits(1)
+    assert warm(lab, "1.csv", first, "--ignore=weight").returncode == 0
+    copy = warm(lab, "copy.csv", first, *later, "--accept=all")
+    assert copy.returncode == 2 and "already holds rows" in copy.stderr
     for day in 2, 3:
-        done = warm(lab, f"{day}.csv", downsampled_visits(day), *later, "--accept=all")
-        assert done.returncode == 0 and "cannot be compared with 1 of the model's" in done.stderr
+        log = downsampled_visits(day)
+        part = warm(lab, "part.csv", mixed(first, log, 0.1), *later, "--accept=all")
+        assert part.returncode == 2 and "already holds rows" in part.stderr
+        done = warm(lab, f"{day}.csv", log, *later, "--accept=all")
+        assert done.returncode == 0 and "uncompared" not in done.stdout + done.stderr
+
+
+def test_rows_that_cannot_be_compared_are_refused_once(lab):
+    def renamed(seed):
+        return {name.replace("user", "visitor"): column for name, column in visits(seed).items()}
+
+    assert warm(lab, "1.csv", visits(1), "--model=count").returncode == 0
+    done = warm(lab, "2.csv", renamed(2), "--model=count")
+    assert done.returncode == 2 and "--accept uncompared" in done.stderr
+    assert warm(lab, "2.csv", renamed(2), "--model=count", "--accept=uncompared").returncode == 0
+    assert warm(lab, "3.csv", renamed(3), "--model=count").returncode == 0
+
+
+def totals(seed, kind, first_user):
+    """One row for each of 6,000 users."""
+    rng, user = np.random.default_rng(seed), first_user + np.arange(6000)
+    log = {"user": user, "item": user % 200, "value": rng.integers(1, 6, 6000)}
+    return log | ({"shown": rng.integers(20, 22, 6000)} if kind == "trials" else {})
+
+
+def train_totals(lab, kind, **logs):
+    options = {
+        "trials": ["--format=csv", "--label=value", "--trials=shown", "--categorical=user"],
+        "ratings": ["--format=ratings"],
+    }[kind]
+    options += ["--init=model", "--out=model", "--workers=1", "--servers=2"]
+    options += ["--accept=volume,unseen,slices,no-signal,constant,calibration,worse,repeats"]
+    files = [write(log, lab.folder / f"{name}.csv") for name, log in logs.items()]
+    return lab.run("train", *options, "--data", *files, check=False)
 
 
 @pytest.mark.parametrize("kind", ["trials", "ratings"])
-def test_train_says_that_single_totals_cannot_be_compared(lab, kind):
-    options = {
-        "trials": ["--format=csv", "--label=value", "--trials=shown"],
-        "ratings": ["--format=ratings"],
-    }[kind]
-    options += ["--init=model", "--out=model", "--workers=1", "--servers=2", "--accept=all"]
-    for day in 1, 2:
-        user, item, value = np.random.default_rng(day).integers(1, [200, 200, 6], (3000, 3)).T
-        log = {"user": user, "item": item, "value": value}
-        log |= {"shown": value + 20} if kind == "trials" else {}
-        done = lab.run("train", *options, "--data", write(log, lab.folder / f"{day}.csv"))
-        assert ("cannot be compared one by one" in done.stderr) == (day == 2)
+def test_totals_that_come_again_in_another_order(lab, kind):
+    first, new = totals(1, kind, 0), totals(2, kind, 10_000)
+    assert train_totals(lab, kind, first=first).returncode == 0
+    done = train_totals(lab, kind, part=mixed(first, new, 0.1))
+    assert done.returncode == 2 and "already holds rows" in done.stderr
+    done = train_totals(lab, kind, new=new, copy=mixed(new, totals(3, kind, 20_000), 0.75))
+    assert done.returncode == 2 and "hold the same rows" in done.stderr
+    # The same users come back, and a tenth or a fifth of them with the same outcome.
+    assert train_totals(lab, kind, again=totals(4, kind, 0)).returncode == 0
 
 
 def groups(seed):

@@ -25,6 +25,7 @@
 #include "registry/gate/gate.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/probe.h"
+#include "registry/model_io/read_back.h"
 #include "registry/model_io/versions.h"
 
 namespace nightjar {
@@ -60,14 +61,12 @@ std::optional<StateFolder> LocalFolder(const pb::Assignment& assignment) {
   return StateFolder(assignment.state_dir());
 }
 
-// A job may have lain interrupted for weeks, or through a loss of power, so its parts are read
-// again.
-void ForgetReadBack(pb::MasterState& state) {
+// Storage may have lost power together with the master before, so the parts are read again.
+void ForgetSavedReadBack(pb::MasterState& state) {
   for (pb::ShardState& shard : *state.mutable_shards()) {
     if (!shard.has_part()) continue;
     auto part = Carried<pb::ModelPart>(shard.part());
-    part.clear_read_back();
-    for (pb::ModelPart& other : *part.mutable_others()) other.clear_read_back();
+    ForgetReadBack(part);
     shard.set_part(part.SerializeAsString());
   }
 }
@@ -156,9 +155,7 @@ class MasterShell : public Node, public MasterHost {
     const bool is_new = !setup.saved;
     took_over_ = !is_new;
     const bool is_publishing = setup.saved && setup.saved->publishing();
-    if (setup.saved && setup.saved->summary().run() != setup.run) {
-      ForgetReadBack(*setup.saved);
-    }
+    if (setup.saved) ForgetSavedReadBack(*setup.saved);
     joined_export_ = setup.saved && setup.saved->summary().state() == pb::JobStatus::EXPORTING;
     input_.emplace(seat_.job_record(), seat_.TakePlan());
     setup.host = address_.substr(0, address_.rfind(':'));
@@ -301,10 +298,13 @@ class MasterShell : public Node, public MasterHost {
         run = current.run();
       });
       if (!seated.ok()) return absl::OkStatus();
-      return PublishModel(
+      absl::Status published = PublishModel(
           model, {publication.parts().begin(), publication.parts().end()},
           MakeReport(job, *input_, publication, Time::clock::now() - submitted_, gate_results_),
           run);
+      // Another try follows an outage, in which the storage may have lost power.
+      std::ranges::for_each(*publication.mutable_parts(), ForgetReadBack);
+      return published;
     });
     return seated.ok() ? status : seated;
   }

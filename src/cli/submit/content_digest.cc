@@ -39,18 +39,13 @@ struct RowsDigest {
 
 absl::StatusOr<RowsDigest> DigestRowsOf(const BlobInfo& file, const pb::InputSpec& spec) {
   constexpr uint64_t kNoSample = 1;
-  constexpr uint64_t kRecords = 1024;
   TallyingReader reader(spec, WholeFiles({&file, 1}), kNoSample);
   Tallies tallies;
-  uint64_t damaged = 0;
-  for (Rows rows;; rows.clear()) {
-    NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(kRecords, rows, tallies));
-    if (records == 0) break;
-    damaged += rows.skipped;
-  }
+  NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.ReadToEnd(tallies));
+  const InputPrints prints(tallies, {&file, 1}, kNoSample, 1, spec);
   pb::TrainedNight night;
-  InputPrints(tallies, {&file, 1}, kNoSample, 1, spec).StoreIn(night);
-  return RowsDigest{night.file_digests(0), damaged};
+  prints.StoreIn(night);
+  return RowsDigest{night.file_digests(0), records - prints.rows()};
 }
 
 // On S3, a file's version is itself a digest.

@@ -33,6 +33,7 @@
 #include "io/os/machine.h"
 #include "learn/models/model_kind.h"
 #include "registry/gate/gate.h"
+#include "registry/model_io/dead_exports.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/initial_values.h"
 #include "registry/model_io/manifest.h"
@@ -311,8 +312,10 @@ class Submitter {
       if (!MayFollow(now.record, own_->job())) {
         return absl::AbortedError("the cluster's job has changed");
       }
+      const DeadExports dead(stored_.spec(), own_->run());
       ReopenJob(*state);
       NJ_RETURN_IF_ERROR(master.Save(master.attempt(), *state));
+      dead.Remove();
     }
     NJ_RETURN_IF_ERROR(MakeCurrent(NextRun(*own_)));
     return Submission{Submission::kResumed, stored_.spec()};
@@ -415,8 +418,9 @@ class Submitter {
       RemoveRestartFiles(job);
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
     }
-    const absl::Status admitted =
+    absl::Status admitted =
         AdmitJob(kKnownModels, input_->train, input_->eval, request_.job.accept, job, plan);
+    if (admitted.ok()) admitted = night_->Admit(input_->eval, *plan.mutable_gate());
     if (absl::IsInvalidArgument(admitted)) {
       // An old night that was fetched again may well be unlike the last one.
       NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, night_->FindHolderOfRows());
@@ -447,7 +451,9 @@ class Submitter {
     next.set_job(job.id());
     next.set_agents(static_cast<uint32_t>(offer.size()));
     next.set_custom_worker(HasCustomWorker(job.model()));
+    const std::optional<DeadExports> dead = ExportsOfReplacedJob();
     NJ_RETURN_IF_ERROR(MakeCurrent(std::move(next)));
+    if (dead) dead->Remove();
     if (local_) local_->RemoveServersOfOtherJobs(job.id(), current_.record.job());
     return Submission{Submission::kNew, job,
                       request_.job.data.empty() ? "" : SummarizeInput(input_->train) + uncompared};
@@ -477,6 +483,14 @@ class Submitter {
     NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> model, ReadManifestIfAny(job.out()));
     if (!model || model->job().id() == job.expected_job()) return absl::OkStatus();
     return absl::AbortedError(job.out() + " got another model meanwhile; run the command again");
+  }
+
+  std::optional<DeadExports> ExportsOfReplacedJob() const {
+    const pb::CurrentJob* old = local_ ? &current_.record : own_;
+    if (old == nullptr || old->job().empty() || old->succeeded()) return std::nullopt;
+    const absl::StatusOr<pb::JobRecord> record = store_.ReadJob(old->job());
+    if (!record.ok() || !IsSameFolder(record->spec().out(), request_.job.out)) return std::nullopt;
+    return DeadExports(record->spec(), old->run());
   }
 
   // After this, the command no longer counts as waiting.

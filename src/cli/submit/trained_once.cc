@@ -9,6 +9,8 @@
 #include "cli/submit/paths.h"
 #include "learn/models/model_kind.h"
 #include "registry/gate/findings.h"
+#include "registry/gate/other_columns.h"
+#include "registry/gate/refusal.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/fingerprint.h"
 #include "registry/model_io/upgrade/upgrade.h"
@@ -16,16 +18,10 @@
 namespace nightjar {
 namespace {
 
-// It takes about 25 sampled rows to show a repeat, so a night of more files needs more of them.
-constexpr uint64_t kSampledRowsOfAFile = 256;
-constexpr uint64_t kFewestSampledRows = 16'384;
-constexpr uint64_t kMostSampledRows = 65'536;
 constexpr uint64_t kSampledHeldOutRows = 1024;  // They are kept in the master's state.
-constexpr uint64_t kSampledClicks = 256;
-constexpr uint64_t kMostRowsForClicks =
-    64;  // Times the sample, in case clicks were underestimated.
 constexpr size_t kPathsToReport = 100;
 constexpr char kCopiesCheck[] = "copies";
+constexpr char kUncomparedCheck[] = "uncompared";
 
 bool AcceptsOverlap(const JobOptions& options) {
   return std::ranges::count(options.accept, "overlap") > 0;
@@ -144,12 +140,7 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindHolderOfRows() cons
 absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() const {
   const std::string& out = request_->job.out;
   if (!replaced_ || night_.may_replace()) return std::nullopt;
-  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(out, *replaced_);
-  if (absl::IsDataLoss(history.status()) || absl::IsNotFound(history.status())) {
-    if (replaced_->parent_job.empty()) return std::nullopt;  // It has no later night to lose.
-    return absl::DataLossError(absl::StrCat(history.status().message(),
-                                            ". Roll the model back, or replace it with --fresh"));
-  }
+  const auto history = ReadHistoryToReplace(out, *replaced_, /*waives=*/false);
   NJ_RETURN_IF_ERROR(history.status());
   for (int i = 0; i < history->nights_size(); ++i) {
     const pb::TrainedNight& night = history->nights(i);
@@ -176,41 +167,59 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
   return std::nullopt;
 }
 
+absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
+  const JobOptions& options = request_->job;
+  Findings findings;
+  findings.Complete({Check::kEmptyFolder});
+  for (const InputSurvey* input : {train_, &eval}) {
+    const std::vector<std::string>& empty = input->empty_folders;
+    if (empty.empty()) continue;
+    findings.Add(
+        Check::kEmptyFolder,
+        absl::StrCat(
+            "the folder ", PublicUrl(empty[0]),
+            " has no files to read, as when a share is not mounted or a writer has not finished",
+            empty.size() > 1 ? absl::StrCat(". Nor have ", empty.size() - 1, " more") : ""));
+  }
+  if (parent_) NoteChangeOfColumns(parent_->input(), train_->spec, history_);
+  if (parent_ && train_->estimated_rows > 0 && !AcceptsOverlap(options)) {
+    const bool may_read = std::ranges::count(options.accept, kUncomparedCheck) == 0;
+    NJ_ASSIGN_OR_RETURN(const AcrossColumns across,
+                        CompareAcrossColumns(*train_, may_read, history_));
+    if (across.known.any()) {
+      return absl::InvalidArgumentError(DescribeOverlap(options.init, train_->files, across.known));
+    }
+    // That check's objection to a lost column says that rows would not be recognized.
+    const bool was_told = std::ranges::count(plan.accepted(), "columns", &pb::Finding::check) > 0;
+    if (across.obstacle.empty()) {
+      findings.Complete({Check::kUncompared});
+    } else if (!was_told) {
+      findings.Add(Check::kUncompared,
+                   "rows that the model already holds would be trained twice, since these files "
+                   "cannot be read as its earlier nights were: " +
+                       across.obstacle);
+    }
+  }
+  const std::vector<Refusal> refusals = findings.Settle(plan);
+  return refusals.empty() ? absl::OkStatus() : RefusedInput(refusals);
+}
+
 std::string NightlyInput::DescribeUncompared(const pb::JobSpec& job) const {
   if (AcceptsOverlap(request_->job) || train_->estimated_rows == 0) return "";
   if (parent_ && history_.nights().empty()) {
     return "These rows cannot be compared with the model's, as it has no record of its nights.\n";
   }
-  const pb::Fingerprint tonight = EmptyPrint(job.input());
-  int other_columns = 0;
-  int without_feed = 0;
-  for (const pb::TrainedNight& night : history_.nights()) {
-    if (night.rows().digest() != 0) {
-      other_columns += IsHashedAlike(night.rows(), tonight) ? 0 : 1;
-    } else if (HasCustomWorker(job.model()) && !night.files().empty()) {
-      ++without_feed;
-    }
-  }
-  std::string text;
-  const auto say = [&](int nights, const char* why) {
-    if (nights == 0) return;
-    absl::StrAppend(&text, "These rows cannot be compared with ", nights,
-                    " of the model's nights, which ", why,
-                    ". Rows that those held too may be trained twice.\n");
-  };
-  say(other_columns, "had other columns, types or weights");
-  say(without_feed, "a worker read without a Feed");
-  if (RowsAreTotals(job.input()) && !history_.nights().empty()) {
-    text +=
-        "Ratings and rows with --trials may recur by chance, so they cannot be compared one by "
-        "one. "
-        "Part of an earlier night that comes again in another order may be trained twice.\n";
-  }
-  return text;
+  const auto unprinted =
+      std::ranges::count_if(history_.nights(), [](const pb::TrainedNight& night) {
+        return night.rows().digest() == 0 && !night.files().empty();
+      });
+  if (unprinted == 0 || !HasCustomWorker(job.model())) return "";
+  return absl::StrCat("These rows cannot be compared with ", unprinted,
+                      " of the model's nights, of which an earlier release kept no fingerprint.\n");
 }
 
 pb::InputSummary NightlyInput::Summary(const InputSurvey& eval) const {
-  pb::InputSummary summary;
+  pb::InputSummary summary = SampleBoundsOf(*train_);
   const auto report = [](const std::vector<std::string>& paths, auto* reported) {
     for (const std::string& path : std::span(paths).first(std::min(paths.size(), kPathsToReport))) {
       reported->Add(PublicUrl(path));
@@ -220,15 +229,6 @@ pb::InputSummary NightlyInput::Summary(const InputSurvey& eval) const {
   report(request_->job.eval, summary.mutable_eval());
   summary.set_files(train_->files.size());
   summary.set_bytes(train_->bytes);
-  const uint64_t sampled = std::clamp<uint64_t>(kSampledRowsOfAFile * train_->files.size(),
-                                                kFewestSampledRows, kMostSampledRows);
-  summary.set_sample_bound(SampleBound(sampled, train_->estimated_rows));
-  const auto clicks = std::ranges::count_if(train_->sample.labels, [](float y) { return y > 0; });
-  const uint64_t with_enough_clicks =
-      std::min(kSampledClicks * train_->sample.size() / (clicks + 1), kMostRowsForClicks * sampled);
-  if (with_enough_clicks > sampled && !train_->sorted_by_label) {
-    summary.set_click_bound(SampleBound(with_enough_clicks, train_->estimated_rows));
-  }
   summary.set_held_out_bound(SampleBound(kSampledHeldOutRows, eval.estimated_rows));
   return summary;
 }

@@ -24,8 +24,12 @@ class NightlyInput {
   // their stamps are new. It is slow, and only for a night that the master will not get to see.
   absl::StatusOr<std::optional<pb::JobSpec>> FindHolderOfRows() const;
 
-  // A line for the user if some of the parent's nights cannot be compared with the job's rows, so
-  // that a partial repeat would pass. Otherwise empty.
+  // Makes the checks `empty-folder` and `uncompared`, and looks for rows that the parent had under
+  // other columns. InvalidArgument for a refusal. Call after AdmitJob.
+  absl::Status Admit(const InputSurvey& eval, pb::GatePlan& plan);
+
+  // A line for the user if an earlier release left some of the parent's nights without a
+  // fingerprint, so that a repeat in other files would pass. Otherwise empty.
   std::string DescribeUncompared(const pb::JobSpec& job) const;
 
   pb::InputSummary Summary(const InputSurvey& eval) const;

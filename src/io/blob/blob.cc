@@ -59,6 +59,7 @@ void BlobListing::Append(BlobListing other) {
   if (files.empty()) files.swap(other.files);
   std::ranges::move(other.files, std::back_inserter(files));
   std::ranges::move(other.hidden, std::back_inserter(hidden));
+  std::ranges::move(other.empty, std::back_inserter(empty));
 }
 
 std::string JoinUrl(std::string_view folder, std::string_view name) {

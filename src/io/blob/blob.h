@@ -30,6 +30,7 @@ std::string BareVersion(const std::string& version);
 struct BlobListing {
   std::vector<BlobInfo> files;
   std::vector<std::string> hidden;  // The URLs of the files and folders that were passed over.
+  std::vector<std::string> empty;   // Folders with no names, or only hidden ones. Each ends in '/'.
 
   void Append(BlobListing other);
 };

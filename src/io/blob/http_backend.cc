@@ -121,6 +121,7 @@ class Http : public RemoteBackend {
     constexpr int kMaxDepth = 16;
     if (depth > kMaxDepth) return absl::InvalidArgumentError(folder + ": folders nest too deeply");
     NJ_ASSIGN_OR_RETURN(const std::vector<std::string> entries, ReadIndex(folder));
+    if (std::ranges::all_of(entries, IsHiddenName)) listing.empty.push_back(folder);
     for (const std::string& entry : entries) {
       if (!PercentDecoded(entry).starts_with(PercentDecoded(start))) continue;
       if (IsHiddenName(entry)) {

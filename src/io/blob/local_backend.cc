@@ -193,6 +193,7 @@ class Local : public BlobBackend {
       }
     }
     if (errno != 0) return FileError("list", path);
+    if (entries.empty()) listing.empty.push_back(JoinUrl(path, ""));
     // Much quicker than sorting the whole paths afterwards.
     std::ranges::sort(
         entries, IsNaturallyBefore, [](const auto& entry) -> auto& { return entry.first; });

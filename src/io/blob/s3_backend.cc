@@ -218,7 +218,15 @@ class S3 : public RemoteBackend {
             if (listing.hidden.empty() || listing.hidden.back() != hidden) {
               listing.hidden.push_back(std::move(hidden));
             }
-          } else if (!path.empty() && !path.ends_with('/')) {
+            return;
+          }
+          // A folder's marker comes before the keys in it.
+          if (!listing.empty.empty() && (folder + path).starts_with(listing.empty.back())) {
+            listing.empty.pop_back();
+          }
+          if (path.empty() || path.ends_with('/')) {
+            listing.empty.push_back(folder + path);
+          } else {
             listing.files.push_back({folder + path, entry.child("Size").text().as_ullong(),
                                      VersionOfETag(entry.child_value("ETag"))});
           }

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/storage_progress.h"
 #include "data/input/archive/decompress.h"
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/input_check.h"
@@ -161,6 +162,30 @@ pb::EvalSums Evaluate(Worker& worker, const pb::InputSpec& input, const pb::Spli
   return result;
 }
 
+// Only a Feed tallies rows as it reads them. For a worker with its own parser, the step that begins
+// a split carries the tallies of all of it.
+std::string TallySplitsBegunBy(Worker& worker, const StepSummary& step) {
+  const pb::JobSpec& job = worker.job();
+  const uint64_t begun = SplitsBegun(worker.Use(std::mem_fn(&Session::position)));
+  if (job.inputs().files() == 0 || SplitsBegun(step.cursor.end) <= begun) return "";
+  // A new attempt may redo a step before it has heard of its grants.
+  const bool is_redone = worker.Use(
+      [](const Session& session) { return session.Redo(session.next_step()) != nullptr; });
+  Tallies tallies;
+  for (uint64_t number = begun; number < SplitsBegun(step.cursor.end); ++number) {
+    if (is_redone)
+      worker.Await([number](const Session& session) { return session.Decided(number); });
+    pb::Split split;
+    if (worker.PeekGrant(number, split) != Grant::State::kGranted) break;  // Commit refuses that.
+    const AwaitingInput awaiting;
+    const auto read =
+        TallyingReader(job.input(), std::move(split), job.inputs()).ReadToEnd(tallies);
+    // The worker's parser may take text that this one does not. The rows before it still count.
+    if (!absl::IsInvalidArgument(read.status())) CheckInput(worker, read);
+  }
+  return tallies.Serialize();
+}
+
 }  // namespace
 
 MatrixId KeySet::matrix() const { return routed_->matrix; }
@@ -281,10 +306,12 @@ const std::string& Task::column_averages() const { return state_->column_average
 StepNumber Task::Commit(const StepSummary& summary) {
   Worker& worker = *state_->worker;
   worker.Await([](const Session& session) { return !session.end() && session.CanCommit(); });
+  const std::string unfed = state_->has_feed ? "" : TallySplitsBegunBy(worker, summary);
   const absl::StatusOr<StepNumber> number =
       worker.Use([&](Session& session) -> absl::StatusOr<StepNumber> {
         session.SetOwnParser(!state_->has_feed);
         NJ_RETURN_IF_ERROR(session.CheckStep(state_->step, summary));
+        state_->step.AddKeyedCounters(unfed);
         LabelSums labels;
         for (FedSteps& fed = *state_->fed; !fed.empty() && fed.front().end <= summary.cursor.end;
              fed.pop_front()) {

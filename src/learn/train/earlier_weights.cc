@@ -8,6 +8,7 @@
 #include "io/blob/parallel.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/served_matrix.h"
+#include "registry/model_io/checked_file.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/job_files.h"
 #include "registry/model_io/parent.h"
@@ -117,12 +118,12 @@ std::string EarlierWeights::Extract(size_t shard) const {
     for (const auto& [place, key] : keys) matrix.add_keys(key);
     matrix.mutable_values()->Add(slice.values.begin(), slice.values.end());
   }
-  return extract.SerializeAsString();
+  return Sealed(extract.SerializeAsString());
 }
 
 bool EarlierWeights::LoadExtract(size_t shard) {
   pb::Extract extract;
-  if (!extract.ParseFromString(ReadBlob(ExtractUrl(shard)).value_or("")) ||
+  if (!extract.ParseFromString(ReadSealed(ExtractUrl(shard)).value_or("")) ||
       extract.matrices_size() != model_.matrices_size()) {
     return false;
   }

@@ -51,7 +51,7 @@ class EarlierWeights {
   absl::Status LoadPart(size_t shard, const std::stop_token& stop);
   std::string ExtractUrl(size_t shard) const;
   std::string Extract(size_t shard) const;
-  // False if the extract is missing or cut short.
+  // False if the extract is missing or damaged.
   bool LoadExtract(size_t shard);
 
   const pb::JobSpec& job_;

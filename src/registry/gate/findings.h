@@ -36,16 +36,18 @@ enum class Check {
   kCalibration,
   kWorse,
   kMaxLoss,
-  // Submit makes the last two checks.
+  // Submit makes the last four checks.
+  kEmptyFolder,
+  kUncompared,
   kCopies,
   kOverlap,  // With the files that the parent has trained on.
 };
 inline constexpr std::array kCheckNames = {
-    "one-class",  "volume",      "hours",       "repeats",   "cold-start",
-    "click-rate", "lost-clicks", "ratings",     "columns",   "empty",
-    "unseen",     "slices",      "leak",        "no-signal", "held-out-overlap",
-    "held-out",   "constant",    "calibration", "worse",     "max-loss",
-    "copies",     "overlap"};
+    "one-class",    "volume",      "hours",       "repeats",   "cold-start",
+    "click-rate",   "lost-clicks", "ratings",     "columns",   "empty",
+    "unseen",       "slices",      "leak",        "no-signal", "held-out-overlap",
+    "held-out",     "constant",    "calibration", "worse",     "max-loss",
+    "empty-folder", "uncompared",  "copies",      "overlap"};
 inline constexpr char kEveryCheck[] = "all";
 
 // Fails unless `accepted` is CHECK or CHECK:COLUMN. The message follows the option's name.

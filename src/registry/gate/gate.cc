@@ -12,6 +12,7 @@
 #include "registry/gate/hours.h"
 #include "registry/gate/input_checks.h"
 #include "registry/gate/model_checks.h"
+#include "registry/gate/other_columns.h"
 #include "registry/gate/profile.h"
 #include "registry/gate/refusal.h"
 #include "registry/gate/repeats.h"
@@ -151,18 +152,11 @@ absl::Status PlanComparison(const KnownModels& models, const Manifest& previous,
                             pb::Baseline baseline, const InputSurvey& input, uint64_t rows,
                             pb::JobSpec& job, pb::InputPlan& input_plan) {
   NJ_RETURN_IF_ERROR(ChooseComparedRows(input, rows, baseline));
-  for (pb::Piece& piece : *baseline.mutable_rows()->mutable_pieces()) {
-    *piece.mutable_held_out_dialect() = input.spec.dialect();
-  }
+  AdaptToFiles(input, *baseline.mutable_rows());
   *baseline.mutable_model() = previous.index;
   baseline.mutable_model()->clear_bases();  // They could outgrow the job's record in the store.
   pb::JobSpec& earlier = *baseline.mutable_model()->mutable_job();
-  *earlier.mutable_input()->mutable_field_names() = input.spec.field_names();  // Of these files.
-  // A column that is spelt otherwise tonight is unseen to it, and must not end the comparison.
-  for (pb::ColumnEncoding& encoding : *earlier.mutable_input()->mutable_encodings()) {
-    encoding.clear_form();
-    encoding.clear_spelling();
-  }
+  AdaptToFiles(input, *earlier.mutable_input());
   NJ_ASSIGN_OR_RETURN(const bool can_score, CanScore(models, earlier, job, baseline.rows()));
   if (!can_score) return absl::OkStatus();
   // An extract costs its writer a pass over the rows, which a small model is not worth.

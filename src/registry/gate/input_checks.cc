@@ -294,7 +294,8 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
   }
   std::string reason = "the input lacks the parent's '" + absl::StrJoin(gone, "', '") + "'";
   if (!added.empty()) reason += ", and has a new '" + absl::StrJoin(added, "', '") + "'";
-  findings.Add(Check::kColumns, gone, reason);
+  findings.Add(Check::kColumns, gone,
+               reason + ". Rows that the model already holds would not be recognized");
 }
 
 }  // namespace nightjar

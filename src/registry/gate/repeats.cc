@@ -9,6 +9,7 @@
 #include "registry/gate/model_checks.h"
 #include "registry/gate/refusal.h"
 #include "registry/gate/watched_rows.h"
+#include "registry/model_io/checked_file.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/fingerprint.h"
@@ -19,6 +20,7 @@ namespace nightjar {
 namespace {
 
 constexpr uint64_t kToyRows = 20;  // So few may be both trained and held out by chance.
+constexpr uint64_t kUnknownDigest = 1;
 
 // One job's rows against each other and against the nights before it.
 class RepeatJudge {
@@ -29,13 +31,16 @@ class RepeatJudge {
     earlier_.pop_back();
   }
 
-  // If another job has removed it meanwhile, there is nothing left to protect.
   absl::Status ReadReplacedHistory() {
-    if (tonight_.replaced_history().empty()) return absl::OkStatus();
-    const absl::StatusOr<std::string> bytes =
-        ReadBlob(JoinUrl(JoinUrl(job_.out(), kVersionsFolder), tonight_.replaced_history()));
-    if (!absl::IsNotFound(bytes.status())) NJ_RETURN_IF_ERROR(bytes.status());
-    if (!replaced_.ParseFromString(bytes.value_or(""))) replaced_.Clear();
+    const std::optional<FolderFile> list = ParseFolderFile(tonight_.replaced_history());
+    if (!list) return absl::OkStatus();
+    const absl::StatusOr<Manifest> version = ReadVersionOfJob(job_.out(), list->job);
+    // If another job has dropped that version meanwhile, there is nothing left to protect.
+    if (absl::IsNotFound(version.status())) return absl::OkStatus();
+    NJ_RETURN_IF_ERROR(version.status());
+    NJ_ASSIGN_OR_RETURN(replaced_,
+                        ReadHistoryToReplace(job_.out(), *version,
+                                             tonight_.may_replace() || tonight_.accepts_overlap()));
     return absl::OkStatus();
   }
 
@@ -43,17 +48,30 @@ class RepeatJudge {
   absl::Status CheckTrainingRows(const pb::Publication& publication) {
     tonight_.mutable_rows();
     if (upgrade::IsOldJob(job_)) return CheckFilesOfOldJob();
-    NJ_ASSIGN_OR_RETURN(const Tallies tallies, ReadTallies(job_, publication.parts(kTallyKeeper)));
+    const pb::ModelPart& keeper = publication.parts(kTallyKeeper);
+    NJ_ASSIGN_OR_RETURN(const Tallies tallies, ReadTallies(job_, keeper));
     NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> planned, FilesOf(input_.train()));
     const std::vector<BlobInfo> files = InListedOrder(std::move(planned));
     const uint32_t epochs = std::max(job_.epochs(), 1U);
     const InputPrints prints(tallies, files, job_.inputs().sample_bound(), epochs, job_.input(),
                              job_.inputs().click_bound());
-    // A custom worker may read its files without a Feed, and then tallies nothing.
-    if (prints.rows() == 0 || prints.rows() * epochs != publication.status().rows_trained()) {
-      return absl::OkStatus();
+    const uint64_t trained = publication.status().rows_trained();
+    counts_agree_ = prints.rows() * epochs == trained;
+    if (!counts_agree_) {
+      // What a custom worker counts as a trained row is its own affair. But an older release's
+      // tallies have only this count to vouch for them.
+      const bool verified = keeper.has_tallies_checksum() || tallies.Sorted().empty();
+      if (job_.model() != pb::JobSpec::CUSTOM || !verified) {
+        return absl::DataLossError(absl::StrCat(
+            "the job trained ", trained, " rows, but its tallies have ", prints.rows() * epochs,
+            ", so they cannot be checked for repeats. Repeat the command or, if that fails too, "
+            "add --fresh"));
+      }
     }
+    if (prints.rows() == 0) return absl::OkStatus();
     prints.StoreIn(tonight_);
+    // A file without tallies may have been read under an older release, and so need not be empty.
+    if (!counts_agree_) std::ranges::replace(*tonight_.mutable_file_digests(), 0U, kUnknownDigest);
     has_watched_rows_ = TrainedOnWatchedRows(job_, tallies);
     if (!tonight_.accepts_overlap()) CheckOverlap(prints, files);
     if (verdict_.held() || tonight_.accepts_copies()) return absl::OkStatus();
@@ -136,7 +154,8 @@ class RepeatJudge {
 
   void CheckOverlap(const InputPrints& prints, std::span<const BlobInfo> files) {
     const InputPrints::Shared shared = prints.FindIn(earlier_);
-    if (shared.all && job_.init() == job_.out()) return verdict_.set_held(true);
+    // A fingerprint that may be partial can refuse a night, but must not skip it.
+    if (shared.all && counts_agree_ && job_.init() == job_.out()) return verdict_.set_held(true);
     const auto refuse = [&](const std::string& model, const NightList& nights,
                             const InputPrints::Shared& found) {
       const KnownFiles known{.some = found.files,
@@ -148,7 +167,8 @@ class RepeatJudge {
     for (int i = 0; i + 1 < replaced_.nights_size() && !tonight_.may_replace(); ++i) {
       const pb::TrainedNight& night = replaced_.nights(i);
       if (night.settings() != tonight_.settings()) continue;
-      if (night.rows().digest() == tonight_.rows().digest()) return verdict_.set_held(true);
+      if (counts_agree_ && night.rows().digest() == tonight_.rows().digest())
+        return verdict_.set_held(true);
       const NightList one{&night};
       if (prints.NearlyEquals(night)) return refuse(job_.out(), one, prints.FindIn(one));
     }
@@ -160,6 +180,7 @@ class RepeatJudge {
   NightList earlier_;
   pb::InputHistory replaced_;
   bool has_watched_rows_ = false;
+  bool counts_agree_ = true;  // The tallies have as many rows as the steps.
   Findings findings_;
   pb::RepeatVerdict verdict_;
 };
@@ -208,7 +229,7 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
   if (incomplete) NJ_RETURN_IF_ERROR(judge.CheckTrainingRows(publication));
   NJ_RETURN_IF_ERROR(judge.CheckHeldOutRows(*publication.mutable_eval()));
   if (std::optional<pb::RepeatVerdict> verdict = judge.Settle()) {
-    NJ_RETURN_IF_ERROR(WriteBlob(VerdictUrl(job), verdict->SerializeAsString()));
+    NJ_RETURN_IF_ERROR(WriteBlob(VerdictUrl(job), Sealed(verdict->SerializeAsString())));
     return verdict;
   }
   // These bytes depend only on the tallies, so masters that race write the same.
@@ -218,7 +239,7 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
 }
 
 std::optional<pb::RepeatVerdict> TakeVerdict(const pb::JobSpec& job) {
-  const absl::StatusOr<std::string> bytes = ReadBlob(VerdictUrl(job));
+  const absl::StatusOr<std::string> bytes = ReadSealed(VerdictUrl(job));
   pb::RepeatVerdict verdict;
   if (!bytes.ok() || !verdict.ParseFromString(*bytes)) return std::nullopt;
   const absl::StatusOr<ModelFolder> folder = ModelFolder::Read(job.out());

@@ -28,6 +28,7 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
                                                               pb::Publication& publication);
 
 // For a job that has ended. If a verdict kept it from making a version, removes its files.
+// Nothing if the verdict is damaged: the job's outcome then says the same, in less detail.
 std::optional<pb::RepeatVerdict> TakeVerdict(const pb::JobSpec& job);
 
 // An InvalidArgument that explains a verdict other than `held`.

@@ -1,6 +1,7 @@
 #include "registry/model_io/cleaning.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/match.h>
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
@@ -68,8 +69,8 @@ std::vector<std::string> HomesOf(const std::string& folder, const std::vector<Pa
 }
 
 // Tries the `known` files as well as those that listings show.
-void RemoveFrom(const std::string& folder, const std::vector<PartFile>& known,
-                const IsDead& is_dead) {
+std::set<std::string> FindDead(const std::string& folder, const std::vector<PartFile>& known,
+                               const IsDead& is_dead) {
   const std::vector<std::string> homes = HomesOf(folder, known);
   std::vector<std::vector<std::string>> listings(homes.size());
   ForEachInParallel(homes.size(), [&](size_t i) {
@@ -83,12 +84,18 @@ void RemoveFrom(const std::string& folder, const std::vector<PartFile>& known,
       if (MayRemove(name, is_dead)) dead.insert(name);
     }
   }
+  return dead;
+}
+
+void RemoveFrom(const std::string& folder, const std::vector<PartFile>& known,
+                const IsDead& is_dead) {
+  const std::set<std::string> dead = FindDead(folder, known, is_dead);
   const std::vector<std::string> names(dead.begin(), dead.end());
   WarnOfLeftovers(ForEachInParallel(
       names.size(), [&](size_t i) { return RemoveBlob(JoinUrl(folder, names[i])); }));
 }
 
-void RemoveFiles(const ModelFolder& folder, const IsDead& is_dead) {
+std::vector<PartFile> FilesOfAllVersions(const ModelFolder& folder) {
   std::vector<PartFile> known;
   for (const auto& [number, version] : folder.versions()) {
     std::ranges::move(FilesOf(folder.url(), version), std::back_inserter(known));
@@ -97,7 +104,11 @@ void RemoveFiles(const ModelFolder& folder, const IsDead& is_dead) {
   std::ranges::sort(known, {}, &PartFile::url);
   const auto is_same = [](const PartFile& a, const PartFile& b) { return a.url == b.url; };
   known.erase(std::unique(known.begin(), known.end(), is_same), known.end());
-  RemoveFrom(JoinUrl(folder.url(), kPartsFolder), known,
+  return known;
+}
+
+void RemoveFiles(const ModelFolder& folder, const IsDead& is_dead) {
+  RemoveFrom(JoinUrl(folder.url(), kPartsFolder), FilesOfAllVersions(folder),
              [&](const FolderFile& file, const std::string& name) {
                return is_dead(file, name) && !MayBeInABase(folder, file);
              });
@@ -225,6 +236,19 @@ void RemoveScratchOfJob(const ModelFolder& folder, const pb::JobSpec& job) {
     return file.IsOf(job) && file.kind == FolderFile::kScratch;
   });
   AbortUploadsOf(folder, BelongsTo(job));
+}
+
+absl::StatusOr<std::set<std::string>> ListExports(const pb::JobSpec& job) {
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(job.out()));
+  return FindDead(JoinUrl(folder.url(), kPartsFolder), FilesOfAllVersions(folder),
+                  [&](const FolderFile& file, const std::string& name) {
+                    return file.IsOf(job) && absl::StrContains(name, "-attempt");
+                  });
+}
+
+void RemoveNamedFiles(const ModelFolder& folder, const std::set<std::string>& names) {
+  RemoveFiles(folder,
+              [&](const FolderFile&, const std::string& name) { return names.contains(name); });
 }
 
 void RemoveFilesOfJob(const ModelFolder& folder, const pb::JobSpec& job) {

@@ -25,6 +25,10 @@ void ReleaseParent(const pb::JobSpec& job);
 // Removes the drafts, uploads and working files of a job that has made its version.
 void RemoveScratchOfJob(const ModelFolder& folder, const pb::JobSpec& job);
 
+// The names of the parts and tallies that the job's servers have written, and of their drafts.
+absl::StatusOr<std::set<std::string>> ListExports(const pb::JobSpec& job);
+void RemoveNamedFiles(const ModelFolder& folder, const std::set<std::string>& names);
+
 // Removes the files of a job whose model can never become a version.
 void RemoveFilesOfJob(const ModelFolder& folder, const pb::JobSpec& job);
 

@@ -9,6 +9,7 @@
 #include "base/storage_progress.h"
 #include "io/os/process.h"
 #include "job/shape.h"
+#include "registry/model_io/checked_file.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/model_folder.h"
@@ -114,13 +115,16 @@ absl::StatusOr<pb::ModelPart> ExportPart(const pb::JobSpec& job, ShardId shard, 
   return first;
 }
 
-absl::Status ExportTallies(const pb::JobSpec& job, const pb::ModelPart& part, ByteView tallies) {
+absl::Status ExportTallies(const pb::JobSpec& job, pb::ModelPart& part, ByteView tallies) {
+  part.set_tallies_checksum(FileChecksum(tallies));
   return OutwaitStorage("exporting the tallies",
-                        [&] { return WriteBlob(TalliesUrl(job, part), tallies); });
+                        [&] { return WriteChecked(TalliesUrl(job, part), tallies); });
 }
 
 absl::StatusOr<Tallies> ReadTallies(const pb::JobSpec& job, const pb::ModelPart& part) {
-  const absl::StatusOr<std::string> bytes = ReadBlob(TalliesUrl(job, part));
+  const auto bytes = ReadChecked(TalliesUrl(job, part), [&](const std::string& read) {
+    return !part.has_tallies_checksum() || FileChecksum(read) == part.tallies_checksum();
+  });
   if (absl::IsNotFound(bytes.status())) {
     return absl::DataLossError(PublicUrl(TalliesUrl(job, part)) +
                                " is missing; every machine must see the same output folder");

@@ -27,8 +27,10 @@ absl::StatusOr<pb::ModelPart> ExportPart(const pb::JobSpec& job, ShardId shard, 
                                          AttemptNumber attempt, const Weights& weights,
                                          float bias_shift = 0);
 
-// The tally keeper's ledger holds the job's tallies. They wait beside its part until publication.
-absl::Status ExportTallies(const pb::JobSpec& job, const pb::ModelPart& part, ByteView tallies);
+// The tally keeper's ledger holds the job's tallies. They wait beside its part until publication,
+// and the part's record gets their checksum.
+absl::Status ExportTallies(const pb::JobSpec& job, pb::ModelPart& part, ByteView tallies);
+// DataLoss if they are missing or damaged. The job's next run exports them again.
 absl::StatusOr<Tallies> ReadTallies(const pb::JobSpec& job, const pb::ModelPart& part);
 
 }  // namespace nightjar

@@ -11,11 +11,18 @@
 namespace nightjar {
 namespace {
 
+// It takes about 25 sampled rows to show a repeat, so a night of more files needs more of them.
+constexpr uint64_t kSampledRowsOfAFile = 256;
+constexpr uint64_t kFewestSampledRows = 16'384;
+constexpr uint64_t kMostSampledRows = 65'536;
+constexpr uint64_t kSampledClicks = 256;
+constexpr uint64_t kMostRowsForClicks = 64;  // Times the sample, in case clicks are underestimated.
 constexpr size_t kMostStoredHashes = 1 << 18;  // In case the rows were underestimated.
 constexpr size_t kMostStoredClicks = 1024;
 constexpr uint64_t kMostListedTimes = 3;
-constexpr int kLeastVariety = 16;   // Bits, which takes about 20 different rows.
-constexpr double kFewRows = 0.005;  // Fewer are a log's ordinary duplicates.
+constexpr int kLeastVariety = 16;    // Bits, which takes about 20 different rows.
+constexpr double kFewRows = 0.005;   // Fewer are a log's ordinary duplicates.
+constexpr double kFewTotals = 0.05;  // Fewer may be ratings that users have given again.
 constexpr double kManyRows = 0.2;
 constexpr double kTellingClicks = 10;
 constexpr double kMostRows = 2.0 / 3;  // Even a copy lacks the runs that span two of its pieces.
@@ -79,6 +86,8 @@ struct CommonHashes {
   HashCounts there;
   HashCounts both;  // Those that each side has once.
 
+  double BeyondChance() const { return both.once - 2 * std::sqrt(here.twice * there.twice); }
+
   // The share of the smaller set's rows that the other has too, beyond those that recur by chance.
   // journal/repeated-nights.md derives the rule.
   double ShareBeyondChance() const {
@@ -87,8 +96,7 @@ struct CommonHashes {
     const double most_by_chance =
         2 * (std::sqrt(here.twice) + 1.5) * (std::sqrt(there.twice) + 1.5);
     if (std::sqrt(both.once) < std::sqrt(most_by_chance) + 2.5) return 0;
-    const double repeated = both.once - 2 * std::sqrt(here.twice * there.twice);
-    return repeated / (both.once + std::min(here.once, there.once));
+    return BeyondChance() / (both.once + std::min(here.once, there.once));
   }
 
   double ClicksOfSmaller() const {
@@ -219,6 +227,37 @@ class RareClicks {
   CommonHashes whole_;
 };
 
+// Totals that come every night by design, such as each page's, bring a key back with another
+// outcome much of the time. A repeated row keeps its outcome.
+constexpr double kChangedPerKept = 0.1;
+
+// Whether the keys that two nights share beyond chance nearly all keep their outcomes. False if
+// either night has no sample of keys.
+bool KeysKeepOutcomes(const pb::Fingerprint& a, const pb::Fingerprint& b) {
+  const uint64_t bound = std::min(a.key_bound(), b.key_bound());
+  const auto compare = [&](uint64_t mask) {
+    const auto sample = [&](const pb::Fingerprint& print) {
+      std::vector<uint64_t> hashes;
+      for (const uint64_t key : print.keys()) hashes.push_back(key & mask);
+      return HashSample(hashes, 0, bound);
+    };
+    return sample(a).CompareWith(sample(b)).BeyondChance();
+  };
+  const double kept = compare(UINT64_MAX);
+  return kept > 0 && compare(~kOutcomeBits) - kept <= kChangedPerKept * kept;
+}
+
+// The same, for the keys that come more than once in one night.
+bool KeysKeepOutcomes(const pb::Fingerprint& night) {
+  double kept = 0;
+  double changed = 0;
+  for (int i = 1; i < night.keys_size(); ++i) {
+    const uint64_t difference = night.keys(i - 1) ^ night.keys(i);
+    if (difference <= kOutcomeBits) ++(difference == 0 ? kept : changed);
+  }
+  return kept > 0 && changed <= kChangedPerKept * kept;
+}
+
 // Lists hashes in order, and returns the bound below which that list is complete.
 uint64_t ListHashes(const std::map<uint64_t, uint64_t>& counts, uint64_t bound, size_t most,
                     google::protobuf::RepeatedField<uint64_t>& list) {
@@ -233,6 +272,20 @@ uint64_t ListHashes(const std::map<uint64_t, uint64_t>& counts, uint64_t bound, 
 
 uint64_t SampleBound(uint64_t wanted, uint64_t rows) {
   return rows <= wanted ? UINT64_MAX : UINT64_MAX / rows * wanted;
+}
+
+pb::InputSummary SampleBoundsOf(const InputSurvey& train) {
+  pb::InputSummary summary;
+  const uint64_t sampled = std::clamp<uint64_t>(kSampledRowsOfAFile * train.files.size(),
+                                                kFewestSampledRows, kMostSampledRows);
+  summary.set_sample_bound(SampleBound(sampled, train.estimated_rows));
+  const auto clicks = std::ranges::count_if(train.sample.labels, [](float y) { return y > 0; });
+  const uint64_t with_enough_clicks =
+      std::min(kSampledClicks * train.sample.size() / (clicks + 1), kMostRowsForClicks * sampled);
+  if (with_enough_clicks > sampled && !train.sorted_by_label) {
+    summary.set_click_bound(SampleBound(with_enough_clicks, train.estimated_rows));
+  }
+  return summary;
 }
 
 pb::Fingerprint EmptyPrint(const pb::InputSpec& spec) {
@@ -256,12 +309,14 @@ InputPrints::InputPrints(const Tallies& tallies, std::span<const BlobInfo> files
   std::vector<int> varieties(files.size());
   std::map<uint64_t, uint64_t> sampled;
   std::map<uint64_t, uint64_t> clicks;
+  std::map<uint64_t, uint64_t> keys;
   for (const Tally& tally : tallies.Sorted()) {
+    // Rounded up, since a new attempt does not see the runs that began before its first row.
+    const uint64_t count = (tally.count + epochs - 1) / epochs;
+    if (tally.file == kKeyedRows) keys[tally.hash] = count;
     const auto index = indexes.find(tally.file);
     if (index == indexes.end()) continue;
     File& file = files_[index->second];
-    // Rounded up, since a new attempt does not see the runs that began before its first row.
-    const uint64_t count = (tally.count + epochs - 1) / epochs;
     if (tally.hash < click_bound && (tally.hash & (kRunBit | kClickedBit)) == kClickedBit) {
       file.clicks.insert(file.clicks.end(), std::min(count, kMostListedTimes), tally.hash);
       clicks[tally.hash] += count;
@@ -295,6 +350,8 @@ InputPrints::InputPrints(const Tallies& tallies, std::span<const BlobInfo> files
   whole_.set_bound(ListHashes(sampled, bound, kMostStoredHashes, *whole_.mutable_sample()));
   whole_.set_click_bound(
       ListHashes(clicks, click_bound, kMostStoredClicks, *whole_.mutable_clicks()));
+  if (!keys.empty())
+    whole_.set_key_bound(ListHashes(keys, bound, kFewestSampledRows, *whole_.mutable_keys()));
 }
 
 void InputPrints::StoreIn(pb::TrainedNight& night) const {
@@ -334,8 +391,11 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
     const RowsAndRuns earlier(HashesOf(night->rows()), bound);
     const RowsAndRuns tonight(HashesOf(whole_), bound);
     if (tonight.rows.LabelsFlipBothWays(earlier.rows)) continue;
+    double least_of_rows = least_share;
+    if (totals_ && least == Least::kFew) least_of_rows = kFewTotals;
+    if (totals_ && !KeysKeepOutcomes(whole_, night->rows())) least_of_rows = kNearlyAllRows;
     const auto shares = [&](const RowsAndRuns& part) {
-      return part.Shares(earlier, totals_ ? kNearlyAllRows : least_share, least_share);
+      return part.Shares(earlier, least_of_rows, least_share);
     };
     const RareClicks clicks(whole_, night->rows());
     const bool denied = clicks.Deny(tonight.rows.CompareWith(earlier.rows).ShareBeyondChance());
@@ -382,6 +442,7 @@ std::optional<std::pair<size_t, size_t>> InputPrints::FindCopy() const {
     const auto [first, is_new] = by_digest.try_emplace(files_[i].digest, i);
     if (!is_new) return std::pair(first->second, i);
   }
+  const double least_of_rows = totals_ && !KeysKeepOutcomes(whole_) ? kNearlyAllRows : kMostRows;
   // Each file is compared with those that were the first to have many of its hashes.
   absl::flat_hash_map<uint64_t, size_t> by_hash;
   for (size_t i = 0; i < files_.size(); ++i) {
@@ -392,8 +453,7 @@ std::optional<std::pair<size_t, size_t>> InputPrints::FindCopy() const {
     for (const auto& [other, hashes] : in_common) {
       if (other == i || hashes < kLeastVariety) continue;
       const RowsAndRuns theirs(files_[other].sample, UINT64_MAX);
-      if (RowsAndRuns(files_[i].sample, UINT64_MAX)
-              .Shares(theirs, totals_ ? kNearlyAllRows : kMostRows, kMostRows)) {
+      if (RowsAndRuns(files_[i].sample, UINT64_MAX).Shares(theirs, least_of_rows, kMostRows)) {
         return std::pair(other, i);
       }
     }

@@ -1,6 +1,7 @@
 // Finds rows that two inputs share, from the tallies that workers made while reading them.
 #pragma once
 
+#include "data/input/plan/survey.h"
 #include "io/blob/blob.h"
 #include "job/input_history.pb.h"
 #include "job/job.pb.h"
@@ -11,11 +12,8 @@ namespace nightjar {
 // The bound below which about `wanted` of so many rows hash.
 uint64_t SampleBound(uint64_t wanted, uint64_t rows);
 
-// Whether a row may well come once every night, as a total or a rating does. One night then cannot
-// show how often rows recur by chance. Weights alone do not make rows totals.
-inline bool RowsAreTotals(const pb::InputSpec& spec) {
-  return !spec.trials().empty() || spec.format() == pb::InputSpec::RATINGS;
-}
+// A summary with only the bounds below which workers sample this input's rows and clicks.
+pb::InputSummary SampleBoundsOf(const InputSurvey& train);
 
 // Whether a row has the hash in `print` that it has in `other`. Another set of columns,
 // another type or the addition of weights changes the hashes.

@@ -1,13 +1,11 @@
 #include "registry/model_io/initial_values.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <cstring>
 
 #include "core/protocol/shard_map.h"
 #include "io/blob/blob.h"
 #include "job/module.h"
+#include "registry/model_io/checked_file.h"
 #include "registry/model_io/job_files.h"
 
 namespace nightjar {
@@ -20,13 +18,13 @@ absl::Status WriteInitialValues(const std::string& values, pb::JobSpec& job) {
   if (values.size() != count * sizeof(float)) {
     return absl::InvalidArgumentError("the program's initial values do not fit its tensors");
   }
-  job.mutable_module()->set_initial_checksum(XXH3_64bits(values.data(), values.size()));
-  return WriteBlob(InitialValuesUrl(job), values);
+  job.mutable_module()->set_initial_checksum(FileChecksum(values));
+  return WriteChecked(InitialValuesUrl(job), values);
 }
 
 absl::Status ImportInitialValues(const pb::JobSpec& job, ShardId shard, Weights& weights) {
   NJ_ASSIGN_OR_RETURN(const std::string stored, ReadBlob(InitialValuesUrl(job)));
-  if (XXH3_64bits(stored.data(), stored.size()) != job.module().initial_checksum()) {
+  if (FileChecksum(stored) != job.module().initial_checksum()) {
     return absl::DataLossError(InitialValuesUrl(job) +
                                " is damaged; start the job again with --fresh");
   }

@@ -8,6 +8,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "registry/model_io/checked_file.h"
 #include "registry/model_io/job_files.h"
 #include "registry/model_io/upgrade/upgrade.h"
 
@@ -18,24 +19,18 @@ uint64_t HashBytes(std::string_view bytes, uint64_t seed = 0) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-// A list ends in a checksum of the rest, since no version vouches for it while its job runs. To a
-// parser that is field 15, of 16 bytes, which it passes over.
-constexpr size_t kSealBytes = 18;
-std::string Sealed(std::string_view body) {
-  return absl::StrCat(std::string(body), "\x7a\x10", absl::Hex(HashBytes(body), absl::kZeroPad16));
-}
-
-// A reply may be damaged on its way, so a list counts as damaged only after a second reading.
 absl::Status ReadList(const std::string& url, const char* what,
                       absl::FunctionRef<bool(const std::string&)> accept) {
-  for (int reading = 0; reading < 2; ++reading) {
-    NJ_ASSIGN_OR_RETURN(const std::string bytes, ReadModelFile(url));
-    if (accept(bytes)) return absl::OkStatus();
-  }
+  absl::Status status = ReadChecked(url, accept).status();
+  if (!absl::IsDataLoss(status)) return status;
   return absl::DataLossError(absl::StrCat(url, ", the list of files ", what, ", is damaged"));
 }
 
 void ThinSample(pb::Fingerprint& print, int hashes) {
+  if (print.keys_size() > hashes) {
+    print.set_key_bound(print.keys(hashes));
+    print.mutable_keys()->Truncate(hashes);
+  }
   if (print.sample_size() <= hashes) return;
   print.set_bound(print.sample(hashes));
   print.mutable_sample()->Truncate(hashes);
@@ -73,6 +68,7 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
       ThinSample(*earlier.mutable_rows(), 256);
       earlier.mutable_rows()->clear_click_bound();
       earlier.mutable_rows()->clear_clicks();
+      earlier.clear_input();
       upgrade::DropSample(earlier);
     }
     listed += upgrade::ListedFiles(earlier);
@@ -186,7 +182,7 @@ absl::StatusOr<pb::InputHistory> ReadInputHistory(const std::string& model,
   if (manifest.inputs_checksum == 0) return history;
   const std::string url = InputHistoryUrl(FolderOf(model), manifest.job());
   const absl::Status status = ReadList(url, "that the model holds", [&](const std::string& bytes) {
-    return HashBytes(bytes) == manifest.inputs_checksum && history.ParseFromString(bytes);
+    return FileChecksum(bytes) == manifest.inputs_checksum && history.ParseFromString(bytes);
   });
   if (absl::IsNotFound(status)) {
     return absl::NotFoundError(url + ", the list of files that the model holds, is missing");
@@ -195,33 +191,33 @@ absl::StatusOr<pb::InputHistory> ReadInputHistory(const std::string& model,
   return history;
 }
 
+absl::StatusOr<pb::InputHistory> ReadHistoryToReplace(const std::string& out, const Manifest& model,
+                                                      bool waives) {
+  absl::StatusOr<pb::InputHistory> history = ReadInputHistory(out, model);
+  if (!absl::IsDataLoss(history.status()) && !absl::IsNotFound(history.status())) return history;
+  if (waives || model.parent_job.empty()) return pb::InputHistory();
+  return absl::DataLossError(absl::StrCat(history.status().message(),
+                                          ". Roll the model back, or replace it with --fresh"));
+}
+
 absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job) {
   const std::string url = InputHistoryUrl(job.out(), job);
   pb::InputHistory history;
   NJ_RETURN_IF_ERROR(ReadList(url, "for the new model", [&](const std::string& bytes) {
-    const std::string body = bytes.substr(0, bytes.size() - std::min(bytes.size(), kSealBytes));
-    const bool sealed = Sealed(body) == bytes;
-    return (sealed || upgrade::IsOldJob(job)) && history.ParseFromString(sealed ? body : bytes) &&
+    const std::optional<std::string> body = Unsealed(bytes);
+    return (body || upgrade::IsOldJob(job)) && history.ParseFromString(body.value_or(bytes)) &&
            !history.nights().empty() && history.nights().rbegin()->job() == job.id();
   }));
   return history;
 }
 
+// The list is sealed, since no version vouches for it while its job runs.
 absl::Status WriteInputHistory(const pb::InputHistory& history, const pb::JobSpec& job) {
-  constexpr int kMostUploads = 3;
-  const std::string url = InputHistoryUrl(job.out(), job);
-  const std::string bytes = Sealed(history.SerializeAsString());
-  // A web server checks no digest, and only this process could write the list again.
-  for (int upload = 1;; ++upload) {
-    NJ_RETURN_IF_ERROR(WriteBlob(url, bytes));
-    absl::Status status =
-        ReadList(url, "for the new model", [&](const std::string& read) { return read == bytes; });
-    if (!absl::IsDataLoss(status) || upload == kMostUploads) return status;
-  }
+  return WriteChecked(InputHistoryUrl(job.out(), job), Sealed(history.SerializeAsString()));
 }
 
 uint64_t ChecksumOf(const pb::InputHistory& history) {
-  return HashBytes(Sealed(history.SerializeAsString()));
+  return FileChecksum(Sealed(history.SerializeAsString()));
 }
 
 }  // namespace nightjar

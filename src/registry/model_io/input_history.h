@@ -76,6 +76,11 @@ std::string DescribeOverlap(const std::string& model, std::span<const BlobInfo> 
 absl::StatusOr<pb::InputHistory> ReadInputHistory(const std::string& model,
                                                   const Manifest& manifest);
 
+// Likewise, for the model in `out` that a job is to replace. A list that is lost or damaged counts
+// as empty only if the model has no later night to lose, or if the user `waives` that check.
+absl::StatusOr<pb::InputHistory> ReadHistoryToReplace(const std::string& out, const Manifest& model,
+                                                      bool waives);
+
 // What the job last stored with WriteInputHistory. Its own night is the last.
 absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job);
 

@@ -43,9 +43,12 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
            (encoding.added() && job.input().format() != pb::InputSpec::CSV);
   };
   // It knows no later rule. And it serves zeros for an untouched row, which is right only for
-  // mf.
+  // mf. It refuses expiry, except of AdaGrad rows that start as zeros.
   const auto is_new_kind = [&](const pb::MatrixSpec& matrix) {
+    const bool may_expire =
+        matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD && matrix.init_scale() == 0;
     return matrix.rule() > pb::MatrixSpec::WINDOW_ADAGRAD ||
+           (matrix.expire_after() > 0 && !may_expire) ||
            (matrix.init_scale() > 0 && job.model() != pb::JobSpec::MF);
   };
   const bool is_misread = job.has_module() || job.input().distinct_items() ||
@@ -60,6 +63,7 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
 void TrimPart(Json& part) {
   part.erase("others");
   part.erase("read_back");
+  part.erase("tallies_checksum");
   if (!part["delta_matrices"].empty()) return;
   for (const char* field : {"delta_matrices", "spared_bytes", "spared_state_bytes"})
     part.erase(field);

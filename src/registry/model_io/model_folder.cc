@@ -71,13 +71,23 @@ std::string CopyUrl(const std::string& folder, uint64_t sequence) {
   return JoinUrl(JoinUrl(folder, kVersionsFolder), absl::StrCat("report-", sequence, ".copy"));
 }
 
+// Restoring a backup leaves the newer numbered copies in place, but overwrites this one.
+constexpr std::string_view kLatestCopyName = "report.copy";
+
+std::string LatestCopyUrl(const std::string& folder) {
+  return JoinUrl(JoinUrl(folder, kVersionsFolder), kLatestCopyName);
+}
+
 bool IsBlank(const std::string& text) {
   return text == kRemovedVersion || text.find_first_not_of('\0') == std::string::npos;
 }
 
 // `name` is that of a file in the folder's parts/ or versions/.
 absl::StatusOr<bool> IsOwnFile(const std::string& folder, const std::string& name) {
-  if (IsHiddenName(name) || ParseFolderFile(name) || CopyNumberIn(name)) return true;
+  if (IsHiddenName(name) || ParseFolderFile(name) || CopyNumberIn(name) ||
+      name == kLatestCopyName) {
+    return true;
+  }
   if (VersionNumberIn(name) == 0) return false;
   NJ_ASSIGN_OR_RETURN(const auto text, ReadIfPresent(VersionUrl(folder, VersionNumberIn(name))));
   return !text || IsBlank(*text) || !absl::IsDataLoss(ParseManifest(name, *text).status());
@@ -257,6 +267,18 @@ absl::Status ModelFolder::RebuildHistory() {
     last = *std::move(file.manifest);
     break;
   }
+  knows_last_current_ = last.has_value();
+  NJ_ASSIGN_OR_RETURN(ManifestFile restored,
+                      last ? ReadManifestFile(LatestCopyUrl(url_)) : ManifestFile());
+  const auto sequence = [](const Manifest& copy) {
+    return copy.history.value_or(History()).sequence;
+  };
+  if (last && restored.manifest.ok() && sequence(*restored.manifest) < sequence(*last) &&
+      restored.manifest->job().id() != last->job().id()) {
+    // A writer that was paused may also leave an older text there, so the user must choose.
+    last = *std::move(restored.manifest);
+    knows_last_current_ = false;
+  }
   if (last && last->history) {
     history_ = *last->history;
   } else {  // Nothing says how many the user wanted, so none must go.
@@ -280,7 +302,6 @@ absl::Status ModelFolder::RebuildHistory() {
     const Manifest* from = FindJob(version.parent_job);
     parent = from != nullptr ? from->number : UINT32_MAX;
   }
-  knows_last_current_ = last.has_value();
   const Manifest* was_current = last ? FindJob(last->job().id()) : nullptr;
   if (was_current != nullptr && !Lists(line, was_current->number)) {
     line.push_back(was_current->number);
@@ -399,6 +420,7 @@ bool ModelFolder::HasChangedSince(const ModelFolder& earlier) const {
 // Every swap has a sequence of its own, so writers that race write the same.
 absl::Status ModelFolder::SaveHistory() const {
   if (!report_ || !damage_.ok() || copies_.contains(history_.sequence)) return absl::OkStatus();
+  NJ_RETURN_IF_ERROR(WriteBlob(LatestCopyUrl(url_), *report_));
   return WriteBlob(CopyUrl(url_, history_.sequence), *report_);
 }
 

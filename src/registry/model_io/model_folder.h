@@ -49,7 +49,7 @@ class ModelFolder {
   // the same files before a folder's first swap as after the loss of that report.json. Either way,
   // the version's own job may swap it in: there is no other version to prefer.
   const Manifest* SoleUnreportedVersion() const;
-  // False if nothing says which version was current before that damage.
+  // False if nothing says which version was current before that damage, or the copies disagree.
   bool knows_last_current() const { return knows_last_current_; }
   const Manifest* current() const { return Find(current_); }
   const History& history() const { return history_; }

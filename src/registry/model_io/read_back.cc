@@ -37,6 +37,11 @@ absl::Status ReadPartBack(const std::string& folder, pb::ModelPart& part, ReadFr
   return absl::OkStatus();
 }
 
+void ForgetReadBack(pb::ModelPart& part) {
+  part.clear_read_back();
+  for (pb::ModelPart& other : *part.mutable_others()) other.clear_read_back();
+}
+
 absl::Status VerifyPart(const std::string& folder, const pb::ModelPart& part, PartKind kind) {
   const PartFile file = FileOf(folder, part, kind);
   NJ_ASSIGN_OR_RETURN(const BlobInfo blob, FindPartFile(file));

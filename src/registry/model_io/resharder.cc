@@ -9,6 +9,7 @@
 #include "base/storage_progress.h"
 #include "core/protocol/shard_map.h"
 #include "io/blob/parallel.h"
+#include "registry/model_io/checked_file.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/heirs.h"
 #include "registry/model_io/manifest.h"
@@ -113,7 +114,7 @@ absl::Status Resharder::WritePieces(const pb::ModelIndex& old, const pb::ModelPa
     list.mutable_parts(static_cast<int>(shard))->set_checksum(file.checksum);
     return absl::OkStatus();
   }));
-  return WriteBlob(ListUrl(part.shard()), list.SerializeAsString());
+  return WriteBlob(ListUrl(part.shard()), Sealed(list.SerializeAsString()));
 }
 
 void Resharder::DoOwnShare(const pb::ModelIndex& old) {
@@ -127,7 +128,8 @@ void Resharder::DoOwnShare(const pb::ModelIndex& old) {
               1ms * static_cast<int64_t>(share / kSlowSortBytesPerMs);
   for (const pb::ModelPart& part : old.parts()) {
     // An earlier attempt may have done it.
-    if (part.shard() % job_.servers() != server_ || StatBlob(ListUrl(part.shard())).ok()) continue;
+    if (part.shard() % job_.servers() != server_ || ReadSealed(ListUrl(part.shard())).ok())
+      continue;
     if (const absl::Status status = WritePieces(old, part); !status.ok()) {
       spdlog::warn("old part {} is not sorted: {}", part.shard(), status.ToString());
     }
@@ -138,12 +140,12 @@ absl::StatusOr<bool> Resharder::ReadPiece(const pb::ModelIndex& old, ShardId old
                                           ShardId shard, const PlaneVisitor& visit) {
   std::call_once(share_done_, [&] { DoOwnShare(old); });
   if (!deadline_) return false;
-  absl::StatusOr<std::string> bytes = ReadBlob(ListUrl(old_shard));
+  absl::StatusOr<std::string> bytes = ReadSealed(ListUrl(old_shard));
   while (absl::IsNotFound(bytes.status()) && old_shard % job_.servers() != server_ &&
          Time::clock::now() < *deadline_) {
     NoteStorageProgress();  // It waits for another server, and is not hung.
     std::this_thread::sleep_for(kPieceLookInterval);
-    bytes = ReadBlob(ListUrl(old_shard));
+    bytes = ReadSealed(ListUrl(old_shard));
   }
   pb::ModelIndex list;
   if (!bytes.ok() || !list.ParseFromString(*bytes) ||

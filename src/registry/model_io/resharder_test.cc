@@ -75,10 +75,11 @@ class ResharderTest : public testing::Test {
     for (auto& same : servers) EXPECT_TRUE(same.get());
   }
 
-  std::vector<std::filesystem::path> PiecesOf(const std::string& name) const {
+  std::vector<std::filesystem::path> PiecesOf(const std::string& name,
+                                              const char* extension = ".piece") const {
     std::vector<std::filesystem::path> pieces;
     for (const auto& entry : std::filesystem::directory_iterator(folder_ / name / "parts")) {
-      if (entry.path().extension() == ".piece") pieces.push_back(entry);
+      if (entry.path().extension() == extension) pieces.push_back(entry);
     }
     return pieces;
   }
@@ -102,6 +103,20 @@ TEST_F(ResharderTest, NeedsNeitherEveryServerNorSoundPieces) {
   ASSERT_EQ(pieces.size(), 3 * 5);
   for (const auto& piece : pieces) std::fstream(piece).seekp(400).put('x');
   ExpectSameAsWholeParts(job, 1h);
+}
+
+TEST_F(ResharderTest, NeedsNoSoundListOfPieces) {
+  const pb::JobSpec job = Prepare(5, "new", 0);
+  ExpectSameAsWholeParts(job, 1h);
+  const std::string list = std::ranges::min(PiecesOf("new", ".pieces"));  // Server 0 wrote it.
+  const std::string sound = ReadBlob(list).value();
+  std::string flipped = sound;
+  flipped[sound[1] + 4] ^= 0x20;  // The tag of the second piece's size.
+  for (const std::string& damaged :
+       {flipped, std::string(sound.size(), '\0'), sound.substr(0, sound.size() / 2)}) {
+    ASSERT_EQ(WriteBlob(list, damaged), absl::OkStatus());
+    ExpectSameAsWholeParts(job, 0s, /*first=*/1);
+  }
 }
 
 TEST_F(ResharderTest, PublishingRemovesThePieces) {

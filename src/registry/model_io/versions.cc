@@ -304,8 +304,10 @@ class Publisher {
     for (const pb::ModelPart& part : version.index.parts())
       absl::StrAppend(&parts, part.name(), " ");
     if (verified_.contains(parts)) return absl::OkStatus();
-    // The servers have just read the bases, to find what has changed.
-    const absl::Status status = VerifyVersion(folder.url(), version, /*reads_bases=*/false);
+    // A server that has just read its part back has read the bases too, to find what has changed.
+    const bool just_read =
+        std::ranges::all_of(version.index.parts(), &pb::ModelPart::has_read_back);
+    const absl::Status status = VerifyVersion(folder.url(), version, /*reads_bases=*/!just_read);
     if (IsTransient(status)) return status;
     if (status.ok()) {
       verified_.insert(parts);
@@ -396,7 +398,8 @@ absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder,
     return absl::InvalidArgumentError(absl::StrCat(
         "nothing in ", folder.url(),
         " says which version was current. Name one: `nightjar rollback ", folder.url(), " ",
-        folder.history().earlier.front(), "` is right unless that version had been rolled back"));
+        folder.history().earlier.front(),
+        "` is right unless that version had been rolled back, or undone by restoring a backup"));
   }
   for (const uint32_t number : folder.history().earlier) {
     const Manifest* version = folder.Find(number);
@@ -593,6 +596,7 @@ absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPar
   NJ_ASSIGN_OR_RETURN(Manifest fresh, ParseManifest(JoinUrl(job.out(), kManifestName), text));
   // No stored manifest has this, so whoever verifies the version later reads all of it.
   const auto keep_read_back = [&](const pb::ModelPart& part) {
+    if (!part.has_read_back()) return;
     *fresh.index.mutable_parts(static_cast<int>(part.shard()))->mutable_read_back() =
         part.read_back();
   };

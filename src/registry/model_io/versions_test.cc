@@ -182,7 +182,7 @@ TEST_F(VersionsTest, KeepsAsManyAsWereLastAskedFor) {
   Publish(1, 0);
   EXPECT_EQ(Kept(), "12c");
   EXPECT_EQ(Files("parts"), 2);
-  EXPECT_EQ(Files("versions"), 1 + 3);  // With the copies of report.json.
+  EXPECT_EQ(Files("versions"), 1 + 4);  // With the copies of report.json.
 }
 
 TEST_F(VersionsTest, NeverSwapsInAVersionWithAWrongChecksum) {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A worse model passes the gate and is published, after one bit has changed in one upload.
 
 To compare with a previous model that is larger than the held-out rows, workers write the weights that
@@ -7,11 +6,6 @@ those rows need to --out, as an extract, and one of them reads these back. Here 
 changes on its way. The previous model then looks bad, and `worse` lets tonight's through. Tonight's
 job has --ignore site by mistake.
 
-Kind: wrong answer
-Cause: EarlierWeights::LoadExtract (src/learn/train/earlier_weights.cc) checks only an extract's
-  sizes. The extract `-sampled`, which sets a deep model's level, is read the same way.
-Fix: give extracts a checksum, and read the part itself where it is wrong.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: no bit changes.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A warm start publishes a model that lacks a sixth of its parent's rows, with exit code 0, after
 one bit has changed in one upload. With --keep 0 the whole parent is then deleted.
 When a model of over 64 MiB goes to another number of servers, the servers sort its parts into pieces
@@ -7,13 +6,6 @@ in --out. Each piece has a checksum, but the list of them, NAME.pieces, has none
 back. Where the list gives no size for a shard, that shard takes it that it has no rows in that part.
 Here the bit is in the tag of one size. The gate cannot notice it in `count` or custom models.
 
-Kind: loss
-Cause: Resharder::WritePieces and ReadPiece (src/registry/model_io/resharder.cc):
-  `if (piece.bytes() == 0) return true`, on a list that nothing verifies.
-Fix: give every file that a job writes to --out and reads again a checksum, as the list of inputs
-  has (Sealed, in input_history.cc). With a bad list, read the whole part. The tallies and the
-  extracts (`-previous`, `-sampled`) lack one too.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: no bit changes.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A night that the model already holds comes again in another file. It is published a second time,
 with exit code 0 and no note, if the storage damages one file of the export: NAME.tallies.
 A server writes the night's fingerprint there, and the master looks for repeated rows in it. Unlike
@@ -7,14 +6,6 @@ the parts and the list of inputs, that file has no checksum and is not read back
 up to the trained rows, the master takes the job for a custom worker without a Feed, and skips the
 checks for repeats, copies and held-out rows. Here a web server stores the upload as zeros.
 
-Kind: wrong answer
-Cause: ExportTallies and ReadTallies (src/registry/model_io/export.cc) verify nothing, and
-  RepeatJudge::CheckTrainingRows (src/registry/gate/repeats.cc) returns OK if the rows differ.
-Fix: put the size and checksum of the tallies into the part's record, and fail the job if the file
-  does not match, so that it exports again. For a built-in model, tallies that do not add up must be
-  an error. The extracts (`-previous`, `-sampled`: EarlierWeights::LoadExtract), on which the check
-  `worse` and a deep model's level rest, have no checksum either.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the upload is stored as it was sent.
 """
 

@@ -1,19 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job fails because --out is full. The operator makes room for the model, and repeats the command.
 It fails again with "No space left on device", and so does every repeat. Each export leaves the
 parts of the shards that did fit, and the next writes all parts again under new names. So the job's
 own dead files take whatever room is made. `--fresh` does not help either, since only a publication
 removes them. No command frees that room, and no document says which files may be deleted.
 
-Kind: false refusal
-Cause: ReopenJob (src/core/master/state/state_store.cc) forgets the exported parts, and ExportPart
-  (src/registry/model_io/export.cc) draws a new name. Only RemoveUnkeptFiles (cleaning.cc), after a
-  publication, removes the forgotten ones.
-Fix: before a run orders its exports, remove the job's parts and tallies that neither the master's
-  state nor a version names. Do the same for a job that --fresh or the next night discards. A job
-  that is cancelled, or passes its deadline, while it exports leaves the same files.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the disk has the larger room from the start, so no export fails.
 """
 

@@ -1,16 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job that a power cut stopped just before publishing makes a damaged model current, with exit 0.
 
 While the machines are off, one bit of a part changes on the storage's disk. When they are back, the new
 master trusts what the servers had read before the cut. It publishes, and with --keep 0 deletes the
 good model. A local cluster that is resumed after the same cut reads its parts again, and notices.
 
-Kind: loss
-Cause: MasterShell::Start (src/cli/roles/master_shell.cc) calls ForgetReadBack only for another run of
-  the job. Its comment names a loss of power, but after that the same run goes on.
-Fix: forget what was read back whenever a master takes over.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: no bit changes. Needs root and etcd.
 """
 

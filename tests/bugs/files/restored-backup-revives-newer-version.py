@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A version that the operator undid with a backup becomes current again.
 
 The model's folder is backed up at version 2. Version 3 is published, and the backup is copied over
 the folder, so that 2 is current. Then report.json is lost. `rollback` exits 0 and makes 3 current.
 
-Kind: loss
-Cause: ModelFolder (src/registry/model_io/model_folder.cc) trusts the newest record of what was
-  current. A restore puts the older records back, but leaves the newer ones.
-Fix: keep that record under one name, which a restore overwrites. Where records disagree, ask for
-  the version's number.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the backup is restored into an empty folder.
 """
 

@@ -1,15 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A night is published without a third of its rows, with exit code 0 and no word of it.
 
 The night's folder holds one subfolder for each of three regions. On the second night one of them is
 empty, as when its share is not mounted. The same empty folder is refused if --data names it, but not
 if --data names its parent, or matches it with a wildcard.
 
-Kind: loss
-Cause: RefuseEmptyFolder (src/data/input/plan/listing.cc) checks only the folders that are named.
-Fix: refuse every empty folder that a listing meets, until an option allows it.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the third subfolder has its rows.
 """
 

@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A custom worker reads all of its input with a Feed, leaves out some rows, such as those of bots,
 and gives each step's `rows` as the number that it trained on. Then no night gets a fingerprint. A
 night that comes again in another file is trained twice, with exit code 0. The only sign is a note
 that the earlier night was "read without a Feed", which is untrue. No fault is needed.
 
-Kind: wrong answer
-Cause: RepeatJudge::CheckTrainingRows (src/registry/gate/repeats.cc) drops the tallies unless they
-  equal the steps' rows. But what a custom worker counts as a trained row is its own affair, as
-  EvidenceIn (gate.cc) says, and client.md tells it to set each step's `loss` and `rows`.
-Fix: judge whether the tallies are complete by what the Feed read, and not by the worker's count.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the worker leaves out the same rows, but commits the Feed's count.
 """
 

@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Rows that the model holds are trained again and published, if the export has gained a column.
 
 The second night repeats the last two of the first night's four hours, now with one more column.
 `train` exits 0 with only a note. Without the new column it exits 2 and names the files.
 
-Kind: wrong answer
-Cause: a row's hash covers all of tonight's columns, so it matches no earlier night's.
-Fix: also hash tonight's rows over the columns that the earlier nights had. Where rows cannot be
-  compared, refuse until --accept overlap. The same holds for a new type or --weight.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: no new column.
 """
 

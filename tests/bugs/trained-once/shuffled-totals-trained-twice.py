@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Half of last night's ratings, in another order, are trained again and published.
 
 Each rating has its own pair of user and item, so no row recurs by chance. `train` exits 0, with the
 note that every night of ratings gets. The same holds for totals under --trials, each with its own id.
 
-Kind: wrong answer
-Cause: RowsAreTotals (src/registry/model_io/fingerprint.h) takes all ratings and --trials for rows
-  that recur by design, and then asks for 90% in common.
-Fix: measure how often a series' rows recur by themselves, and refuse a night far beyond that.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the second night has only new rows, and must be published.
 """
 

@@ -1,6 +1,7 @@
 #include "data/input/plan/listing.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
@@ -55,17 +56,20 @@ absl::StatusOr<Names> ExpandBraces(const std::string& url) {
   return patterns;
 }
 
-// Whether the pattern names this file, or a folder that holds it.
-bool Matches(std::span<const std::string> pattern, std::span<const std::string> path) {
+// Whether the pattern names this file, or a folder that holds it. With `or_below`, it is enough
+// that the pattern could name something inside this folder.
+bool Matches(std::span<const std::string> pattern, std::span<const std::string> path,
+             bool or_below = false) {
   if (pattern.empty()) return true;
-  if (path.empty()) return false;
+  if (path.empty()) return or_below;
   if (pattern[0] == "**") {
-    return Matches(pattern.subspan(1), path) || Matches(pattern, path.subspan(1));
+    return Matches(pattern.subspan(1), path, or_below) ||
+           Matches(pattern, path.subspan(1), or_below);
   }
   // As in a folder, names such as _SUCCESS and .part.crc are not data.
   const bool hidden = IsHiddenName(path[0]) && !IsHiddenName(pattern[0]);
   return !hidden && fnmatch(pattern[0].c_str(), path[0].c_str(), FNM_NOESCAPE) == 0 &&
-         Matches(pattern.subspan(1), path.subspan(1));
+         Matches(pattern.subspan(1), path.subspan(1), or_below);
 }
 
 Names Components(const std::string& path) { return absl::StrSplit(path, '/', absl::SkipEmpty()); }
@@ -115,6 +119,12 @@ absl::StatusOr<Names> MatchInFolder(const std::string& folder, const std::string
   return paths;
 }
 
+bool HasOnlyHiddenNames(const std::string& path) {
+  if (std::error_code error; !fs::is_directory(path, error)) return false;
+  const absl::StatusOr<Names> names = ListNames(path);
+  return names.ok() && std::ranges::all_of(*names, IsHiddenName);
+}
+
 // What to list in order to find all matches, which leaves out the folders of other days. For remote
 // storage it is the pattern up to its first wildcard.
 absl::StatusOr<Names> FindPlaces(const std::string& pattern) {
@@ -129,6 +139,8 @@ absl::StatusOr<Names> FindPlaces(const std::string& pattern) {
     Names inner;
     for (const std::string& folder : paths) {
       NJ_ASSIGN_OR_RETURN(Names matches, MatchInFolder(folder, component));
+      // An empty folder is listed too, since it may be a share that is not mounted.
+      if (matches.empty() && HasOnlyHiddenNames(folder)) inner.push_back(folder);
       std::ranges::move(matches, std::back_inserter(inner));
     }
     paths = std::move(inner);
@@ -163,6 +175,23 @@ absl::Status RefuseEmptyFolder(const ListedRoot& root, const Files& files) {
                    "leave it out, or give it a file with only a header or a blank line"));
 }
 
+// Spark marks an output without rows by _SUCCESS. Hive makes a folder for each partition and each
+// branch of a union, whether or not that gets rows.
+Names UnexplainedEmptyFolders(const BlobListing& listing) {
+  Names folders = listing.empty;
+  std::ranges::sort(folders);
+  folders.erase(std::unique(folders.begin(), folders.end()), folders.end());
+  const absl::flat_hash_set<std::string_view> hidden(listing.hidden.begin(), listing.hidden.end());
+  std::erase_if(folders, [&](const std::string& folder) {
+    const Names path = PlainComponents(folder);
+    const bool is_hives = !path.empty() && (absl::StrContains(path.back(), "=") ||
+                                            path.back().starts_with("HIVE_UNION_SUBDIR_"));
+    return (is_hives && !hidden.contains(folder + "_temporary")) ||
+           hidden.contains(folder + "_SUCCESS");
+  });
+  return folders;
+}
+
 // For a pattern without braces. `roots` receives what was listed.
 absl::StatusOr<BlobListing> ListPattern(const std::string& pattern,
                                         std::vector<ListedRoot>& roots) {
@@ -178,11 +207,14 @@ absl::StatusOr<BlobListing> ListPattern(const std::string& pattern,
     NJ_RETURN_IF_ERROR(listed.status());
     // Where names were left out, so were any that mark the folder as a table.
     roots.emplace_back(place, *listed).is_file |= name < place.size();
-    if (!has_wildcard) NJ_RETURN_IF_ERROR(RefuseEmptyFolder(roots.back(), listed->files));
+    if (!has_wildcard) roots.back().refusal = RefuseEmptyFolder(roots.back(), listed->files);
     std::erase_if(listed->files, [&](const BlobInfo& file) {
       if (Matches(wanted, PlainComponents(file.url))) return false;
       listed->hidden.push_back(file.url);
       return true;
+    });
+    std::erase_if(listed->empty, [&](const std::string& folder) {
+      return !Matches(wanted, PlainComponents(folder), /*or_below=*/true);
     });
     // A web server's index may not show the hidden folders between the pattern and its matches.
     for (size_t i = 0; IsWebUrl(pattern) && i < listed->files.size(); ++i) {
@@ -212,8 +244,10 @@ absl::StatusOr<BlobListing> ListGlob(const std::string& url, std::vector<ListedR
 absl::StatusOr<BlobListing> ListPath(const std::string& url, std::vector<ListedRoot>& roots) {
   NJ_RETURN_IF_ERROR(CheckScheme(url));
   absl::StatusOr<BlobListing> listed = ListWithHidden(url);
-  if (listed.ok())
-    NJ_RETURN_IF_ERROR(RefuseEmptyFolder(roots.emplace_back(url, *listed), listed->files));
+  if (listed.ok()) {
+    ListedRoot& root = roots.emplace_back(url, *listed);
+    root.refusal = RefuseEmptyFolder(root, listed->files);
+  }
   const bool is_glob = !listed.ok() && FindWildcard(url) != std::string::npos;
   return is_glob && !IsTransient(listed.status()) ? ListGlob(url, roots) : std::move(listed);
 }
@@ -255,9 +289,7 @@ absl::Status RefuseRepeatedFiles(const Files& files) {
   return absl::OkStatus();
 }
 
-}  // namespace
-
-absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empty) {
+absl::StatusOr<BlobListing> ListPaths(const Names& paths, std::vector<ListedRoot>& all_roots) {
   std::vector<BlobListing> listings(paths.size());
   std::vector<std::vector<ListedRoot>> roots(paths.size());
   const auto path = [&](size_t index) -> std::string_view { return paths[index]; };
@@ -266,19 +298,40 @@ absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empt
     return absl::OkStatus();
   }));
   BlobListing all;
-  std::vector<ListedRoot> all_roots;
   for (size_t index = 0; index < paths.size(); ++index) {
     all.Append(std::move(listings[index]));
     std::ranges::move(roots[index], std::back_inserter(all_roots));
   }
-  NJ_RETURN_IF_ERROR(RefuseManagedFolders(all, all_roots));
+  return all;
+}
+
+Files WithoutEmptyFiles(Files files) {
+  std::erase_if(files, [](const BlobInfo& file) { return file.size == 0; });
+  return files;
+}
+
+}  // namespace
+
+absl::StatusOr<Files> ListUnjudged(const Names& paths) {
+  std::vector<ListedRoot> roots;
+  NJ_ASSIGN_OR_RETURN(BlobListing all, ListPaths(paths, roots));
+  return WithoutEmptyFiles(std::move(all.files));
+}
+
+absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empty,
+                                Names* empty_folders) {
+  std::vector<ListedRoot> roots;
+  NJ_ASSIGN_OR_RETURN(BlobListing all, ListPaths(paths, roots));
+  for (const ListedRoot& root : roots) NJ_RETURN_IF_ERROR(root.refusal);
+  NJ_RETURN_IF_ERROR(RefuseManagedFolders(all, roots));
+  if (empty_folders != nullptr) *empty_folders = UnexplainedEmptyFolders(all);
   Files files = std::move(all.files);
   for (const BlobInfo& file : files) {
     if (file.size > 0) continue;
     NJ_RETURN_IF_ERROR(RefuseEmptiedFile(file));
     if (empty != nullptr) empty->push_back(file);
   }
-  std::erase_if(files, [](const BlobInfo& file) { return file.size == 0; });
+  files = WithoutEmptyFiles(std::move(files));
   if (repeats == Repeats::kRefused) NJ_RETURN_IF_ERROR(RefuseRepeatedFiles(files));
   return files;
 }

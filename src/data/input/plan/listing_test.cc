@@ -75,6 +75,39 @@ TEST_F(ListingTest, ANamedFolderMustHoldInput) {
   EXPECT_EQ(List("d=[23]"), "d=2/h1/a.gz ");
 }
 
+TEST_F(ListingTest, NamesTheEmptyFoldersThatNoWriterExplains) {
+  const auto empty_in = [&](const std::string& pattern) {
+    std::vector<std::string> folders;
+    EXPECT_TRUE(ListInput({root_ + pattern}, Repeats::kRefused, nullptr, &folders).ok()) << pattern;
+    return folders;
+  };
+  for (const char* name : {"d=3", "d=1/HIVE_UNION_SUBDIR_2", "d=1/_temporary/0", "d=1/spark",
+                           "d=1/.hive-staging_1/-ext-10000", "d=1/hive"}) {
+    std::filesystem::create_directories(root_ + name);
+  }
+  folder_.Write("d=1/spark/_SUCCESS", "");
+  folder_.Write("d=1/hive/000000_0", "");
+  const std::array patterns = {"", "d=1", "*", "d=1/*", "d=1/*/*.gz", "*/*/a.gz", "**/*.gz"};
+  for (const char* pattern : patterns) EXPECT_THAT(empty_in(pattern), testing::IsEmpty());
+  std::filesystem::create_directories(root_ + "d=1/h3");
+  for (const char* pattern : patterns) {
+    EXPECT_THAT(empty_in(pattern), testing::ElementsAre(root_ + "d=1/h3/")) << pattern;
+  }
+  for (const char* pattern : {"d=2", "d=1/h[12]*", "*.gz"}) {
+    EXPECT_THAT(empty_in(pattern), testing::IsEmpty()) << pattern;
+  }
+  std::filesystem::create_directories(root_ + "d=2/h=2/_temporary");
+  EXPECT_THAT(empty_in("d=2"), testing::ElementsAre(root_ + "d=2/h=2/"));
+}
+
+TEST_F(ListingTest, AnUnjudgedListingHasTheSameFiles) {
+  std::filesystem::create_directories(root_ + "none");
+  folder_.Write("d=2/h1/b.gz", "");
+  const auto files = ListUnjudged({root_ + "d=2", root_ + "none", root_ + "d=2"});
+  const auto is_a = testing::Field(&BlobInfo::url, root_ + "d=2/h1/a.gz");
+  EXPECT_THAT(files.value(), testing::ElementsAre(is_a, is_a));
+}
+
 TEST_F(ListingTest, ARealNameIsNoGlob) { EXPECT_EQ(List("[x].csv"), "[x].csv "); }
 
 TEST_F(ListingTest, AGlobMustMatchSomething) {

@@ -12,7 +12,8 @@ struct ListedRoot {
       : url(std::move(listed)), is_file(listing.files.size() == 1 && listing.files[0].url == url) {}
 
   std::string url;
-  bool is_file;  // Or the start of some names: either way, its folder was not listed.
+  bool is_file;          // Or the start of some names: either way, its folder was not listed.
+  absl::Status refusal;  // Of a named folder without input.
 };
 
 // `input` shows what lies below the roots. The folders above them are looked into as well, since a

@@ -27,11 +27,12 @@ uint64_t FactorBits(float factor) {
 // Features are hashes of their column and value already, so their sum needs mixing only once.
 // `hashes` holds what each sum starts from.
 NJ_VECTORIZED void HashRows(const Rows& rows, size_t first, std::span<const uint32_t> columns,
-                            uint64_t* __restrict hashes) {
+                            bool with_outcome, uint64_t* __restrict hashes) {
   const size_t count = rows.size() - first;
   const float* labels = rows.labels.data() + first;
-  for (size_t i = 0; i < count; ++i) hashes[i] += labels[i] == 0 ? 0 : FactorBits(labels[i]);
-  for (size_t i = 0; i < count && !rows.weights.empty(); ++i) {
+  const size_t outcomes = with_outcome ? count : 0;
+  for (size_t i = 0; i < outcomes; ++i) hashes[i] += labels[i] == 0 ? 0 : FactorBits(labels[i]);
+  for (size_t i = 0; i < outcomes && !rows.weights.empty(); ++i) {
     hashes[i] += FactorBits(rows.weights[first + i]) << 32;
   }
   const auto column = [&](size_t index) { return rows.columns[columns[index]].data() + first; };
@@ -125,7 +126,8 @@ void RowHasher::AddClicks(const Rows& rows, size_t first, Tallies& tallies) cons
   }
 }
 
-void RowHasher::Hash(const Rows& rows, size_t first, std::vector<uint64_t>& hashes) const {
+void RowHasher::Hash(const Rows& rows, size_t first, std::vector<uint64_t>& hashes,
+                     bool with_outcome) const {
   // Mix64 keeps 0, which stands for a file's totals, so no plain row may add up to it.
   hashes.assign(rows.size() - first, Mix64(1) - all_empty_);
   for (const auto& [column, feature, shift] : corrections_) {
@@ -133,7 +135,7 @@ void RowHasher::Hash(const Rows& rows, size_t first, std::vector<uint64_t>& hash
       hashes[i] += rows.columns[column][first + i] == feature ? shift : 0;
     }
   }
-  HashRows(rows, first, columns_, hashes.data());
+  HashRows(rows, first, columns_, with_outcome, hashes.data());
 }
 
 }  // namespace nightjar

@@ -13,6 +13,12 @@ namespace nightjar {
 // numbers that a worker may ask for.
 bool IsHashed(const pb::ColumnEncoding& encoding);
 
+// Whether a row may well come once every night, as a total or a rating does. One night then cannot
+// show how often rows recur by chance. Weights alone do not make rows totals.
+inline bool RowsAreTotals(const pb::InputSpec& spec) {
+  return !spec.trials().empty() || spec.format() == pb::InputSpec::RATINGS;
+}
+
 // What a value adds to the hash of its row, through all the features that its column gives.
 uint64_t HashOfValue(const pb::InputSpec& spec, int column, std::string_view text);
 
@@ -25,7 +31,9 @@ class RowHasher {
 
   // Gives the hashes of the rows from `first` on. They never have kRunBit. The labels 0 and 1
   // differ only in kClickedBit, so a row is sampled whether or not it was clicked.
-  void Hash(const Rows& rows, size_t first, std::vector<uint64_t>& hashes) const;
+  // A row's outcome is its label and its weight.
+  void Hash(const Rows& rows, size_t first, std::vector<uint64_t>& hashes,
+            bool with_outcome = true) const;
 
   // Sums each of a few columns over the clicked rows from `first` on. Unlike a row's hash, such a
   // sum stays the same when another column is ignored.

@@ -68,6 +68,7 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
   if (rows.size() == first) return read;
   hasher_.Hash(rows, first, hashes_);
   if (bound_ != 0) hasher_.AddClicks(rows, first, tallies);
+  if (bound_ != 0 && RowsAreTotals(spec_)) AddKeyedRows(rows, first, tallies);
   for (const auto& [column, empty] : passing_) {
     std::ranges::fill(std::span(rows.columns[column]).subspan(first), empty);
   }
@@ -104,6 +105,24 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
   }
   touched_.clear();
   return read;
+}
+
+absl::StatusOr<uint64_t> TallyingReader::ReadToEnd(Tallies& tallies) {
+  constexpr uint64_t kRecords = 1024;
+  uint64_t total = 0;
+  for (Rows rows;; rows.clear()) {
+    NJ_ASSIGN_OR_RETURN(const uint64_t records, Read(kRecords, rows, tallies));
+    if (records == 0) return total;
+    total += records;
+  }
+}
+
+void TallyingReader::AddKeyedRows(const Rows& rows, size_t first, Tallies& tallies) {
+  hasher_.Hash(rows, first, keys_, /*with_outcome=*/false);
+  for (size_t i = 0; i < keys_.size(); ++i) {
+    if (keys_[i] >= bound_) continue;
+    tallies.Add({kKeyedRows, (keys_[i] & ~kOutcomeBits) | (hashes_[i] & kOutcomeBits), 1});
+  }
 }
 
 TallyingReader::BareHashes* TallyingReader::BareHashesFor(std::string_view url) {

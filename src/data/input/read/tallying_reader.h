@@ -29,6 +29,9 @@ class TallyingReader {
   // Like SplitReader::Read.
   absl::StatusOr<uint64_t> Read(uint64_t records, Rows& rows, Tallies& tallies);
 
+  // Tallies the rest of the split, and returns how many records that was.
+  absl::StatusOr<uint64_t> ReadToEnd(Tallies& tallies);
+
   // For everything but reading.
   SplitReader& source() { return source_; }
 
@@ -55,6 +58,7 @@ class TallyingReader {
   void Add(std::span<const uint64_t> hashes, PieceState& piece, Tallies& tallies) const;
 
   void AddWatched(Tallies& tallies);
+  void AddKeyedRows(const Rows& rows, size_t first, Tallies& tallies);
 
   uint64_t bound_;
   uint64_t click_bound_ = 0;
@@ -66,6 +70,7 @@ class TallyingReader {
   std::map<Names, std::optional<BareHashes>> bare_;  // By the keys of a file's folders.
   SplitReader source_;
   std::vector<uint64_t> hashes_;
+  std::vector<uint64_t> keys_;
   absl::flat_hash_map<const pb::Piece*, PieceState> pieces_;
   std::vector<const pb::Piece*> touched_;  // By this Read.
 };

@@ -1,0 +1,27 @@
+// A row's hash changes with the columns, their types and --weight. So to compare a night with those
+// before such a change, `train` reads its files once more, in the way that those nights were read.
+#pragma once
+
+#include "registry/model_io/input_history.h"
+
+namespace nightjar {
+
+// Lets an earlier model's `spec` read a split of `input`, which may have another writer.
+void AdaptToFiles(const InputSurvey& input, pb::InputSpec& spec);
+void AdaptToFiles(const InputSurvey& input, pb::Split& split);
+
+// Stores the parent's spec with its night, the last of `history`, if tonight's hashes differ.
+void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonight,
+                         pb::InputHistory& history);
+
+struct AcrossColumns {
+  KnownFiles known;      // Those of the input's files whose rows an earlier night had.
+  std::string obstacle;  // Why the input cannot be compared with a recent night, or empty.
+};
+// Compares the input with the nights before each stored change. It drops a spec that is an
+// obstacle, so that the user has to accept that only once. Unless it `may_read`, each spec is one.
+// Blocks on storage.
+absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input, bool may_read,
+                                                   pb::InputHistory& history);
+
+}  // namespace nightjar

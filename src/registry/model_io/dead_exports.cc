@@ -1,0 +1,20 @@
+#include "registry/model_io/dead_exports.h"
+
+#include "registry/model_io/cleaning.h"
+#include "registry/model_io/versions.h"
+
+namespace nightjar {
+
+DeadExports::DeadExports(pb::JobSpec job, uint32_t run)
+    : job_(std::move(job)),
+      run_(run),
+      names_(ListExports(job_).value_or(std::set<std::string>())) {}
+
+void DeadExports::Remove() const {
+  if (names_.empty() || !WithdrawPublication(job_, run_).ok()) return;
+  const absl::StatusOr<ModelFolder> folder = ModelFolder::Read(job_.out());
+  // A version that cannot be read may be the job's own.
+  if (folder.ok() && folder->HasReadEveryKeptVersion()) RemoveNamedFiles(*folder, names_);
+}
+
+}  // namespace nightjar
