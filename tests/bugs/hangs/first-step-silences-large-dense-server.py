@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: it depends on how fast the kernel hands out pages.
 """With no fault, the first push to a dense matrix of gigabytes gets a healthy server replaced.
 
 Two servers each hold 6.6 GB of an `adagrad` matrix with a size and a width of 16. The first step

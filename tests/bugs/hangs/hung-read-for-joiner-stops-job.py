@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One read that hangs while a primary sends its files to a new replica is never noticed.
 
 A job has two servers. One is lost with its disk, and its successor needs the shards. One read of the
@@ -7,14 +6,6 @@ survivor's files never returns. Its other reads and all its writes work. The suc
 that shard, so nothing commits. Nobody is replaced, and the job neither goes on nor fails. Release
 0.3.0 replaces the survivor as `disk_failed`, and goes on within 13 s.
 
-Kind: hang.
-Cause: DiskLanes::Watch in src/core/replica/disk_lanes.cc times kLog, kCheckpoints and kAll, but not
-  kOpened. That lane does all reads for a joiner but the first, so the server reports no wait for its
-  disk. BackupLink::Poll renews `starved_at_` during the read, so the joiner is not judged either.
-  A later joiner's reads queue behind the hung one.
-Fix: every piece of background work must be timed by somebody. A link whose read gets nowhere should
-  count as its primary's hang. ReplicaStorage::Close uses the same lane.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: no read hangs.
 """
 

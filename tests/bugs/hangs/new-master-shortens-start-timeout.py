@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: the new master must see the end of the worker's start.
 """A custom worker takes 24 s to start, and 23 s to score. All timeouts are at their defaults. The master is
 killed once, 20 s into that start. Its successor times only the last 4 s, and saves them as the job's longest
 start. Scoring then gets 20 s, where it should get 48. It is cut off five times, and the trained job fails.

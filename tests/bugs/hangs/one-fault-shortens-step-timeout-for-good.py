@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: it depends on when the workers report.
 """A custom worker is preempted once, in the job's first second, and replaced at once. A hundred quick steps
 follow. Then steps take 5 or 17 s, within the timeout of 20 s. Each task is killed as hung after 15 s of
 such a step, 44 and 77 s into the job, though no fault held it up. One task does not advance for 61 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: it depends on the machine's speed and load.
 """A module whose steps take a fifth of a second is killed as hung when it scores, and its job fails.
 
 The module needs 0.8 ms for a row, as a small transformer over a history does on one core. Training,

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: a crash must fall within the reboot.
 """One of three machines makes every server crash, and the job trains on with the other two. One of those
 then reboots, and is back in 4 s with its disk whole. The job has failed by then, at the first crash for
 which the bad machine's server was needed. From its seventh crash on, it is tried every 8 s, so any

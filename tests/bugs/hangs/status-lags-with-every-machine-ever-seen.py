@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: the master must hear each passing machine.
 """About 2,000 preempted machines come and go during a job, never more than 100 at once. Five are left. The
 worker's agent now reports every 18 s, as if all were still there. After 4,000 it reports every 38 s, so
 `status` shows a healthy task standing still for longer than the promised 30 s. It never recovers.

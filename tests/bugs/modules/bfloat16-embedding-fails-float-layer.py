@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: it needs a processor with bfloat16 instructions.
 """With bfloat16=True, a module that works under PyTorch's own autocast crashes every worker.
 
 The module joins an embedding and a number with nn.Bilinear. Under autocast nn.Embedding gives float32,

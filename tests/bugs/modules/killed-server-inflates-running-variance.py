@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: a second worker must take the turn that was out.
 """One killed server makes BatchNorm publish a running variance that is far too large.
 
 The module normalizes a price in cents, whose variance is 1e8, and its first step is slow, as under

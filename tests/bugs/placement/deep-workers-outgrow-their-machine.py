@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: spans grow by the measured speed of a step.
 """A `deep` job on CSV is accepted for a machine that has a third of the memory that its workers take.
 
 The only agent for workers offers 512 MiB. The job has 16 million rows over its epochs, and the default

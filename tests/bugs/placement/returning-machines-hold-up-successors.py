@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: the machines must return at even intervals.
 """256 workers run on 64 machines. Half of those are preempted, with the master's. They come back one by one,
 1.7 s apart. The new master places no successor for as long as they keep coming, so every task stands still
 for about a minute with no fault in force. If they never come back, the job goes on much sooner. By the same rule,

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: it depends on which machine is heard first.
 """Two machines reboot with their disks whole, and the master gives each server the other's machine.
 
 Three servers run on three machines, with 160 MB in each shard and links of 100 Mbit/s. The machines

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: the spares must be chosen before the machines are back.
 """Two of three servers' machines reboot, and are back within 7 s with their disks whole. If the cluster has
 no spare machine, training goes on 2 s later. With two spares it stands still for 77 s more, while 160 MB
 a shard are sent to them over links of 100 Mbit/s. The up-to-date disks stay idle. The time grows with the model.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: it depends on which loss is noticed first.
 """Six servers run on seven machines that each have room for one. Three machines are preempted: one of the
 first ring and two of the second. The free machine goes to the first ring, which still has two replicas and
 can spare its third. The second ring is left with one replica, so the job stands still for good beside

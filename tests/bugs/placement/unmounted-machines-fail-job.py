@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: each attempt must land on another new machine.
 """Twelve machines join a healthy job before their share is mounted, and the job fails.
 
 Three sound machines are training, and could have finished. The master moves a worker to a new

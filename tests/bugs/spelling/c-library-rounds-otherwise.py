@@ -1,19 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The C library's scores of a deep model differ from those of `predict` in their last bits.
 
 The model has a list column. On one machine and one build, about one row in four gets another
 float from nightjar_score than from the command or Python. The difference is about 1e-7, so it
 matters only to those who compare scores exactly, as the manual invites them to.
 
-Kind: untrue statement
-Cause: src/learn/models/CMakeLists.txt compiles the formulas with -ffp-contract=fast, and
-  src/serving/library/CMakeLists.txt compiles the same files again with the project's
-  -ffp-contract=off. So only the command fuses the multiply and add of GatherOfWidth in
-  src/learn/models/deep/embedded_rows.cc. It takes a processor with FMA.
-Fix: build all scoring code with one set of flags for floats. Test C against the command on lists,
-  cross layers and libsvm values.
-Seen: 3 of 3 runs, control 2 of 2
 --control: the list is ignored.
 """
 

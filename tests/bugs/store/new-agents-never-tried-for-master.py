@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: the master must crash before its agent hears of the others.
 """One machine's bad disk ends the whole job, beside two healthy agents that could run the master.
 
 The two agents have just joined, and `nightjar agents` lists them. Then the disk under the running

@@ -49,10 +49,10 @@ def relay(listener):
 
 delay = 0
 threading.Thread(
-    target=relay, args=[socket.create_server(("10.77.0.1", 2379))], daemon=True
+    target=relay, args=[socket.create_server(("10.55.0.1", 2379))], daemon=True
 ).start()
 for box in cluster.boxes:
-    box.words[box.words.index(cluster.store)] = "etcd://10.77.0.1:2379"
+    box.words[box.words.index(cluster.store)] = "etcd://10.55.0.1:2379"
     box.boot()
 job = cluster.start(
     "run", toml, "--workers", 4, "--servers", 3, "--agents", 5, "--out", folder / "model"

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: it depends on the machine's speed and load.
 """With no fault at all, each task of a `deep` job stands still for 40 s between its steps.
 
 The job has `--workers 200` and the default network, on disks whose sync takes 0.2 s. That is "well under

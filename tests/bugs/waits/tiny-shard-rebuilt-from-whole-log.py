@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One lost machine stops a job with a model of 4 MB for 45 s, while 500 MB of old log are sent.
 
 The job has two servers, a spare machine, and links of 100 Mbit/s. Its worker has updated the same 4 MB
@@ -9,14 +8,6 @@ for both. Instead the primary sends every step since its last checkpoint, and no
 This is not the known time for a large shard: any model has such a log, however small it is.
 Three replicas take the same path when two are lost.
 
-Kind: hang
-Cause: BackupLink::RefreshCheckpoints (src/core/replica/backup_link.cc) returns at once if fewer than two
-replicas are in sync. So the cheaper way is left out just when the whole job waits for the copy.
-OnHistory then streams the log, which may be 290 MB for each shard, or 1.75 times a large one.
-Fix: always choose by the time until the joiner is whole. Take a fresh checkpoint whenever writing and
-sending it is quicker than sending the log. SendCheckpoints also passes over a checkpoint that is under
-way in this case (`at_once`).
-Seen: 3 of 3 runs (45 s), control 3 of 3 (3 s).
 --control: the same model and loss, but after 2 large steps, so the log is short. Needs root, etcd and tc.
 """
 
