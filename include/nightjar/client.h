@@ -126,7 +126,7 @@ struct Redo {
 // Part of one file. A record belongs to the piece in which it starts. The range counts
 // bytes of text, after any decompression, and `end` may lie beyond the end of that text.
 struct FilePiece {
-  std::string url;
+  std::string url;  // With the login that the command gave for it.
   uint64_t begin = 0;
   uint64_t end = 0;
 };

@@ -45,7 +45,7 @@ def train(
         sys.exit()
     task = _core.join(program_digests())
     job = _core.ModuleJob(task)
-    model = Model(make, job.params, labels, job.seed)
+    model = Model(make, task.job.params, labels, job.seed)
     if change := model.change_since(job):
         task.fail(f"the module is not the one that was submitted: {change}")
     torch.default_generator.manual_seed(hash((job.seed, task.id, task.attempt)))  # For dropout.
@@ -56,12 +56,18 @@ def train(
 
 
 def _describe(
-    make: Maker, labels: Sequence[str], params: dict[str, str], seed: int, answer: str
+    make: Maker,
+    labels: Sequence[str],
+    params: dict[str, str],
+    stored_params: dict[str, str],
+    seed: int,
+    answer: str,
 ) -> None:
     """Answers src/cli/commands/describe_module.cc."""
     program = sum(program_digests().values()) % 2**64
     model = Model(make, params, labels, seed)
-    parts = [json.dumps(model.description | {"program": str(program)}).encode(), b"\n"]
+    description = model.description | {"params": stored_params, "program": str(program)}
+    parts = [json.dumps(description).encode(), b"\n"]
     for stored in model.tensors:
         values = stored.encode()
         if not values.isfinite().all():

@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/roles/spawn.h"
+#include "cli/submit/job_identity.h"
 #include "io/blob/blob.h"
 #include "learn/models/torch/kind.h"
 
@@ -21,14 +22,15 @@ constexpr char kNeedsTables[] =
     "calls nightjar.torch.train";
 
 // A line of JSON, and then the initial values. The program's own output goes to our errors.
-absl::StatusOr<std::string> AskProgram(const std::vector<std::string>& program,
-                                       const JobRequest& request) {
+absl::StatusOr<std::string> AskProgram(const JobRequest& request) {
+  const std::vector<std::string>& program = request.program;
   const Descriptor file(memfd_create("module", MFD_CLOEXEC));
   if (!file) return absl::ErrnoToStatus(errno, "cannot make a file for the program's answer");
   const std::string path = absl::StrCat("/proc/", getpid(), "/fd/", file.get());
   const nlohmann::json question{{"answer", path},
                                 {"seed", request.job.seed.value_or(kDefaultSeed)},
-                                {"params", request.job.params}};
+                                {"params", request.job.params},
+                                {"stored_params", StoredParams(request.job)}};
   SpawnSpec spec{.arguments = program,
                  .folder = request.code_folder,
                  .variables = {"NIGHTJAR_DESCRIBE=" + question.dump()}};
@@ -51,11 +53,8 @@ absl::StatusOr<std::string> AskProgram(const std::vector<std::string>& program,
 }  // namespace
 
 absl::Status DescribeModule(JobRequest& request) {
-  const auto& sent = request.code.command();
-  const std::vector program =
-      sent.empty() ? request.program : std::vector(sent.begin(), sent.end());
-  if (program.empty()) return absl::InvalidArgumentError(kNeedsTables);
-  NJ_ASSIGN_OR_RETURN(std::string answer, AskProgram(program, request));
+  if (request.program.empty()) return absl::InvalidArgumentError(kNeedsTables);
+  NJ_ASSIGN_OR_RETURN(std::string answer, AskProgram(request));
   JobOptions& job = request.job;
   if (job.data.empty()) return absl::InvalidArgumentError("--data is required");
   const std::string description = answer.substr(0, answer.find('\n') + 1);

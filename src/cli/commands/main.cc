@@ -19,33 +19,42 @@ uint64_t TimerResolution() { return 1; }
 namespace nightjar {
 namespace {
 
-// In place, so that `ps` does not show them either. What follows "--" belongs to another program.
-// Returns false if one is unclear, and then keeps nothing of that URL, not even a host to ask.
-bool TakeLogins(std::span<char*> arguments) {
-  bool all_clear = true;
-  for (char* argument : arguments) {
-    std::string text = argument;
-    if (text == "--") break;
-    if (HasUnclearLogin(text)) {
-      all_clear = false;
-      text = text.substr(0, text.rfind('=', text.find("://")) + 1) + "URL";
+struct CommandWords {
+  std::vector<std::string> words;
+  bool logins_are_clear = true;  // Otherwise nothing is kept of that URL, not even a host to ask.
+};
+
+// Also overwrites the logins, so that `ps` does not show them. A param's word stays whole, and what
+// follows "--" belongs to another program.
+CommandWords TakeLogins(std::span<char*> arguments) {
+  CommandWords command{{arguments.begin(), arguments.end()}};
+  for (size_t i = 0; i < arguments.size() && command.words[i] != "--"; ++i) {
+    std::string& word = command.words[i];
+    std::strncpy(arguments[i], HideLogins(word).c_str(), word.size());
+    if (word.starts_with("--param=") || (i > 0 && command.words[i - 1] == "--param")) continue;
+    if (HasUnclearLogin(word)) {
+      command.logins_are_clear = false;
+      word = word.substr(0, word.rfind('=', word.find("://")) + 1) + "URL";
     }
-    std::strncpy(argument, TakeLogin(text).c_str(), std::string_view(argument).size());
+    word = TakeLogin(word);
   }
-  return all_clear;
+  return command;
 }
 
 int Main(int argc, char** argv) {
   // Roles start through /proc/self/exe, and would show in `top` as "exe".
   prctl(PR_SET_NAME, "nightjar");
   LogToStderr();
-  const bool logins_are_clear = TakeLogins({argv, argv + argc});
+  const CommandWords command = TakeLogins({argv + 1, argv + argc});
   CLI::App app("A parameter server that keeps every update exactly once while machines fail.",
                "nightjar");
   app.set_version_flag("--version", "nightjar " NIGHTJAR_VERSION);
   app.require_subcommand(0, 1);
-  app.parse_complete_callback([logins_are_clear] {
-    if (!logins_are_clear) throw CLI::ValidationError(kUnclearLogin);
+  app.parse_complete_callback([&command] {
+    if (!command.logins_are_clear) throw CLI::ValidationError(kUnclearLogin);
+  });
+  app.failure_message([](const CLI::App* failed, const CLI::Error& error) {
+    return HideLogins(CLI::FailureMessage::simple(failed, error));
   });
   app.footer(R"(Example:
   nightjar generate clicks --out logs --rows 1000000 --test-rows 100000
@@ -79,7 +88,8 @@ int Main(int argc, char** argv) {
   AddMasterCommand(app);
 
   try {
-    app.parse(argc, argv);
+    app.parse(
+        std::vector(command.words.rbegin(), command.words.rend()));  // CLI11 takes the last first.
     if (!app.get_subcommands().empty()) return 0;
     std::cerr << app.help();
     return kExitBadUsage;

@@ -76,7 +76,11 @@ void AnnounceJob(const Submission& submission) {
     return;
   }
   if (submission.kind == Submission::kFinished) {
-    std::cerr << "This job has already finished, and the model already holds these files.\n";
+    std::cerr
+        << (HasCustomWorker(job.model())
+                ? "This job finished while no command followed it. The same command now starts "
+                  "another.\n"
+                : "This job has already finished, and the model already holds these files.\n");
     return;
   }
   if (submission.kind == Submission::kWithheld) {

@@ -117,6 +117,21 @@ absl::StatusOr<pb::JobStatus> Follow(const ClusterView& view, const pb::JobSpec&
                                     "`nightjar cancel` ends it");
 }
 
+// Until this is noted, the same `run` prints this job's result and does not start another.
+absl::Status NoteReported(const JobStore& store, const pb::JobSpec& job) {
+  if (!HasCustomWorker(job.model())) return absl::OkStatus();
+  const absl::Status noted = store.UpdateCurrent([&](pb::CurrentJob& current) {
+    pb::CurrentJob* record = FindJobRecord(current, job.id());
+    if (record == nullptr || !record->unreported()) return false;
+    record->clear_unreported();
+    return true;
+  });
+  if (noted.ok() || absl::IsAborted(noted)) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrCat("the job has succeeded, but the store could not note that; repeat the command: ",
+                   noted.message()));
+}
+
 absl::Status TrainOnAgents(const JobRequest& request, TrainGuard& guard) {
   const std::filesystem::path secret_file = SharedSecretFile(request.secret_file);
   NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, std::nullopt, absolute(secret_file)));
@@ -130,7 +145,7 @@ absl::Status TrainOnAgents(const JobRequest& request, TrainGuard& guard) {
                       Follow(ClusterView(store), submission.job, nullptr, guard));
   const Conclusion conclusion = Conclude(request, submission.job, outcome);
   if (conclusion.refused) store.Discard(submission.job.id()).IgnoreError();
-  return conclusion.status;
+  return conclusion.status.ok() ? NoteReported(store, submission.job) : conclusion.status;
 }
 
 // Sets `has_job` once the folder's job is this command's own.
@@ -156,7 +171,7 @@ absl::Status RunInFolder(const JobRequest& request, const StateFolder& folder, T
       !request.program.empty()) {
     std::cerr << "The logs are in " << folder.logs(job).string() << '\n';
   }
-  return conclusion.status;
+  return conclusion.status.ok() ? NoteReported(store, submission.job) : conclusion.status;
 }
 
 absl::Status TrainLocally(const JobRequest& request, TrainGuard& guard) {

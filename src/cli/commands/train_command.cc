@@ -59,8 +59,8 @@ absl::Status PrepareProgram(JobRequest& request) {
   if (request.code_folder.empty()) return absl::OkStatus();
   NJ_RETURN_IF_ERROR(PackCode(request));
   // An interpreter may be on the agents only.
-  if (!request.store.empty() && !request.code.command(0).starts_with("./")) return absl::OkStatus();
-  return FindProgram(request.code.command(0), request.code_folder).status();
+  if (!request.store.empty() && !request.program[0].starts_with("./")) return absl::OkStatus();
+  return FindProgram(request.program[0], request.code_folder).status();
 }
 
 absl::Status ParseAndTrain(const TrainArguments& arguments, WorkerKind worker_kind,

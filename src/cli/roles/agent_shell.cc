@@ -438,8 +438,9 @@ absl::StatusOr<bool> RunUnderOneName(AgentOptions options) {
   NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(options.store, secret, options.store_access));
   if (!options.allow_open_store && IsOpenEtcd(options.store, options.store_access)) {
     return absl::InvalidArgumentError(
-        "this etcd is beyond loopback and is given no --store-login or --store-cert, so whoever "
-        "reaches it could delete the jobs' records. If its network is trusted, add "
+        "this etcd is beyond loopback and is used without a login or a certificate, or does not "
+        "ask for one, so whoever reaches it could delete the jobs' records. Enable its "
+        "authentication and give --store-login or --store-cert. If its network is trusted, add "
         "--allow-open-store");
   }
   if (!AwaitOwnAddress(options, signals)) return false;

@@ -9,6 +9,7 @@
 
 #include "cluster/store/state_folder.h"
 #include "core/protocol/utf8.h"
+#include "data/input/plan/listing.h"
 #include "io/blob/blob.h"
 #include "io/os/files.h"
 #include "io/os/logins.h"
@@ -46,13 +47,13 @@ class CodePacker {
           SharedSecretFile(request.secret_file).string()}) {
       LeaveOut(path);
     }
-    for (const std::string& path : job.data) LeaveOut(path);
-    for (const std::string& path : job.eval) LeaveOut(path);
-    for (const MatrixOptions& table : job.matrix_tables) LeaveOut(table.from);
+    for (const std::string& path : job.data) LeaveOutInput(path);
+    for (const std::string& path : job.eval) LeaveOutInput(path);
+    for (const MatrixOptions& table : job.matrix_tables) LeaveOutInput(table.from);
   }
 
   absl::StatusOr<pb::CodeArchive> Pack(const std::vector<std::string>& command) {
-    NJ_RETURN_IF_ERROR(List());
+    NJ_RETURN_IF_ERROR(ListFolder(root_));
     if (files_.empty()) return absl::InvalidArgumentError("holds no file to send");
     pb::CodeArchive archive;
     for (const std::string& word : command) {
@@ -63,7 +64,13 @@ class CodePacker {
       if (file.link().empty()) {
         std::ifstream in(root_ / name, std::ios::binary);
         if (!in) return FileError("send", root_ / name);
-        file.mutable_data()->assign(std::istreambuf_iterator<char>(in), {});
+        const std::string data(std::istreambuf_iterator<char>(in), {});
+        file.set_data(WithoutStoreLogins(data));
+        if (file.data() != data && data.find('\0') != std::string::npos) {
+          return absl::InvalidArgumentError(absl::StrCat(
+              "holds ", name,
+              ", which has the store's password and is not text. Keep it in another folder"));
+        }
       }
       *archive.add_files() = std::move(file);
     }
@@ -82,45 +89,69 @@ class CodePacker {
     }
   }
 
-  bool IsLeftOut(const fs::directory_entry& entry) const {
-    const std::string name = entry.path().filename();
+  // A pattern is no path, so its files are left out one by one. Input that cannot be listed is
+  // refused later, with a better message.
+  void LeaveOutInput(const std::string& path) {
+    if (path.empty() || HasScheme(path)) return;
+    LeaveOut(path);
+    for (const BlobInfo& file :
+         ListInput({path}, Repeats::kAllowed).value_or(std::vector<BlobInfo>()))
+      LeaveOut(file.url);
+  }
+
+  // What is never sent, not even for a link.
+  bool IsLeftOut(const fs::path& path) const {
     std::error_code ignored;
-    return name.starts_with('.') || name == "__pycache__" || left_out_.contains(entry.path()) ||
-           fs::equivalent(entry, "/proc/self/fd/1", ignored) ||
-           fs::equivalent(entry, "/proc/self/fd/2", ignored) ||
-           (entry.is_directory(ignored) && IsGenerated(entry));
+    return path.filename() == "__pycache__" || left_out_.contains(path) ||
+           fs::equivalent(path, "/proc/self/fd/1", ignored) ||
+           fs::equivalent(path, "/proc/self/fd/2", ignored) ||
+           (is_directory(path, ignored) && IsGenerated(path));
   }
 
   // Reads no file, so that a folder that is too large is refused quickly.
-  absl::Status List() {
-    uint64_t bytes = 0;
-    std::pair<uint64_t, std::string> largest;
-    for (fs::recursive_directory_iterator entry(root_), end; entry != end; ++entry) {
-      const std::string name = entry->path().lexically_relative(root_);
-      if (IsLeftOut(*entry)) {
-        entry.disable_recursion_pending();
-      } else if (entry->is_symlink()) {
-        NJ_ASSIGN_OR_RETURN(*files_[name].mutable_link(), TargetOf(name));
-      } else if (entry->is_regular_file()) {
-        files_[name].set_executable((entry->status().permissions() & fs::perms::owner_exec) !=
-                                    fs::perms::none);
-        bytes += entry->file_size();
-        largest = std::max(largest, {entry->file_size(), name});
-      } else if (!entry->is_directory()) {
-        return absl::InvalidArgumentError(
-            absl::StrCat("holds ", name, ", which is not a file, a folder or a link"));
-      }
-      if (bytes > kMostCodeBytes || files_.size() > kMostCodeFiles) {
-        return absl::InvalidArgumentError(absl::StrCat(
-            "is too large: it holds more than ",
-            bytes > kMostCodeBytes
-                ? absl::StrFormat("%d MiB, of which %s has %.1f", kMostCodeBytes >> 20,
-                                  largest.second, static_cast<double>(largest.first) / (1 << 20))
-                : absl::StrCat(kMostCodeFiles, " files, such as ", name),
-            ". Keep data and libraries in another folder"));
-      }
+  absl::Status ListFolder(const fs::path& folder) {
+    if (!listed_.insert(folder).second) return absl::OkStatus();
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+      if (entry.path().filename().native().starts_with('.') || IsLeftOut(entry)) continue;
+      NJ_RETURN_IF_ERROR(List(entry));
     }
     return absl::OkStatus();
+  }
+
+  absl::Status List(const fs::directory_entry& entry) {
+    const std::string name = entry.path().lexically_relative(root_);
+    if (files_.contains(name)) return absl::OkStatus();
+    if (entry.is_symlink()) {
+      NJ_ASSIGN_OR_RETURN(const std::string target, TargetOf(name));
+      files_[name].set_link(target);
+      NJ_RETURN_IF_ERROR(ListTarget(fs::canonical(entry)));
+    } else if (entry.is_regular_file()) {
+      files_[name].set_executable((entry.status().permissions() & fs::perms::owner_exec) !=
+                                  fs::perms::none);
+      bytes_ += entry.file_size();
+      largest_ = std::max(largest_, {entry.file_size(), name});
+    } else if (entry.is_directory()) {
+      return ListFolder(entry);
+    } else {
+      return absl::InvalidArgumentError(
+          absl::StrCat("holds ", name, ", which is not a file, a folder or a link"));
+    }
+    if (bytes_ <= kMostCodeBytes && files_.size() <= kMostCodeFiles) return absl::OkStatus();
+    return absl::InvalidArgumentError(absl::StrCat(
+        "is too large: it holds more than ",
+        bytes_ > kMostCodeBytes
+            ? absl::StrFormat("%d MiB, of which %s has %.1f", kMostCodeBytes >> 20, largest_.second,
+                              static_cast<double>(largest_.first) / (1 << 20))
+            : absl::StrCat(kMostCodeFiles, " files, such as ", name),
+        ". Keep data and libraries in another folder"));
+  }
+
+  // A link asks for its target even under a hidden name, as in a Kubernetes ConfigMap.
+  absl::Status ListTarget(const fs::path& target) {
+    for (fs::path part = target; part != root_; part = part.parent_path()) {
+      if (IsLeftOut(part)) return absl::OkStatus();
+    }
+    return List(fs::directory_entry(target));
   }
 
   absl::StatusOr<std::string> TargetOf(const std::string& link) const {
@@ -155,6 +186,9 @@ class CodePacker {
   const fs::path root_;
   std::set<fs::path> left_out_;
   std::map<std::string, pb::CodeArchive::File> files_;
+  std::set<fs::path> listed_;  // Folders.
+  uint64_t bytes_ = 0;
+  std::pair<uint64_t, std::string> largest_;
 };
 
 absl::StatusOr<pb::CodeArchive> ArchiveOf(const JobRequest& request) try {
@@ -186,7 +220,8 @@ absl::Status PackCode(JobRequest& request) {
   }
   request.code_archive = std::make_shared<std::string>(archive->SerializeAsString());
   request.code.set_sha256(Sha256Hex(*request.code_archive));
-  for (const std::string& word : archive->command()) request.code.add_command(WithoutLogin(word));
+  request.program.assign(archive->command().begin(), archive->command().end());
+  for (const std::string& word : request.program) request.code.add_command(HideLogins(word));
   request.given["code"] = request.code.sha256();
   return absl::OkStatus();
 }

@@ -5,8 +5,9 @@
 
 namespace nightjar {
 
-// Sets the request's `code` and `code_archive`. Their hash then tells this job from others, so it
-// depends on nothing but the command and the files' names, bytes and executable bits.
+// Sets the request's `code` and `code_archive`, and respells `program` for the copy. Their hash
+// then tells this job from others, so it depends on nothing but the command and the files' names,
+// bytes and executable bits.
 absl::Status PackCode(JobRequest& request);
 
 }  // namespace nightjar

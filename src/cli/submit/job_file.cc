@@ -49,6 +49,30 @@ absl::StatusOr<std::vector<std::string>> Texts(const toml::node& node, bool allo
   return texts;
 }
 
+// Each as KEY=VALUE, from a table, a list or one string. Unlike other text, a param keeps its
+// logins.
+absl::StatusOr<std::vector<std::string>> ParamTexts(const toml::node& node) {
+  std::vector<std::string> texts;
+  const auto add = [&](const std::string& start, const toml::node& value) -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(const std::string text,
+                        value.is_string() ? value.as_string()->get() : ScalarText(value));
+    texts.push_back(start + text);
+    return absl::OkStatus();
+  };
+  if (const toml::table* table = node.as_table()) {
+    for (const auto& [key, value] : *table) {
+      const std::string word(key.str());
+      if (absl::StrContains(word, '=')) return ErrorAt(key.source(), "this key has a '='");
+      NJ_RETURN_IF_ERROR(add(word + "=", value));
+    }
+  } else if (const toml::array* list = node.as_array()) {
+    for (const toml::node& item : *list) NJ_RETURN_IF_ERROR(add("", item));
+  } else {
+    NJ_RETURN_IF_ERROR(add("", node));
+  }
+  return texts;
+}
+
 absl::Status SetMatrixKey(const std::string& key, const std::string& text, MatrixOptions& matrix) {
   if (key == "name") return Assign(matrix.name, absl::StatusOr<std::string>(text));
   if (key == "from") {
@@ -202,13 +226,8 @@ absl::StatusOr<JobFile> ReadJobTable(const toml::table& root) {
     if (file.options.contains(name)) {
       return ErrorAt(key.source(), absl::StrCat("'", name, "' is given twice"));
     }
-    if (name == "param" && node.is_table()) {
-      for (const auto& [param, value] : *node.as_table()) {
-        const std::string word(param.str());
-        if (absl::StrContains(word, '=')) return ErrorAt(param.source(), "this key has a '='");
-        NJ_ASSIGN_OR_RETURN(const std::string text, ScalarText(value));
-        file.options[name].push_back(absl::StrCat(word, "=", text));
-      }
+    if (name == "param") {
+      NJ_ASSIGN_OR_RETURN(file.options[name], ParamTexts(node));
       continue;
     }
     const bool is_list = option->kind == OptionInfo::kNames ||

@@ -21,6 +21,7 @@
 #include "core/table/matrix_spec.h"
 #include "data/input/plan/listing.h"
 #include "io/blob/final_slash.h"
+#include "io/os/logins.h"
 #include "learn/models/model_kind.h"
 #include "registry/gate/findings.h"
 
@@ -137,6 +138,10 @@ absl::Status SetFresh(const std::string& text, JobRequest& request) {
   return Assign(request.fresh, ParseFlag(text));
 }
 
+absl::Status SetKeepCode(const std::string& text, JobRequest& request) {
+  return Assign(request.keep_code, ParseFlag(text));
+}
+
 absl::Status SetAgents(const std::string& text, JobRequest& request) {
   return Assign(request.agents, ParseWhole(text, 1, 100'000));
 }
@@ -184,8 +189,9 @@ Apply Timeout(uint32_t JobRequest::*milliseconds) {
 absl::Status AddParam(const std::string& text, JobRequest& request) {
   constexpr size_t kMostBytes = 16 << 10;  // They travel with every launch.
   const size_t equals = text.find('=');
-  if (equals == 0 || equals == std::string::npos) {
-    return absl::InvalidArgumentError(absl::StrCat("must be KEY=VALUE, not '", text, "'"));
+  if (equals == 0 || equals >= text.find("://")) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("must be KEY=VALUE, not '", HideLogins(text), "'"));
   }
   if (AsUtf8(text, text.size()) != text) return absl::InvalidArgumentError("must be UTF-8");
   request.job.params[text.substr(0, equals)] = text.substr(equals + 1);
@@ -291,6 +297,9 @@ std::vector<OptionInfo> MakeTable() {
        "Fail if not done in this time, such as 3h, waiting included", kValue, SetDeadline},
       {kWhereGroup, "fresh", "", "Discard your unfinished job instead of resuming it", kFlag,
        SetFresh},
+      {kWhereGroup, "keep-code", "",
+       "Resume with the code that the job has, though --code's folder has changed", kFlag,
+       SetKeepCode},
       {kWhereGroup, "json", "", "Print the report as JSON, for a refused model too", kFlag,
        SetJson},
       {kWhereGroup, "metrics-file", "FILE", "At the end, write Prometheus metrics here", kPath,
@@ -470,7 +479,8 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   };
   // A job can be resumed with other timeouts, and with its params in another order.
   for (const char* name : {"step-timeout", "start-timeout", "param"}) request.given.erase(name);
-  for (const auto& [key, value] : request.job.params) request.given["param " + key] = value;
+  for (const auto& [key, value] : request.job.params)
+    request.given["param " + key] = HideLogins(value);
   for (const OptionInfo& option : OptionTable()) {
     if (option.group == kWorkerGroup && worker_kind == WorkerKind::kBuiltIn &&
         given(option.name.c_str())) {

@@ -36,6 +36,7 @@ struct JobRequest {
   uint32_t start_timeout_ms = 0;
   uint32_t agents = 0;
   bool fresh = false;
+  bool keep_code = false;
   bool json = false;
   bool replayed = false;  // `replay` runs it, and publishes the candidate itself.
   std::map<std::string, std::string> given;  // The options that make this job the job it is.

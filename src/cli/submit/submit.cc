@@ -1,14 +1,12 @@
 #include "cli/submit/submit.h"
 
 #include <absl/strings/str_cat.h>
-#include <absl/strings/str_split.h>
-#include <xxhash.h>
 
 #include <iostream>
 
 #include "cli/submit/cluster_view.h"
-#include "cli/submit/content_digest.h"
 #include "cli/submit/input_options.h"
+#include "cli/submit/job_identity.h"
 #include "cli/submit/job_result.h"
 #include "cli/submit/learning_settings.h"
 #include "cli/submit/offer.h"
@@ -27,7 +25,6 @@
 #include "data/input/parquet/arrow_client.h"
 #include "data/input/plan/archive_index.h"
 #include "data/input/plan/summary.h"
-#include "io/blob/final_slash.h"
 #include "io/blob/kept_heads.h"
 #include "io/os/logins.h"
 #include "io/os/machine.h"
@@ -55,10 +52,7 @@ constexpr uint32_t kDefaultReportIntervalMs = 1000;
 struct Input {
   InputSurvey train;
   InputSurvey eval;
-  uint64_t digest = 0;
-  uint64_t content = 0;
-  uint64_t digest_with_logins = 0;     // What a record of version 1 holds.
-  uint64_t digest_with_weak_tags = 0;  // What one of 0.3.0 holds, and a trained night.
+  InputDigests digests;
 };
 
 absl::StatusOr<Input> Survey(const JobOptions& options) {
@@ -66,43 +60,8 @@ absl::StatusOr<Input> Survey(const JobOptions& options) {
   input.train.spec = options.input;
   if (options.data.empty()) return input;
   NJ_RETURN_IF_ERROR(SurveyJobInput(options, input.train, input.eval));
-  NJ_ASSIGN_OR_RETURN(input.content, DigestContent(input.train.files));
-  for (const InputSurvey* survey : {&input.train, &input.eval}) {
-    for (const BlobInfo& file : survey->files) {
-      const auto add = [&](const std::string& url, const std::string& version, uint64_t& digest) {
-        const std::string line = absl::StrCat(url, " ", file.size, " ", version);
-        digest = XXH3_64bits_withSeed(line.data(), line.size(), digest);
-      };
-      add(file.url, BareVersion(file.version), input.digest);
-      add(file.url, file.version, input.digest_with_weak_tags);
-      add(WithLogin(file.url), file.version, input.digest_with_logins);
-    }
-  }
+  NJ_ASSIGN_OR_RETURN(input.digests, DigestInput(input.train.files, input.eval.files));
   return input;
-}
-
-// A URL means the same with and without a final slash.
-bool IsSameValue(const std::string& stored, const std::string& given) {
-  const auto words = [](const std::string& text) -> std::vector<std::string> {
-    return absl::StrSplit(text, ' ');
-  };
-  return std::ranges::equal(words(stored), words(given), {}, WithoutFinalSlash, WithoutFinalSlash);
-}
-
-// Empty if there is none.
-std::string FirstDifference(const pb::CurrentJob& job, const pb::JobRecord& stored,
-                            const JobRequest& request, const JobStore& store) {
-  const std::map<std::string, std::string> before = OptionsAsSpeltBy(request, job, stored, store);
-  for (const auto* options : {&before, &request.given}) {
-    for (const auto& [name, value] : *options) {
-      if (!before.contains(name) || !request.given.contains(name) ||
-          !IsSameValue(before.at(name), request.given.at(name))) {
-        return absl::StrCat("another '", name, "'");
-      }
-    }
-  }
-  const bool was_custom = HasCustomWorker(stored.spec().model());
-  return was_custom == HasCustomWorker(request.job.model) ? "" : "another worker";
 }
 
 // One try at submitting, from one reading of the cluster's jobs.
@@ -135,13 +94,8 @@ class Submitter {
       if (has_changed) difference = "other files in a matrix's 'from'";
     }
     if (difference.empty()) {
-      NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
-      const uint64_t digest = stored_.version() == 1 ? input_->digest_with_logins : input_->digest;
-      const uint64_t stored = stored_.input_digest();
-      if ((stored == digest || stored == input_->digest_with_weak_tags) &&
-          !IsOtherContent(stored_.content_digest(), input_->content)) {
-        return ExamineRepeat();
-      }
+      NJ_ASSIGN_OR_RETURN(const bool is_same, HasSameInput(request_.job, stored_));
+      if (is_same) return ExamineRepeat();
       difference = "other input files";
     }
     NJ_ASSIGN_OR_RETURN(std::optional<Submission> held, ExamineNew());
@@ -228,11 +182,20 @@ class Submitter {
     const pb::JobSpec& job = stored_.spec();
     NJ_ASSIGN_OR_RETURN(const bool has_new_parent, HasNewParent(job));
     if (has_new_parent && request_.job.init != request_.job.out) return ExamineNew();
-    if (!local_ && !own_->ended()) return Attach();
+    if (!local_ && !own_->ended()) {
+      NJ_RETURN_IF_ERROR(CheckCodeIsSame(request_, job, store_));
+      return Attach();
+    }
     NJ_ASSIGN_OR_RETURN(const JobResult result, FindResult(job));
     if (result.kind == JobResult::kUndone) return ExamineNew();
     // Nothing here could tell whether a custom worker's code has changed.
     const bool is_final = !HasCustomWorker(job.model());
+    // Starting over would add the job's work to its own result.
+    if (!is_final && own_->ended() && own_->unreported() && has_new_parent &&
+        result.is_in_model()) {
+      NJ_RETURN_IF_ERROR(CheckCodeIsSame(request_, job, store_));
+      return Submission{Submission::kFinished, job};
+    }
     if (own_->succeeded()) {
       // `replay` takes only a new candidate for its own.
       const bool waits =
@@ -241,6 +204,7 @@ class Submitter {
       const absl::Status sound = VerifyChecksums(job.out(), result.version);
       if (absl::IsDataLoss(sound)) return ExamineNew();
       NJ_RETURN_IF_ERROR(sound);
+      NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
       NJ_ASSIGN_OR_RETURN(const bool is_unchanged,
                           IsInputUnchanged(job, result.version, input_->train));
       if (!is_unchanged) return ExamineNew();
@@ -258,8 +222,20 @@ class Submitter {
       NJ_ASSIGN_OR_RETURN(const bool starts_over, MustStartOver(job));
       if (starts_over) return ExamineNew();
     }
+    if (const absl::Status same_code = CheckCodeIsSame(request_, job, store_); !same_code.ok()) {
+      NJ_ASSIGN_OR_RETURN(const bool has_steps, MayHaveSavedSteps());
+      if (has_steps) return same_code;
+      return ExamineNew();
+    }
     resumes_ = true;
     return std::nullopt;
+  }
+
+  // The master's record lags behind the servers until the master has ended the job itself.
+  absl::StatusOr<bool> MayHaveSavedSteps() const {
+    if (!own_->ended() || !own_->abandoned().empty()) return true;
+    NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome, ClusterView(store_).Outcome(*own_));
+    return std::ranges::any_of(outcome.tasks(), [](const auto& task) { return task.steps() > 0; });
   }
 
   // Whether the job could never publish, though a new one could. Either a newer job has published
@@ -326,8 +302,9 @@ class Submitter {
     if (!input_) {
       NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
     }
-    NJ_ASSIGN_OR_RETURN(night_, NightlyInput::Read(request_, input_->train,
-                                                   input_->digest_with_weak_tags, input_->content));
+    NJ_ASSIGN_OR_RETURN(night_,
+                        NightlyInput::Read(request_, input_->train, input_->digests.with_weak_tags,
+                                           input_->digests.content));
     return night_->FindFinished();
   }
 
@@ -374,7 +351,7 @@ class Submitter {
     job.set_whole_version(options.whole_version);
     job.set_replayed(request_.replayed);
     if (request_.code_archive) *job.mutable_code() = request_.code;
-    job.mutable_params()->insert(options.params.begin(), options.params.end());
+    for (const auto& [key, value] : StoredParams(options)) (*job.mutable_params())[key] = value;
     job.set_report_interval_ms(options.report_interval_ms.value_or(kDefaultReportIntervalMs));
     if (options.keep) job.set_keep(*options.keep);
     *job.mutable_inputs() = night_->Summary(input_->eval);
@@ -439,8 +416,9 @@ class Submitter {
     StopParquetReader();  // Its time counts once it has ended.
     record.set_submit_cpu_seconds(OwnCpuSeconds());
     record.mutable_options()->insert(request_.given.begin(), request_.given.end());
-    record.set_input_digest(input_->digest);
-    record.set_content_digest(input_->content);
+    record.set_input_digest(input_->digests.listing);
+    record.set_content_digest(input_->digests.content);
+    record.set_params_signature(SignParams(request_.job, store_.secret()));
     record.set_overview(MakeOverview(job.out(), {plan.gate()}));
     NJ_RETURN_IF_ERROR(WithdrawReplacedJob(job));
     NJ_RETURN_IF_ERROR(CommitTo(job.id()));
@@ -507,7 +485,7 @@ class Submitter {
   }
 
   absl::Status MakeCurrent(pb::CurrentJob next) const {
-    next.set_logins(ExportLogins(store_.secret()));
+    next.set_logins(ExportLogins(store_.secret(), request_.job.params));
     next.set_owner(request_.owner);
     next.set_out(request_.job.out);
     next.set_since_unix_ms(UnixMillis());

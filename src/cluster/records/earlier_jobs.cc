@@ -15,6 +15,11 @@ void TakeAgentsAway(pb::CurrentJob& job) {
   job.clear_gathering();
 }
 
+// Only its record keeps a custom job's repeated command from running it again.
+bool AwaitsItsCommand(const pb::CurrentJob& job) {
+  return job.custom_worker() && job.succeeded() && job.unreported() && !job.discarded();
+}
+
 }  // namespace
 
 pb::CurrentJob PutFirst(pb::CurrentJob current, pb::CurrentJob next) {
@@ -48,9 +53,11 @@ pb::CurrentJob PutFirst(pb::CurrentJob current, pb::CurrentJob next) {
 pb::CurrentJob Succeed(pb::CurrentJob current, pb::CurrentJob next) {
   next = PutFirst(std::move(current), std::move(next));
   int resumable = 0;
+  int unreported = 0;
   for (pb::CurrentJob& job : std::exchange(*next.mutable_earlier(), {})) {
     if (job.ended()) job.set_starts_since_end(job.starts_since_end() + 1);
     const bool stays = !job.ended() || (NeedsReplicas(job) && ++resumable <= kMostRemembered) ||
+                       (AwaitsItsCommand(job) && ++unreported <= kMostRemembered) ||
                        job.starts_since_end() <= kAlwaysRemembered;
     if (stays) *next.add_earlier() = std::move(job);
   }

@@ -170,10 +170,12 @@ absl::Status CheckAccess(const EtcdAddress& address) {
   return absl::OkStatus();
 }
 
-}  // namespace
+struct EtcdPlace {
+  EtcdAddress address;
+  std::string prefix;
+};
 
-absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& url,
-                                                     const pb::StoreAccess& access) {
+absl::StatusOr<EtcdPlace> ParseEtcdUrl(const std::string& url, const pb::StoreAccess& access) {
   const std::string bare = TakeLogin(url);
   const size_t start = bare.find("://") + 3;
   const std::string location = bare.substr(start);
@@ -198,7 +200,24 @@ absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& url,
     address.escaped_login = whole.substr(start, whole.size() - bare.size() - 1);
   }
   NJ_RETURN_IF_ERROR(CheckAccess(address));
-  return std::make_unique<EtcdStore>(std::move(address), "/" + prefix);
+  return EtcdPlace{std::move(address), "/" + prefix};
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& url,
+                                                     const pb::StoreAccess& access) {
+  NJ_ASSIGN_OR_RETURN(const EtcdPlace place, ParseEtcdUrl(url, access));
+  return std::make_unique<EtcdStore>(place.address, place.prefix);
+}
+
+bool EtcdAnswersStrangers(const std::string& url, const pb::StoreAccess& access) {
+  pb::StoreAccess stranger;
+  stranger.set_ca(access.ca());
+  absl::StatusOr<EtcdPlace> place = ParseEtcdUrl(url, stranger);
+  if (!place.ok()) return false;
+  place->address.escaped_login.clear();
+  return EtcdStore(place->address, place->prefix).Get("stranger").ok();
 }
 
 }  // namespace nightjar

@@ -13,16 +13,16 @@ namespace nightjar {
 
 bool IsOpenEtcd(const std::string& url, const pb::StoreAccess& access) {
   const std::string bare = WithoutLogin(url);
-  if (!IsEtcdUrl(url) || WithLogin(url) != bare || !access.login().empty() ||
-      !access.cert().empty()) {
-    return false;
-  }
+  if (!IsEtcdUrl(url)) return false;
   const std::string location = bare.substr(bare.find("://") + 3);
   const std::vector<std::string> members =
       absl::StrSplit(location.substr(0, location.find('/')), ',');
-  return std::ranges::any_of(members, [](const std::string& member) {
+  const bool is_beyond_loopback = std::ranges::any_of(members, [](const std::string& member) {
     return !IsLoopback(member.substr(0, member.rfind(':')));
   });
+  const bool has_credentials =
+      WithLogin(url) != bare || !access.login().empty() || !access.cert().empty();
+  return is_beyond_loopback && (!has_credentials || EtcdAnswersStrangers(url, access));
 }
 
 absl::StatusOr<std::unique_ptr<Store>> Store::Open(std::string_view url,

@@ -39,7 +39,7 @@ inline bool IsEtcdUrl(std::string_view url) {
 }
 
 // Whether the URL names an etcd beyond loopback that is used with neither a login nor a
-// certificate.
+// certificate, or that answers without them. May block like a call of Store.
 bool IsOpenEtcd(const std::string& url, const pb::StoreAccess& access);
 
 // Calls block, for a few seconds at most, and may come from several threads. All are linearizable,

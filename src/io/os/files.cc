@@ -10,6 +10,7 @@
 #include <sstream>
 #include <thread>
 
+#include "io/os/logins.h"
 #include "io/os/posix_disk.h"
 #include "io/os/process.h"
 
@@ -117,7 +118,7 @@ std::string LastWords(const fs::path& log, std::streamoff most_bytes) {
   for (char& letter : words) {
     if (!absl::ascii_isprint(letter) && letter != '\n') letter = '?';
   }
-  return words;
+  return HideLogins(words);
 }
 
 }  // namespace nightjar

@@ -1,13 +1,16 @@
 #include "io/os/logins.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <map>
+#include <functional>
 #include <mutex>
+#include <set>
 
 #include "io/os/secret.h"
 
@@ -15,6 +18,7 @@ namespace nightjar {
 namespace {
 
 constexpr size_t kNowhere = std::string_view::npos;
+constexpr char kParamLine[] = "param";  // Starts an exported line that is no URL.
 
 struct UrlParts {
   std::string scheme;  // With "://", and whatever text came before the URL.
@@ -48,9 +52,44 @@ UrlParts SplitUrl(std::string_view text) {
   return url;
 }
 
+bool IsUnclear(const UrlParts& url) {
+  return absl::StrContains(url.login + url.host, ':') && absl::StrContains(url.path, '@');
+}
+
+std::string EscapeLogin(const std::string& login) {
+  const auto escaped =
+      absl::StrReplaceAll(login.substr(0, login.size() - 1),
+                          {{"/", "%2F"}, {"?", "%3F"}, {"#", "%23"}, {"@", "%40"}, {"\n", "%0A"}});
+  return escaped + '@';
+}
+
+// Lets `change` edit each URL in `text`. A URL reaches to the end of its line, or to the next URL.
+std::string ChangeUrls(std::string_view text, const std::function<void(UrlParts&)>& change) {
+  const auto next_url = [&](size_t from) {
+    size_t at = text.find("://", from);
+    while (at != kNowhere && at > from && absl::ascii_isalnum(text[at - 1])) --at;
+    return std::min(at, text.size());
+  };
+  size_t begin = next_url(0);
+  std::string changed(text.substr(0, begin));
+  while (begin < text.size()) {
+    const size_t end = next_url(text.find("://", begin) + 3);
+    const std::string_view stretch = text.substr(begin, end - begin);
+    const std::string_view line = stretch.substr(0, stretch.find('\n'));
+    UrlParts url = SplitUrl(line);
+    change(url);
+    absl::StrAppend(&changed, url.scheme, url.login, url.host, url.path);
+    changed += stretch.substr(line.size());
+    begin = end;
+  }
+  return changed;
+}
+
 struct KnownLogins {
   std::mutex mutex;
   std::map<std::string, UrlParts> by_url;
+  std::set<std::string> of_stores;  // Each with its scheme, both as typed and escaped.
+  std::map<std::string, std::string> params;
 };
 
 KnownLogins& Known() {
@@ -62,22 +101,18 @@ KnownLogins& Known() {
 
 std::string WithoutLogin(std::string_view text) { return SplitUrl(text).WithoutLogin(); }
 
-bool HasUnclearLogin(std::string_view text) {
-  const UrlParts url = SplitUrl(text);
-  return absl::StrContains(url.login + url.host, ':') && absl::StrContains(url.path, '@');
-}
+bool HasUnclearLogin(std::string_view text) { return IsUnclear(SplitUrl(text)); }
 
 std::string TakeLogin(std::string_view text) {
   UrlParts url = SplitUrl(text);
   std::string rest = url.WithoutLogin();
   if (url.login.empty()) return rest;
   url.scheme.erase(0, url.scheme.rfind('=') + 1);  // As in --data=URL.
-  url.login.pop_back();
-  absl::StrReplaceAll({{"/", "%2F"}, {"?", "%3F"}, {"#", "%23"}, {"@", "%40"}, {"\n", "%0A"}},
-                      &url.login);
-  url.login += '@';
+  const std::string typed = url.scheme + url.login;
+  url.login = EscapeLogin(url.login);
   const std::lock_guard lock(Known().mutex);
   Known().by_url[url.WithoutLogin()] = url;
+  if (url.scheme.starts_with("etcd")) Known().of_stores.insert({typed, url.scheme + url.login});
   return rest;
 }
 
@@ -97,20 +132,67 @@ std::string WithLogin(const std::string& url) {
   return absl::StrCat(wanted.scheme, login, wanted.host, wanted.path);
 }
 
-std::string ExportLogins(std::string_view secret) {
+std::string HideLogins(std::string_view text) {
+  return ChangeUrls(text, [](UrlParts& url) {
+    if (IsUnclear(url))
+      url = {.scheme = url.scheme, .path = url.path.substr(url.path.rfind('@') + 1)};
+    url.login.clear();
+  });
+}
+
+std::string WithoutCredentials(std::string_view text) {
+  return ChangeUrls(text, [](UrlParts& url) {
+    if (absl::StrContains(url.login, ':') || url.scheme.starts_with("http")) url.login.clear();
+  });
+}
+
+std::string WithoutStoreLogins(std::string_view text) {
+  std::string rest(text);
+  const std::lock_guard lock(Known().mutex);
+  for (const std::string& start : Known().of_stores) {
+    absl::StrReplaceAll({{start, SplitUrl(start).scheme}}, &rest);
+  }
+  return rest;
+}
+
+std::string ExportLogins(std::string_view secret,
+                         const std::map<std::string, std::string>& params) {
   std::string lines;
   const std::lock_guard lock(Known().mutex);
   for (const auto& [ignored, url] : Known().by_url) {
     if (url.scheme.starts_with("etcd")) continue;  // Each agent has its own, and no worker may.
     absl::StrAppend(&lines, url.scheme, url.login, url.host, url.path, "\n");
   }
+  for (const auto& [key, value] : params) {
+    if (!absl::StrContains(value, "://")) continue;
+    absl::StrAppend(&lines, kParamLine, " ", absl::Base64Escape(key), " ",
+                    absl::Base64Escape(value), "\n");
+  }
   return lines.empty() ? "" : Encrypt(secret, lines);
 }
 
 void ImportLogins(std::string_view secret, std::string_view exported) {
-  const std::vector<std::string> urls =
+  const std::vector<std::string> lines =
       absl::StrSplit(Decrypt(secret, exported).value_or(""), '\n');
-  for (const std::string& url : urls) TakeLogin(url);
+  for (const std::string& line : lines) {
+    const std::vector<std::string> words = absl::StrSplit(line, ' ');
+    if (std::string key;
+        words.size() == 3 && words[0] == kParamLine && absl::Base64Unescape(words[1], &key)) {
+      const std::lock_guard lock(Known().mutex);
+      absl::Base64Unescape(words[2], &Known().params[key]);
+    } else {
+      TakeLogin(line);
+    }
+  }
+}
+
+std::string WholeParam(const std::string& key, const std::string& stored) {
+  {
+    const std::lock_guard lock(Known().mutex);
+    if (const auto found = Known().params.find(key); found != Known().params.end())
+      return found->second;
+  }
+  return WithLogin(stored);  // Up to 0.4.0, a record kept a param's login among those of storage.
 }
 
 }  // namespace nightjar

@@ -2,6 +2,7 @@
 // out of its URL as that enters the process, and put back only for a request. All are thread-safe.
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -23,8 +24,20 @@ inline constexpr char kUnclearLogin[] =
 // whose path is most like this one's.
 std::string WithLogin(const std::string& url);
 
-// This process's logins, encrypted for the job's other processes. Empty if there are none.
-std::string ExportLogins(std::string_view secret);
+// For free text that is stored or shown, such as a command or a traceback: the text without
+// anything that may be the login of any URL in it.
+std::string HideLogins(std::string_view text);
+// Leaves out only what may be rotated: a user with a password, or a web server's token. Another
+// name before an "@" stays, since it may say which data is meant, as Azure's containers do.
+std::string WithoutCredentials(std::string_view text);
+// Leaves out only the logins that this process was given for etcd.
+std::string WithoutStoreLogins(std::string_view text);
+
+// This process's logins, and whole copies of the `params` that hold URLs, encrypted for the job's
+// other processes. Empty if there are none.
+std::string ExportLogins(std::string_view secret, const std::map<std::string, std::string>& params);
 void ImportLogins(std::string_view secret, std::string_view exported);
+// An imported param as the user gave it. `stored` is what the job's record has.
+std::string WholeParam(const std::string& key, const std::string& stored);
 
 }  // namespace nightjar

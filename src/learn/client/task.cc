@@ -36,7 +36,7 @@ JobInfo Describe(const pb::JobSpec& job) {
         {matrix.name(), matrix.rows(), matrix.width(), ExactEncoding(matrix) == Encoding::kInt64});
   }
   // The job's record and its model have URLs without their passwords.
-  for (const auto& [key, value] : job.params()) info.params[key] = WithLogin(value);
+  for (const auto& [key, value] : job.params()) info.params[key] = WholeParam(key, value);
   return info;
 }
 
@@ -80,7 +80,8 @@ Grant ToGrant(Worker& worker, Grant::State state, const pb::Split& split,
   }
   for (const pb::Piece& piece : unpacked.pieces()) {
     const bool to_the_end = MayEndAtStoredSize(piece) && packed.at(piece.url());
-    grant.pieces.push_back({piece.url(), piece.begin(), to_the_end ? UINT64_MAX : piece.end()});
+    grant.pieces.push_back(
+        {WithLogin(piece.url()), piece.begin(), to_the_end ? UINT64_MAX : piece.end()});
   }
   return grant;
 }

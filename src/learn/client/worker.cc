@@ -4,6 +4,7 @@
 #include <random>
 
 #include "data/input/parquet/arrow_client.h"
+#include "io/os/logins.h"
 #include "io/os/processor_time.h"
 #include "job/carried.h"
 
@@ -100,14 +101,14 @@ bool Worker::Await(const Condition& condition, Time deadline) {
 }
 
 void Worker::Fail(const std::string& message) {
-  Use([&](Session& session) { session.Fail(message); });
+  Use([&](Session& session) { session.Fail(HideLogins(message)); });
   Flush();
   Await([](const Session&) { return false; });
   throw Error(message);
 }
 
 void Worker::FailAttempt(const std::string& message) {
-  Use([&](Session& session) { session.FailAttempt(message); });
+  Use([&](Session& session) { session.FailAttempt(HideLogins(message)); });
   Fail(message);
 }
 

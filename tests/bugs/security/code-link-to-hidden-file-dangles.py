@@ -1,15 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`run --code` accepts a link whose target is in the folder but has a hidden name. It sends the link
 without the target, so every worker crashes with "No such file", and the job exits 1, which tells a
 scheduler to retry. Every file of a mounted Kubernetes ConfigMap is such a link, into `..data`.
 
-Kind: false refusal
-Cause: CodePacker::TargetOf (src/cli/submit/code_folder.cc) checks that a target is inside the
-  folder, and not that it is sent.
-Fix: refuse a link to a file that is left out, before the job starts and by its name. Or send a hidden
-  target's bytes under the link's name, though never those of the secret or the input.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the target's folder has a name that is not hidden.
 """
 
@@ -23,7 +16,7 @@ os.symlink(f"{inner}/worker.py", "code/worker.py")
 rig.write("job.toml", rig.COUNTER)
 words = ["--code", "code", "--out", "m", "--workers", 1, "--servers", 2]
 result = rig.run("run", "job.toml", *words, "--", "/usr/bin/python3", "worker.py")
-if result.code == 0 or (result.code == 2 and not rig.CONTROL):
+if result.code == 0:
     rig.end(0, f"exit {result.code}")
 if "can't open file" not in result.err:
     rig.give_up(rig.said(result))

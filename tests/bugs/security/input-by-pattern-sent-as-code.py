@@ -1,14 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`run --code .` sends the command's own input with the code if --data or --eval names it by a
 pattern, such as 'logs/*.csv' or 'logs/{mon,tue}'. The rows then go into the store, and to the state
 folder of every agent that allows code, readable by all its users. Input of over 32 MiB gets the job
 refused as "too large". The same files under `--data logs` are left out.
 
-Kind: security, and false refusal
-Cause: CodePacker::LeaveOut (src/cli/submit/code_folder.cc) takes each --data as a literal path.
-Fix: leave out the files that the input's listing gives, and not the words that name them.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: --data names the folder.
 """
 

@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`run job.toml --code .` sends the job file, with etcd's password in it, to the workers' machines.
 
 That is the documented command, and `store` is a documented key. The agents here have a login of
 their own. A worker finds the submitter's password in a file of its folder, with mode 644.
 
-Kind: security
-Cause: CodePacker (src/cli/submit/code_folder.cc) leaves out the files of --store-login and
-  --store-key, but not a job file whose `store` has the same login in its URL.
-Fix: leave out the job file, or refuse to send any file that holds the store's password.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the password is on the command line.
 """
 

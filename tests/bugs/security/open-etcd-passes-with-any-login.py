@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """An agent joins an etcd that is open to all, beyond loopback, if its URL holds any login.
 
 The operator made a user, but never ran `etcdctl auth enable`. So etcd asks nobody for a password,
 and whoever reaches it can delete a job's records. The agent does not refuse it.
 
-Kind: security
-Cause: IsOpenEtcd (src/cluster/store/store.cc) looks at what the agent was given, and not at what
-  etcd demands.
-Fix: try one read without credentials, and refuse an etcd that answers it. That also covers a
-  certificate that etcd does not ask for.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: authentication is enabled, and the agent must join.
 """
 

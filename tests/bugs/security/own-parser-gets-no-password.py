@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A worker that parses its own input cannot read --data from a web server that needs a password.
 
 The command has the password in its URL, and plans the job with it. But `await_grant` gives the worker
 each file's URL without it. The server answers 401, and the job fails. A `Feed` reads the same input.
 
-Kind: false refusal
-Cause: ToGrant (src/learn/client/task.cc) hands on the stored URL. The same file puts the login back
-  for params, by WithLogin.
-Fix: put the login back into every URL that is handed to a user's worker.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the server needs no password.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A worker gets other params than the command gave, with no warning. What stands before the "@" of
 a URL is cut out, and put back by scheme, host and path. So two params that differ only there both
 get the last one's, and a param without a login gets another's.
@@ -8,13 +7,6 @@ the writer's login twice. In Azure's `abfss://CONTAINER@ACCOUNT/PATH` that part 
 names the data. There the worker reads another container, and the job exits 0.
 The worker here only notes its params, and connects to nothing.
 
-Kind: wrong answer
-Cause: TakeLogin (src/io/os/logins.cc) keeps one login for each URL without its login, and WithLogin
-  gives any URL of that host the likeliest one. main.cc and job_file.cc pass params through them.
-Fix: keep what was cut from a param under that param's name, and put back exactly that. A change of
-  the user's name should also make another job, and show in the report: today
-  `abfss://clicks@...` and `abfss://views@...` are the same job with the same report.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: each param names another host.
 """
 
@@ -40,8 +32,6 @@ given = {
 rig.write("job.toml", rig.COUNTER)
 params = [word for name, value in given.items() for word in ("--param", f"{name}={value}")]
 result = rig.run_worker(WORKER, "--out", "m", "--workers", 1, "--servers", 2, *params)
-if result.code == 2 and not rig.CONTROL:
-    rig.end(0, "the params were refused: " + result.last)
 if result.code != 0:
     rig.give_up(rig.said(result))
 seen = json.load(open("seen.json"))

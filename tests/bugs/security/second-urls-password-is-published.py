@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A URL's password is written in the clear to report.json, which goes to every scorer:
 - if it is not in the first URL of a word, as in `-- sh -c 'fetch URL && ...'` under --code, or in
   `--param mirrors=URL,URL`. Only the first URL of a word loses its login, and nothing is refused.
@@ -8,13 +7,6 @@
   Nightjar has given it that password, and knows it. `status` shows it too.
 The URLs here are only text, and nothing connects to them.
 
-Kind: security
-Cause: SplitUrl (src/io/os/logins.cc) finds one URL in a text, and PackCode
-  (src/cli/submit/code_folder.cc) and TakeLogins (main.cc) give it free text. LastWords, in
-  Children::OnWaitStatus (src/cli/roles/children.cc), is passed on as it is.
-Fix: remove every `://LOGIN@` from free text before it is stored or shown: the command, params, a
-  worker's last words, and the message of `fail`.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: each word has one URL, and the traceback has none.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Repeating `nightjar run --code . ... 2>&1 | tee -a train.log` throws the interrupted job away.
 
 The job is stopped by Ctrl-C after some saved steps, and says that the same command resumes it. The
@@ -7,13 +6,6 @@ same command line is typed again. The log has grown, and is sent as code, so thi
 It starts at step 0, with no word about the job that it drops. The manual says that --code leaves out
 the command's own log. A plain `>> train.log` is left out, and resumes.
 
-Kind: loss
-Cause: src/cli/submit/code_folder.cc, CodePacker::IsLeftOut, knows a log only if it is this process's
-  descriptor 1 or 2, and PackCode makes the hash of all files part of the job's identity. So any file
-  that a run leaves in the folder makes another job: a log with the time in its name, or slurm-N.out.
-Fix: do not discard an interrupted job that differs only in its code's hash. Refuse, name the files
-  that differ, and ask for --fresh; or resume it, and leave the judging to the program's version.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the log lies outside the folder.
 """
 
@@ -61,7 +53,9 @@ os.killpg(first.pid, signal.SIGINT)
 first.wait()
 code, text = rig.finish(rig.spawn(["bash", "-c", LINE]))
 if code == 2 and not rig.CONTROL:
-    rig.end(0, f"the repeat was refused: {rig.last_line(text)}")
+    if "train.log" not in text or "--keep-code" not in text:
+        rig.end(1, f"the refusal names no file, or no way to resume: {rig.last_line(text)}")
+    code, text = rig.finish(rig.spawn(["bash", "-c", LINE.replace("--code", "--keep-code --code")]))
 if code != 0:
     rig.give_up(text[-300:])
 resumed = int(open(rig.path("starts")).read().split()[-1])
