@@ -10,7 +10,7 @@ pytest.register_assert_rewrite("audit", "harness")
 
 from audit import CountedInput  # noqa: E402
 from browser import Tab  # noqa: E402
-from harness import Brake, Etcd, Lab  # noqa: E402
+from harness import ROOT, Brake, Etcd, Lab  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
 
@@ -29,7 +29,7 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
 def brake_library(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """Built without any sanitizer, since nginx and Python load it too."""
     library = tmp_path_factory.mktemp("brake") / "libbrake.so"
-    source = Path(__file__).with_name("brake.c")
+    source = ROOT / "tests/brake.c"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     return library
 

@@ -14,6 +14,7 @@ ROWS, EPOCHS = 20000, 40
 def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", ROWS, "--test-rows", 2000)
     store = rig.Etcd().url
+    rig.apply_brake()
     agents = rig.agents(store, 3)
     command = ["train", "--data", "g/train", "--format", "criteo", "--model", "count"]
     command += ["--out", "model", "--store", store, "--workers", 2, "--step-rows", 100]
@@ -23,6 +24,7 @@ def case():
     rig.must("cancel", "--store", store)
     if job.wait() == 0:
         raise CannotJudge("the job ended before it was cancelled")
+    rig.release_brake()
     for i, agent in enumerate([] if CONTROL else agents):
         rig.agents(store, 1, "--roles", "master,server,worker", prefix=f"new{i}-")
         agent.send_signal(signal.SIGTERM)

@@ -15,6 +15,7 @@ ROWS, EPOCHS = 20000, 60
 def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", ROWS, "--test-rows", 2000)
     store = rig.Etcd().url
+    rig.apply_brake()
     rig.agents(store, 1, "--roles", "master,worker", prefix="head")
     old = rig.agents(store, 3, "--roles", "server")
     count = ["train", "--data", "g/train", "--format", "criteo", "--model", "count"]
@@ -26,6 +27,7 @@ def case():
     until(lambda: "suspended" in job.err or job.code is not None, 40, "the suspension", every=0.1)
     if job.code is not None:
         raise CannotJudge("the job ended before it was suspended: " + job.last)
+    rig.release_brake()
     for i, agent in enumerate([] if CONTROL else old):
         rig.agents(store, 1, "--roles", "server", prefix=f"new{i}-")
         time.sleep(15)

@@ -8,12 +8,27 @@ import os
 import signal
 import time
 
-from rig import CONTROL, Etcd, allow_commands, end, must, run, start, status, stop, until
+from rig import (
+    CONTROL,
+    Etcd,
+    allow_commands,
+    apply_brake,
+    await_successor,
+    end,
+    must,
+    release_brake,
+    run,
+    start,
+    status,
+    stop,
+    until,
+)
 
 allow_commands(150)
 
 must("generate", "clicks", "--out", "logs", "--rows", 200000, "--test-rows", 1000)
 etcd = Etcd()
+apply_brake()
 agents = etcd.agents(3)
 store = ["--store", etcd.url]
 train = "train --data logs/train --format criteo --model count --workers 2 --step-rows 200".split()
@@ -29,22 +44,14 @@ def jobs_that_are(*states):
 
 
 job = until(lambda: jobs_that_are("suspended"), 30, "suspension", every=0.05)[0]
-
-
-def other_job_trains():
-    now = status(*store)
-    return now.get("rows_trained") and now["job"] != job
-
-
-# The other job is listed as running while the first's master may still save. A snapshot that lacks
-# that save would rightly be refused as older than the servers.
-until(other_job_trains, 40, "other job", every=0.05)
+await_successor(etcd.url, job)
 etcd.save("snapshot")
 if job not in jobs_that_are("suspended"):
     end(2, "could not judge: the suspension was too short")
 os.rename("m", "m" if CONTROL else "unseen")
 must("cancel", job, *store)
 os.rename("m" if CONTROL else "unseen", "m")
+release_brake()
 if first.wait(20) != 130 or other.wait(120) != 0:
     end(2, "could not judge: the commands ended otherwise")
 time.sleep(3)  # The agents have read the store by now.

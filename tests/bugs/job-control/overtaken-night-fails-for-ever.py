@@ -15,11 +15,13 @@ def case():
 
     rig.days(3, 50000)
     rig.must(*night(1))
+    rig.apply_brake()
     second = rig.start(*night(2))
     rig.await_rows("state2")
     second.send_signal(signal.SIGINT)
     if second.wait() != 130:
         raise CannotJudge("night 2 ended before Ctrl-C")
+    rig.release_brake()
     rig.must(*night(3))
     if not CONTROL:
         rig.must("rollback", "m")

@@ -6,6 +6,7 @@ from .answers import (
     ask,
     ask_status,
     await_rows,
+    await_successor,
     counts,
     dump,
     key,
@@ -19,7 +20,7 @@ from .answers import (
     train,
     versions,
 )
-from .faults import faulty_storage, interrupt_at_rename
+from .faults import apply_brake, faulty_storage, interrupt_at_rename, release_brake
 from .loopback import Etcd, agent, agents, cluster, linked_cluster
 from .machines import Machines
 from .places import BUILD, FOLDER, NIGHTJAR, PYARROW_PYTHON, ROOT, STORAGE_SH, path, scratch, write

@@ -41,6 +41,17 @@ def await_rows(store, rows=1):
     return until(enough, 40, "training", every=0.1)
 
 
+def await_successor(store, job):
+    """Until another job trains. It is listed as running while this job's master may still save, and
+    a snapshot that lacks that save would rightly be refused as older than the servers."""
+
+    def trains():
+        now = status("--store", store)
+        return now.get("rows_trained") and now["job"] != job
+
+    until(trains, 40, "the other job", every=0.05)
+
+
 def steps_of(status):
     return [task["steps"] for task in status["tasks"]]
 

@@ -2,9 +2,10 @@
 
 import os
 import signal
+from pathlib import Path
 
-from .places import NIGHTJAR, path
-from .processes import finish, preload, spawn, until
+from .places import NIGHTJAR, ROOT, path, write
+from .processes import ENV, finish, preload, spawn, until
 
 FAULTY_STORAGE = r"""
 #define _GNU_SOURCE
@@ -89,6 +90,17 @@ int rename(const char *from, const char *to) {
 def faulty_storage():
     """The environment in which processes obey the orders described above."""
     return {"LD_PRELOAD": preload("storage.so", FAULTY_STORAGE)}
+
+
+def apply_brake():
+    """Jobs crawl until `release_brake`, so none ends before its fault. Start agents after this."""
+    write("brake", "")
+    library = preload("brake.so", Path(ROOT, "tests/brake.c").read_text())
+    ENV.update(LD_PRELOAD=library, NIGHTJAR_TEST_BRAKE=path("brake"))
+
+
+def release_brake():
+    os.remove(path("brake"))
 
 
 def interrupt_at_rename(name, *words):

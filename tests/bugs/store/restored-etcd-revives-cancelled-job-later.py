@@ -5,12 +5,25 @@ the suspension. The cancelled job must not publish, until its command resumes it
 import json
 import os
 
-from rig import Etcd, allow_commands, end, must, run, start, status, until
+from rig import (
+    Etcd,
+    allow_commands,
+    apply_brake,
+    await_successor,
+    end,
+    must,
+    release_brake,
+    run,
+    start,
+    status,
+    until,
+)
 
 allow_commands(150)
 
 must("generate", "clicks", "--out", "logs", "--rows", 200000, "--test-rows", 1000)
 etcd = Etcd()
+apply_brake()
 etcd.agents(3)
 store = ["--store", etcd.url]
 train = "train --data logs/train --format criteo --model count --workers 2 --step-rows 200".split()
@@ -26,13 +39,12 @@ def jobs_that_are(*states):
 
 
 job = until(lambda: jobs_that_are("suspended"), 30, "suspension", every=0.05)[0]
-until(
-    lambda: jobs_that_are("running"), 40, "other job", every=0.05
-)  # The first's master has saved for good.
+await_successor(etcd.url, job)
 etcd.save("snapshot")
 if job not in jobs_that_are("suspended"):
     end(2, "could not judge: the suspension was too short")
 must("cancel", job, *store)
+release_brake()
 if first.wait(20) != 130 or other.wait(120) != 0:
     end(2, "could not judge: the commands ended otherwise")
 etcd.restore("snapshot")

@@ -6,12 +6,27 @@ import json
 import os
 import time
 
-from rig import CONTROL, Etcd, allow_commands, end, must, run, start, status, until, wait_for
+from rig import (
+    CONTROL,
+    Etcd,
+    allow_commands,
+    apply_brake,
+    await_successor,
+    end,
+    must,
+    release_brake,
+    run,
+    start,
+    status,
+    until,
+    wait_for,
+)
 
 allow_commands(150)
 
 must("generate", "clicks", "--out", "logs", "--rows", 200000, "--test-rows", 1000)
 etcd = Etcd()
+apply_brake()
 etcd.agents(3)
 store = ["--store", etcd.url]
 train = "train --data logs/train --format criteo --model count --workers 2 --step-rows 200".split()
@@ -27,10 +42,11 @@ def jobs_that_are(*states):
 
 
 job = until(lambda: jobs_that_are("suspended"), 30, "suspension", every=0.05)[0]
-until(lambda: status(*store).get("rows_trained"), 40, "training", every=0.05)
+await_successor(etcd.url, job)
 if not CONTROL:
     etcd.save("snapshot")
 must("cancel", job, *store)
+release_brake()
 if first.wait(20) != 130:
     end(2, "could not judge: the command did not hear of the cancellation")
 if CONTROL:

@@ -3,7 +3,7 @@
 
 import shutil
 
-from rig import CONTROL, end, must, run, start, status, stop, until
+from rig import CONTROL, apply_brake, end, must, release_brake, run, start, status, stop, until
 
 must("generate", "clicks", "--out", "logs", "--rows", 1500000, "--test-rows", 20000)
 train = [
@@ -27,10 +27,12 @@ train = [
     "--step-rows",
     500,
 ]
+apply_brake()
 job = start(*train)
 until(lambda: status("--state", "state").get("rows_trained", 0) > 0, 60, "training", every=0.05)
 if stop(job) != 130:
     end(2, "could not judge: the job ended before it could be interrupted")
+release_brake()
 shutil.copytree("state", "backup")
 must(*train)
 before = must("eval", "m", "--data", "logs/test")

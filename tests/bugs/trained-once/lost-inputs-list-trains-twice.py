@@ -4,7 +4,20 @@ publishes. From then on the model knows none of its nights."""
 
 import shutil
 
-from rig import CONTROL, days, end, must, report, run, start, status, stop, until
+from rig import (
+    CONTROL,
+    apply_brake,
+    days,
+    end,
+    must,
+    release_brake,
+    report,
+    run,
+    start,
+    status,
+    stop,
+    until,
+)
 
 days(2, 600000, "logs", 20000)
 
@@ -44,10 +57,12 @@ def total():
 
 must(*night(1))
 shutil.copytree("m", "backup")
+apply_brake()
 job = start(*night(2))
 until(is_training, 60, "training", every=0.05)
 if stop(job) != 130 or report("m")["version"] != 1:
     end(2, "could not judge: the job ended before it could be interrupted")
+release_brake()
 if not CONTROL:
     shutil.rmtree("m")
     shutil.copytree("backup", "m")

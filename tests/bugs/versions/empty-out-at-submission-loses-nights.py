@@ -15,6 +15,7 @@ def case():
     if not CONTROL:
         os.rename(rig.path("share"), rig.path("away"))
         os.mkdir(rig.path("share"))
+    rig.apply_brake()
     job = rig.start(*night(days[3], "share/m", "--state", "state4", "--step-rows", 16))
     until(
         lambda: '"running"' in rig.run("status", "--state", "state4", "--json").text, 30, "training"
@@ -24,6 +25,7 @@ def case():
             raise CannotJudge("the night ended too soon")
         os.rename(rig.path("share"), rig.path("mount-point"))
         os.rename(rig.path("away"), rig.path("share"))
+    rig.release_brake()
     code, text = rig.finish(job)
     report = rig.report("share/m")
     return report["parent"] is None, (

@@ -14,6 +14,7 @@ def case():
     os.symlink("m", rig.path("link"))
     init = ("m" if CONTROL else "link") + "/versions/2.json"
     slowly = ["--step-rows", 4, "--staleness", 0]
+    rig.apply_brake()
     job = rig.start(
         "train", "--format", "criteo", "--data", days[2], "--init", init, "--out", "m", *slowly
     )
@@ -21,6 +22,7 @@ def case():
     until(lambda: "Starting job" in job.text, 30, "the job")
     if "Version 1 is now current" not in rig.must("rollback", "m").text:
         raise CannotJudge("the job ended before the rollback")
+    rig.release_brake()
     code, _ = rig.finish(job)
     versions = rig.versions("m")
     return versions[1] != "current", f"exit {code}, and versions {versions}"

@@ -1,4 +1,4 @@
-// The half of harness.Brake that is preloaded into a test's processes.
+// Preloaded into a test's processes, it keeps a job from ending before its faults.
 //
 // While the file that NIGHTJAR_TEST_BRAKE names exists, each sync of a replica's file takes 0.1 s
 // longer. A process gets a run-up, some syncs at full speed, at its start and when the file grows.
