@@ -94,8 +94,7 @@ class CodePacker {
   void LeaveOutInput(const std::string& path) {
     if (path.empty() || HasScheme(path)) return;
     LeaveOut(path);
-    for (const BlobInfo& file :
-         ListInput({path}, Repeats::kAllowed).value_or(std::vector<BlobInfo>()))
+    for (const BlobInfo& file : ListUnjudged({path}).value_or(std::vector<BlobInfo>()))
       LeaveOut(file.url);
   }
 

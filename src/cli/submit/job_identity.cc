@@ -72,9 +72,8 @@ absl::StatusOr<InputDigests> DigestInput(std::span<const BlobInfo> train,
 
 absl::StatusOr<bool> HasSameInput(const JobOptions& options, const pb::JobRecord& stored) {
   if (options.data.empty()) return true;
-  NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> train,
-                      ListInput(options.data, Repeats::kAllowed));
-  NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> eval, ListInput(options.eval, Repeats::kAllowed));
+  NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> train, ListUnjudged(options.data));
+  NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> eval, ListUnjudged(options.eval));
   NJ_ASSIGN_OR_RETURN(const InputDigests now, DigestInput(train, eval));
   const uint64_t listing = stored.version() == 1 ? now.with_logins : now.listing;
   return (stored.input_digest() == listing || stored.input_digest() == now.with_weak_tags) &&

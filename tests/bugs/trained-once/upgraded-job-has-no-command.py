@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """No command resumes a job that 0.3.0 began on input which is now refused: one value with two
 backslashes, and an empty folder beside the file. The repeated command exits 2, and names an option to
 change. With that change it is another job. The job's stored plan has already settled how to read.
