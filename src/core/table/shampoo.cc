@@ -12,6 +12,7 @@ constexpr float kRidge = 1e-2F;
 constexpr uint64_t kMostWindowsBetweenRoots = 64;
 constexpr double kStatisticsKept = 0.5;     // Each time that their roots are taken.
 constexpr double kSizeKept = 0.9;           // With each window.
+constexpr double kFactorKept = 0.98;        // Likewise.
 constexpr uint64_t kEarlyWindows = 32;      // Each of these adds to the statistics,
 constexpr uint64_t kWindowsForASample = 3;  // and then one in so many.
 
@@ -77,7 +78,12 @@ void Shampoo::Whiten(Block& block, double steps, float* sums) {
   SetToProduct(other_, block.roots.right, gradient_);
   const double norm = std::sqrt(gradient_.SquaredNorm());
   if (!std::isnormal(norm)) return;  // A backup would refuse an entry that is not finite.
-  gradient_.Scale(std::min(usual_norm, 1e30) / norm);
+  // One factor serves many windows. If each were scaled to the usual size by itself, a window
+  // without a rare click would push as hard as one with it.
+  block.given_squares = kFactorKept * block.given_squares + squares;
+  block.whitened_squares = kFactorKept * block.whitened_squares + std::pow(norm * usual_norm, 2);
+  gradient_.Scale(std::min(usual_norm, 1e30) *
+                  std::sqrt(block.given_squares / block.whitened_squares));
   for (size_t row = 0; row < block.rows; ++row) {
     std::copy_n(gradient_[row], block.columns, sums + row * width_);
   }

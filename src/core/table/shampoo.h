@@ -1,10 +1,10 @@
 // Shampoo in blocks, as a filter on the gradients that Adam then gets.
 //
 // For a block with gradient G it gathers L = sum of G G' and R = sum of G' G, and replaces G with
-// L^(-1/2) G R^(-1/2), scaled to the usual size of G. That strengthens the directions in which
-// gradients are weak, which Adam alone needs many more updates to follow. Only a primary does this,
-// and the log holds the result. So replicas need not agree on L and R, and a new primary gathers
-// them anew. See journal/dense-tables.md.
+// L^(-1/2) G R^(-1/2), scaled so that on average it is as large as G. That strengthens the
+// directions in which gradients are weak, which Adam alone needs many more updates to follow. Only
+// a primary does this, and the log holds the result. So replicas need not agree on L and R, and a
+// new primary gathers them anew. See journal/dense-tables.md.
 #pragma once
 
 #include <atomic>
@@ -39,8 +39,10 @@ class Shampoo {
     size_t first = 0;  // The place of its first value among the sums.
     size_t rows = 0;
     size_t columns = 0;
-    double squares = 0;  // A fading sum of the gradients' squared norms,
-    double steps = 0;    // and of the steps that they cover.
+    double squares = 0;           // A fading sum of the gradients' squared norms,
+    double steps = 0;             // and of the steps that they cover.
+    double given_squares = 0;     // Sums that fade more slowly, before whitening
+    double whitened_squares = 0;  // and after it.
     Sides statistics;
     Sides roots;       // Empty at first.
     Sides next_roots;  // Belongs to `refresh_` while that is under way.

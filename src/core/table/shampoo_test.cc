@@ -74,6 +74,24 @@ TEST(Shampoo, WeakensCorrelationAndKeepsTheSize) {
   }
 }
 
+// So do those of rare clicks: one window in ten pulls up, nine times as hard as the others pull
+// down.
+TEST(Shampoo, GradientsThatCancelStillCancel) {
+  const std::vector<float> direction = SharedGradients().Draw();
+  Shampoo shampoo(SharedGradients::kRows, SharedGradients::kWidth, 32, RunWhenAwaited);
+  double up = 0;
+  double down = 0;
+  for (int window = 0; window < 400; ++window) {
+    const float size = window % 10 == 0 ? -9 : 1;
+    std::vector<float> sums = direction;
+    for (float& sum : sums) sum *= size;
+    shampoo.Whiten({true, true}, 1, sums);
+    if (window < 10) continue;  // The first have no roots yet.
+    (size < 0 ? up : down) += std::inner_product(sums.begin(), sums.end(), direction.begin(), 0.0);
+  }
+  EXPECT_NEAR(-up / down, 1, 0.01);
+}
+
 TEST(Shampoo, TakesRootsFromAThreadAndLeavesOtherBandsAlone) {
   SharedGradients source;
   Shampoo shampoo(SharedGradients::kRows, SharedGradients::kWidth, 32, RunOnNewThread);

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`deep` predicts about half of the clicks after a night in which clicks are rare.
 
 Each night has 600,000 rows and about 90 clicks, at a steady rate, and no time of day. Default
@@ -8,15 +7,6 @@ with exit 0, or now and then the gate refuses the sound night for `calibration`.
 `--optimizer adam` the same nights average 0.9. Two million rows with 245 clicks were still
 21 and 29% low. This is not the known scatter of the last rows' level, which goes both ways.
 
-Kind: wrong answer.
-Cause: src/core/table/shampoo.cc, Shampoo::Whiten, scales every window's gradient to the usual
-norm, however small or large it was. A window without a click then pushes the level down as hard as
-one with clicks pushes it up. So the network settles where the median window is right, not the mean.
-RowsWithEnoughClicks (src/learn/models/deep/kind.cc) does not help, as it stops at 1/64 of the rows.
-Fix: keep a window's size relative to the others: scale by a running mean of the whitened norms,
-not by the window's own. At 0.2% clicks, --step-rows 256 was a fifth low. Custom workers and
-PyTorch modules use the same rule.
-Seen: 2 of 2 runs (0.29 to 0.65 on 8 of 8 nights), control 2 of 2 (0.75 to 1.02).
 --control: --optimizer adam.
 """
 
@@ -36,6 +26,7 @@ for seed in range(1, 5):
     write_csv("night.csv", {name: values[:ROWS] for name, values in columns.items()})
     write_csv("new.csv", {name: values[ROWS:] for name, values in columns.items()})
     options = ["--format", "csv", "--label", "click", "--model", "deep"]
+    options += ["--level", "latest"]  # A final calibration would hide what training has left.
     options += ["--optimizer", "adam"] * CONTROL
     result = run("train", "--data", "night.csv", "--out", f"m{seed}", *options)
     if result.code not in (0, 3):
