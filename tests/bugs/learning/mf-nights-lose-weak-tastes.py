@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Ten nights of mf with defaults end 3 to 4% above one job's RMSE, if tastes differ in strength.
 
 The ratings have the sizes of mf-nights-worse-than-one-job.py: 10,000 users, 2,000 items, and ten
@@ -7,12 +6,6 @@ nights of 200,000 from one unchanging model. But the 8 tastes fall from 0.4 to 0
 generator makes them equal. The first night leaves three directions small, and after ten nights two
 have under half the size that one job gives them. The manual allows 2%. Every job exits 0.
 
-Kind: wrong answer
-Cause: as in mf-nights-never-regrow-a-factor.py. src/learn/models/mf/factorization.cc,
-  YoungFactorGains, looks at each coordinate, so it never sees a young direction that mixes them.
-Fix: as there. In a NumPy copy of the trainer that rule took these ratings from 0.5376 to 0.5259. The
-  limit is 0.5287.
-Seen: 8 of 8 runs, control 6 of 6
 --control: a second single job, with another seed, in place of the nights.
 """
 

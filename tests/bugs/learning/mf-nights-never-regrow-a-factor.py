@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """If mf's first night misses one direction of taste, later nights take a week to find it.
 
 This is why mf-nights-worse-than-one-job.py fails now and then, and these are its ratings. They have
@@ -12,20 +11,6 @@ Timing only throws the dice. A step ends early if the master has not yet granted
 runs of one seed. Here the first night has steps of 5,000 rows, which the grants keep ahead of, so a
 seed nearly always gives the same model. mf-nights-lose-weak-tastes.py shows it with defaults alone.
 
-Kind: wrong answer
-Cause: src/learn/models/mf/factorization.cc, YoungFactorGains, frees a factor from the Restraint only
-  if its own coordinate is small. But the unused direction is a mix of all eight. In that run every
-  coordinate of the users had a mean square of 0.10 to 0.17, against a limit of 0.045, while the least
-  eigenvalue was 0.023. So nothing is freed, and the direction grows at 0.2 to 0.46 of the gradient,
-  under AdaGrad's inherited sums.
-Fix: judge youth along the eigenvectors of the sampled rows' rank x rank matrix, against the other
-  eigenvalues, and on the first night too. In a NumPy copy of the trainer, let a direction's gradient
-  rise linearly, from the usual at half the median eigenvalue to 3 times the unrestrained one at 0.
-  Of 480 seeds, those over 0.628 after two nights fell from 38 to 1. The four worst ended at 0.528 to
-  0.538 before, and the new four worst at 0.526 to 0.527; the limit is 0.5267. If a night also pays
-  only the L2 that it adds, expect 0.002 less. Eigenvectors with today's limit and gain did nothing,
-  and smaller steps do not help.
-Seen: 5 of 5 runs, control 3 of 3
 --control: a seed whose first night finds all 8 tastes.
 """
 

@@ -64,30 +64,46 @@ std::vector<float> YoungFactorGains(const pb::JobSpec& job, float restraint, siz
   return gains;
 }
 
-// Now and then a small first job misses one taste, and fits noise in its place. Under the restraint
-// that took over ten nights to mend, so the direction that lags is freed from a part of it. Returns
-// what it gains beyond `gains`. See journal/bugs/mf-series-misses-a-taste.md.
-float LaggardsGain(const WeakestDirection& weakest, float restraint, std::span<const float> gains) {
-  constexpr float kMostGain = 3;  // With more, a spare factor fits the noise of small nights.
-  float gain = std::min({weakest.lag() * weakest.lag(), kMostGain, 1 / restraint});
-  for (size_t i = 0; const float part : weakest.direction()) gain -= gains[i++] * part * part;
+// A small first job misses the weak tastes, and now and then a strong one, and fits noise in their
+// place. Under the restraint that takes over ten nights to mend, so a direction that lags is freed
+// from a part of it. Returns what it gains beyond `gains`. See
+// journal/bugs/mf-nights-lose-weak-tastes.md.
+float LaggardsGain(const WeakDirections::Direction& weak, float restraint,
+                   std::span<const float> gains) {
+  constexpr float kUsualLag = 1.1F;  // Even among spare factors.
+  constexpr float kMostGain = 3;     // With more, a spare factor fits the noise of small nights.
+  const float lag = weak.lag / kUsualLag;
+  float gain = std::min({lag * lag, kMostGain, 1 / restraint});
+  for (size_t i = 0; const float part : weak.unit) gain -= gains[i++] * part * part;
   return std::max(gain, 0.0F);
 }
 
 // Gives more of `gradients` to what a warm start has yet to learn. `factors` are sampled.
 void FreeUnlearntFactors(const pb::JobSpec& job, float restraint, std::span<const float> factors,
-                         WeakestDirection& weakest, std::span<float> gradients) {
+                         WeakDirections& weak, std::span<float> gradients) {
   if (factors.empty()) return;
-  weakest.Refine(factors);
-  const std::span<const float> direction = weakest.direction();
-  const size_t rank = direction.size();
+  weak.Refine(factors);
+  const size_t rank = weak.directions()[0].unit.size();
   const std::vector<float> gains = YoungFactorGains(job, restraint, rank, factors);
-  const float extra = LaggardsGain(weakest, restraint, gains);
+  struct Laggard {
+    const float* unit;
+    float gain;
+    float added = 0;  // To the row at hand.
+  };
+  std::vector<Laggard> laggards;
+  for (const WeakDirections::Direction& direction : weak.directions()) {
+    const float gain = LaggardsGain(direction, restraint, gains);
+    if (gain > 0) laggards.push_back({direction.unit.data(), gain});
+  }
   for (size_t first = 1; first < gradients.size(); first += 1 + rank) {
     const std::span row = gradients.subspan(first, rank);
-    const float added =
-        extra * std::transform_reduce(row.begin(), row.end(), direction.begin(), 0.0F);
-    for (size_t i = 0; i < rank; ++i) row[i] = gains[i] * row[i] + added * direction[i];
+    for (auto& [unit, gain, added] : laggards) {
+      added = gain * std::transform_reduce(row.begin(), row.end(), unit, 0.0F);
+    }
+    for (size_t i = 0; i < rank; ++i) row[i] *= gains[i];
+    for (const Laggard& laggard : laggards) {
+      for (size_t i = 0; i < rank; ++i) row[i] += laggard.added * laggard.unit[i];
+    }
   }
 }
 
@@ -111,8 +127,8 @@ void FreeCommonError(float restraint, std::span<const uint32_t> ids, std::span<c
 FactorizationBatch::FactorizationBatch(const pb::JobSpec& job)
     : job_(job),
       width_(job.matrices(kUserMatrix).width()),
-      sides_{Side{FactorRows(width_), WeakestDirection(width_ - 1)},
-             Side{FactorRows(width_), WeakestDirection(width_ - 1)}},
+      sides_{Side{FactorRows(width_), WeakDirections(width_ - 1)},
+             Side{FactorRows(width_), WeakDirections(width_ - 1)}},
       mean_row_(width_) {}
 
 void FactorizationBatch::Clear() {
@@ -170,7 +186,7 @@ double FactorizationBatch::Learn(const StepContext& step) {
     const std::vector factors =
         restraint < 1 ? SampleFactors(side.ids, width_, side.values) : std::vector<float>();
     side.rows.StoreGradients(restraint * Cooling(job_, step.job_rows), side.values);
-    FreeUnlearntFactors(job_, restraint, factors, side.weakest, side.values);
+    FreeUnlearntFactors(job_, restraint, factors, side.weak, side.values);
     FreeCommonError(restraint, side.ids, targets_.weights, width_, side.values);
   }
   std::ranges::fill(mean_row_, 0);

@@ -5,7 +5,7 @@
 #include "learn/models/distinct.h"
 #include "learn/models/mf/kernels.h"
 #include "learn/models/mf/rating.h"
-#include "learn/models/mf/weakest_direction.h"
+#include "learn/models/mf/weak_directions.h"
 
 namespace nightjar {
 
@@ -23,7 +23,7 @@ class FactorizationBatch : public Batch {
   // The step's users, or its items.
   struct Side {
     FactorRows rows;
-    WeakestDirection weakest;
+    WeakDirections weak;
     Distinct<Feature, uint32_t> distinct;
     std::vector<Feature> features;  // These two by rating.
     std::vector<uint32_t> ids;

@@ -48,6 +48,18 @@ std::optional<uint32_t> RankOfMf(const pb::JobSpec* job) {
   return job->matrices(kUserMatrix).width() - 1;
 }
 
+// For each rating. A small input has few for each user and item, and overfits sooner. So earlier
+// nights paid more than one job on the whole series would, which keeps weak tastes small. Tonight
+// makes up half of that. All of it would cost sparse ratings: see journal/nights-of-ratings.md.
+float DefaultFactorL2(uint64_t rows, uint64_t earlier_rows) {
+  const auto of_one_job = [](uint64_t all) {
+    return std::clamp(25 / std::sqrt(static_cast<double>(all + 1)), 0.008, 0.1);
+  };
+  const double l2 = of_one_job(earlier_rows + rows);
+  const double overpaid = (of_one_job(earlier_rows) - l2) * static_cast<double>(earlier_rows);
+  return static_cast<float>(l2 - overpaid / 2 / static_cast<double>(rows + 1));
+}
+
 // The constants suit ratings that deviate by 1. Factors scale as the root of the ratings.
 absl::Status AddFactors(const ModelRequest& request, pb::JobSpec& job) {
   const ModelChoices& options = request.options;
@@ -65,10 +77,8 @@ absl::Status AddFactors(const ModelRequest& request, pb::JobSpec& job) {
       warm ? request.previous->matrices(kUserMatrix).beta() / kBetaOfDeviation : deviation;
   job.mutable_series()->set_default_l2(!options.l2 &&
                                        (!warm || request.previous->series().default_l2()));
-  // A small input has few ratings for each user and item, and overfits sooner.
-  const float l2 =
-      25 / std::sqrt(static_cast<float>(job.series().rows() + input.estimated_rows + 1));
-  job.set_factor_l2(options.l2.value_or(scale * std::clamp(l2, 0.008F, 0.1F)));
+  job.set_factor_l2(
+      options.l2.value_or(scale * DefaultFactorL2(input.estimated_rows, job.series().rows())));
   for (const MatrixId id : {kUserMatrix, kItemMatrix}) {
     pb::MatrixSpec& matrix = *job.add_matrices();
     matrix.set_name(id == kUserMatrix ? "users" : "items");
