@@ -172,6 +172,7 @@ We tried leaving a resumed 0.2.0 job of several epochs to its closing sample. On
 ### Left
 
 The replay is still an approximation, and its error grows with the overfitting. All of these need weighted rows and ids that hardly recur, and the gate refuses only the worst.
+These figures are from before [the replay's errors were measured and taken off](bugs/penalised-epochs-miscalibrate.md), which brought those with a penalty within 3%.
 
 - Pareto weights and three epochs: up to 5% with L2, and 10% with `--l1 0.5`. Twenty epochs: up to 6%.
 - Unclipped Pareto trials, where a few rows hold much of the night and sites differ: 0.86 to 1.08 of the night's rate. That rate is then mostly those rows' sites', so part of this is no error.

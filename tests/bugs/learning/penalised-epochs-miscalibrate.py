@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Several epochs with a penalty publish a model whose level is wrong for new rows, with exit code 0.
 
 A night keeps one in eight of its unclicked rows, with --weight, and has 20 columns of rare ids. It
 is trained for 7 epochs with --l2 3. New rows must score within 5% of the night's click rate.
 
-Kind: wrong answer
-Cause: probably that later epochs learn each row's rare ids by heart. The level (FindLevel,
-  src/learn/calibration/level.cc) is then taken from training rows, whose ids the model knows.
-Fix: take the level from rows that the model has not learnt, or refuse such a job.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: one epoch.
 """
 

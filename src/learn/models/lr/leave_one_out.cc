@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/numbers.h"
-#include "learn/models/lr/weight_replay.h"
+#include "learn/models/lr/replay_errors.h"
 
 namespace nightjar {
 namespace {
@@ -18,6 +18,16 @@ void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
   std::vector<float> sums(weights.size());
   design.MultiplyTransposed(std::vector<float>(margins.size(), 1), sums);
   const auto other_rows = static_cast<float>(std::max<size_t>(margins.size(), 2) - 1);
+  std::optional<ReplayErrors> errors;  // In one epoch they are too slight to be worth the time.
+  const auto is_plain = [&](size_t place, float x) {
+    return x == 1 && weights[place].gradient_scale == 1;
+  };
+  if (own.size() > 1) {
+    design.VisitEntries(
+        [&, &counts = errors.emplace(sample, replay)](size_t row, size_t place, float x) {
+          if (is_plain(place, x)) counts.Count(row, weights[place].squares);
+        });
+  }
   design.VisitEntries([&](size_t row, size_t place, float x) {
     const LearntWeight& weight = weights[place];
     const Adagrad& rule = rules[weight.matrix];
@@ -34,6 +44,7 @@ void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
     const float without =
         replay.Without(rule, weight.value, weight.squares, own, gain * gain, gain * net);
     margins[row] += (without - weight.value) * x;
+    if (errors && is_plain(place, x)) margins[row] += errors->Correction(rule, row, weight.squares);
   });
 }
 

@@ -12,21 +12,6 @@ constexpr size_t kSquareBins = 1024;  // Four for each power of two.
 
 size_t BinOf(float squares) { return (std::bit_cast<uint32_t>(squares) >> 21) % kSquareBins; }
 
-// A weight in the course of the night, as own + pulled * P, where P is the other rows' unknown
-// pull.
-struct Course {
-  // Many small steps, in which `stiffness` wears away whatever the weight has.
-  void Follow(float pull, float stiffness, float step) {
-    const float wear = stiffness * step;
-    const float left = 1 / (1 + wear + wear * wear / 2);  // About e^-wear.
-    own *= left;
-    pulled = (pulled + pull * step * (1 + wear / 2)) * left;
-  }
-
-  float own = 0;
-  float pulled = 0;
-};
-
 }  // namespace
 
 WeightReplay::WeightReplay(const Rows& sample)
@@ -37,12 +22,11 @@ WeightReplay::WeightReplay(const Rows& sample)
   for (size_t row = 0; row < sample.size(); ++row) {
     const auto residuals = std::span(sample.residuals).subspan(row * epochs_, epochs_);
     const float stands_for = 1 / sample.chances[row];
-    const float weight = sample.weights[row] * sample.chances[row];
     const size_t bin = BinOf(SumOfSquares(residuals));
     lighter_[bin].rows += stands_for;
     lighter_[bin].squares += stands_for * SumOfSquares(residuals);
     for (size_t epoch = 0; epoch < epochs_; ++epoch) {
-      const float predicted = std::clamp(sample.labels[row] + residuals[epoch] / weight, 0.F, 1.F);
+      const float predicted = PredictionBehind(sample, row, residuals[epoch]);
       curvatures_[bin * epochs_ + epoch] += sample.weights[row] * predicted * (1 - predicted);
       shares_[bin * epochs_ + epoch] += stands_for * residuals[epoch] * residuals[epoch];
     }
@@ -88,24 +72,29 @@ float WeightReplay::RowsBehind(float squares) const {
   return capped > 0 ? squares / capped * rows : 0;
 }
 
+OtherRows WeightReplay::OthersOf(float squares, size_t epoch) const {
+  const size_t place = BinOf(squares) * epochs_ + epoch;
+  return {RowsBehind(squares), curvatures_[place], shares_[place]};
+}
+
 float WeightReplay::Without(const Adagrad& rule, float value, float squares,
                             std::span<const float> gradients, float scale, float response) const {
   // Beside a heavy row's squares, those of a few light rows are lost in the rounding. They still
   // moved the weight before it came, so they are taken to be as large as could go unseen.
-  const float unseen = 1e-5F * squares;
+  const float unseen = kLostInRounding * squares;
   const float rest = std::max(squares - SumOfSquares(gradients), unseen);
   const float rows = rest > unseen ? RowsBehind(rest / scale) : 0;
   const float* curvatures = &curvatures_[BinOf(rest / scale) * epochs_];
   // Heavy rows are learnt by heart sooner than light ones, so their gradients fade faster.
   const float* shares = &shares_[BinOf(rest / scale) * epochs_];
-  Course with;
-  Course without;
+  WeightCourse with;
+  WeightCourse without;
   float own_squares = 0;
   float other_squares = 0;
   const auto follow_others = [&](size_t epoch) {
     other_squares += rest * shares[epoch] / 2;
     const float pull = std::sqrt(shares[epoch]);
-    const auto follow = [&](Course& course, float step) {
+    const auto follow = [&](WeightCourse& course, float step) {
       float stiffness = response * curvatures[epoch];
       if (rule.l2() > 0) stiffness += rule.l2() / (1 - rule.l2() * step / 2);  // It acts in leaps.
       course.Follow(pull, rows / 2 * stiffness, step);

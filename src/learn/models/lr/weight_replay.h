@@ -1,6 +1,7 @@
 // Finds what a weight would be had one row of a level sample not been trained: journal/level.md.
 #pragma once
 
+#include <algorithm>
 #include <numeric>
 #include <span>
 #include <vector>
@@ -13,6 +14,40 @@ namespace nightjar {
 inline float SumOfSquares(std::span<const float> terms) {
   return std::inner_product(terms.begin(), terms.end(), terms.begin(), 0.0F);
 }
+
+// The weight with which a row of a level sample was trained.
+inline float OwnWeight(const Rows& sample, size_t row) {
+  return sample.weights[row] * sample.chances[row];
+}
+
+inline float PredictionBehind(const Rows& sample, size_t row, float residual) {
+  return std::clamp(sample.labels[row] + residual / OwnWeight(sample, row), 0.0F, 1.0F);
+}
+
+// This share of a weight's squares cannot be told from the rounding of one row's.
+constexpr float kLostInRounding = 1e-5F;
+
+// A weight in the course of the night, as own + pulled * P, where P is the other rows' unknown
+// pull.
+struct WeightCourse {
+  // Many small steps, in which `stiffness` wears away whatever the weight has.
+  void Follow(float pull, float stiffness, float step) {
+    const float wear = stiffness * step;
+    const float left = 1 / (1 + wear + wear * wear / 2);  // About e^-wear.
+    own *= left;
+    pulled = (pulled + pull * step * (1 + wear / 2)) * left;
+  }
+
+  float own = 0;
+  float pulled = 0;
+};
+
+// The other rows of a weight, in one epoch.
+struct OtherRows {
+  float rows;
+  float curvature;  // Of each.
+  float share;      // Of their squares in all epochs.
+};
 
 // Replays AdaGrad for one weight, with the row in the middle of each epoch and the other rows
 // spread evenly. It finds the pull with which those end at the weight's real value, and then where
@@ -29,6 +64,8 @@ class WeightReplay {
   // gradient grows with the weight, over its row's curvature. They differ if gradients are scaled.
   float Without(const Adagrad& rule, float value, float squares, std::span<const float> gradients,
                 float scale, float response) const;
+  // Those whose squared residuals add up to `squares`.
+  OtherRows OthersOf(float squares, size_t epoch) const;
 
  private:
   struct Totals {
