@@ -56,7 +56,9 @@ class Frame {
   }
 
   void PullSquares(const Weights& weights) {
-    for (Section& section : sections_) section.encoding = Encoding::kSquares;
+    for (size_t i = 0; i < sections_.size(); ++i) {
+      if (!UsesAdam(MatrixOf(i))) sections_[i].encoding = Encoding::kSquares;
+    }
     Pull(weights);
   }
 
@@ -207,11 +209,13 @@ class Replay {
       added += some.size();
     });
     if (rows == 0) return std::nullopt;
+    VisitDrawn(job_.input(), sample.view(), std::bind_front(&Batch::NoteSampled, batch));
     std::vector<KeyedValues> parts = batch->Seal();
     Frame(job_, parts, false).Pull(*weights_);
     batch->Learn({static_cast<TaskId>(step % job_.workers()), step / job_.workers(), rows_pushed_});
     KeepDrawn(job_.input(), batch->residuals(), sample.view(),
-              std::bind_front(&Batch::AddOwnGradients, batch), [this](uint64_t, ByteView row) {
+              std::bind_front(&Batch::AddOwnGradients, batch, rows_pushed_),
+              [this](uint64_t, ByteView row) {
                 const std::lock_guard lock(mutex_);
                 sample_.Append(row);
               });

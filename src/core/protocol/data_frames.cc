@@ -12,7 +12,8 @@ bool Suits(const pb::MatrixSpec& matrix, SectionKind kind, Encoding encoding) {
     return kind != SectionKind::kRead ? IsInteger(encoding) : encoding == Encoding::kInt64;
   }
   if (encoding == Encoding::kSquares) {
-    return kind == SectionKind::kRead && matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD;
+    return kind == SectionKind::kRead &&
+           (matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD || IsEmbedding(matrix));
   }
   if (encoding == Encoding::kInt8) return kind != SectionKind::kRead && IsEmbedding(matrix);
   return encoding == Encoding::kFloat32 || encoding == Encoding::kBfloat16;

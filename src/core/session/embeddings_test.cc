@@ -177,6 +177,14 @@ TEST(EmbeddingsTest, FollowTheRuleAtEveryWidthAndEncoding) {
 }
 
 // Replicas may run on different processors. A build under TSan has no wide vectors.
+TEST(EmbeddingsTest, EachValueReadsTheSquaresThatSetItsSteps) {
+  pb::MatrixSpec matrix = Embeddings(3, 1);
+  matrix.set_bias_values(1);
+  ShardedTable table(2, matrix);
+  table.Push(*table.Route({7}), {2, 1, 3});
+  EXPECT_THAT(table.Pull(table.Route({8, 7}), Encoding::kSquares), ElementsAre(0, 0, 0, 4, 5, 5));
+}
+
 TEST(EmbeddingsTest, EveryProcessorGivesTheSameBits) {
   uint64_t digest = 0;
   for (const bool bfloat16 : {false, true}) {

@@ -56,6 +56,7 @@ class EmbeddingTable final : public Table {
       ForEachBit(held, [&](size_t i) { rows[count++] = index_.RowAt(search.places[i]); });
       char* const values = std::exchange(out, out + count * width_ * ValueBytes(section.encoding));
       if (section.encoding == stored_) return GatherBytes({{rows, count}}, value_bytes_, values);
+      if (section.encoding == Encoding::kSquares) return ReadSquares({rows, count}, values);
       unconverted.Resize(count * value_bytes_);
       GatherBytes({{rows, count}}, value_bytes_, unconverted.data());
       if (spec_.bfloat16()) {
@@ -203,6 +204,16 @@ class EmbeddingTable final : public Table {
     return *reinterpret_cast<EmbeddingState*>(row + value_bytes_);
   }
   size_t OffsetOf(Plane plane) const { return plane == Plane::kValues ? 0 : value_bytes_; }
+
+  // Each value gets the sum that sets its steps.
+  void ReadSquares(std::span<char* const> rows, char* out) const {
+    auto* squares = reinterpret_cast<float*>(out);
+    for (char* const row : rows) {
+      const EmbeddingState state = StateOf(row);
+      squares = std::fill_n(squares, spec_.bias_values(), float{state.bias_squares});
+      squares = std::fill_n(squares, width_ - spec_.bias_values(), float{state.squares});
+    }
+  }
 
   // A bit for each key that has a row.
   static uint64_t HeldIn(const KeyIndex::Search& search) {

@@ -170,10 +170,6 @@ template <typename Pushed, typename Stored>
   const auto state_of = [&](size_t i) {
     return reinterpret_cast<EmbeddingState*>(values_of(i) + width);
   };
-  const auto step_size = [&](Rate rate, float squares) {
-    return rule.share_ /
-           (rate.beta + std::sqrt(squares) * rate.inverse + rule.l2_ + squares * rate.damping);
-  };
 
   float scales[kMostUpdates];
   float squares[kMostUpdates] = {};
@@ -193,7 +189,7 @@ template <typename Pushed, typename Stored>
   float steps[kMostUpdates];
   uint32_t seeds[kMostUpdates];
   for (size_t i = 0; i < kMostUpdates; ++i) {
-    steps[i] = step_size(rule.rate_, squares[i]);
+    steps[i] = rule.StepSize(/*of_bias=*/false, squares[i]);
     seeds[i] = Mix64(seed + keys[i] + (uint64_t{std::bit_cast<uint32_t>(squares[i])} << 32));
   }
   for (size_t i = 0; i < count; ++i) {
@@ -209,7 +205,7 @@ template <typename Pushed, typename Stored>
   for (size_t i = 0; i < count; ++i)
     squares[i] = state_of(i)->bias_squares += pushed[i] * pushed[i];
   for (size_t i = 0; i < kMostUpdates; ++i) {
-    const float step = step_size(rule.bias_rate_, squares[i]);
+    const float step = rule.StepSize(/*of_bias=*/true, squares[i]);
     pushed[i] *= step;
     steps[i] = step * rule.l2_;
   }

@@ -2,6 +2,8 @@
 // fixed order, so every processor gives the same bits.
 #pragma once
 
+#include <cmath>
+
 #include "core/protocol/embedding_sections.h"
 
 namespace nightjar {
@@ -39,6 +41,13 @@ class RowwiseAdagrad {
   void SetShare(float share) { share_ = share; }
   void SetLateShare(float share);
   void Apply(std::span<const Update> updates, Encoding encoding, TaskClock clock) const;
+
+  float l2() const { return l2_; }
+  // How far a gradient of 1 moves a value that has these squares.
+  [[gnu::always_inline]] float StepSize(bool of_bias, float squares) const {
+    const Rate rate = of_bias ? bias_rate_ : rate_;
+    return share_ / (rate.beta + std::sqrt(squares) * rate.inverse + l2_ + squares * rate.damping);
+  }
 
  private:
   struct Rate {

@@ -73,8 +73,11 @@ class Batch {
 
   // For click models, after Learn: the centred derivative of each row's loss by its margin.
   virtual std::span<const float> residuals() const { return {}; }
-  // Likewise: appends the gradients of `row` that do not follow from its residual.
-  virtual void AddOwnGradients(size_t /*row*/, std::vector<float>& /*gradients*/) const {}
+  // Before Learn: AddOwnGradients will be called for this row. Rows come in rising order.
+  virtual void NoteSampled(size_t /*row*/) {}
+  // After Learn: appends the gradients of `row` that do not follow from its residual.
+  virtual void AddOwnGradients(uint64_t /*job_rows*/, size_t /*row*/,
+                               std::vector<float>& /*gradients*/) const {}
   // Takes out of Score's `scores` what the rows of a level sample taught the model themselves.
   // `pull_squares` fills the parts with AdaGrad's sums of squared gradients.
   virtual void Unlearn(const Rows& /*sample*/, const std::function<void()>& /*pull_squares*/,

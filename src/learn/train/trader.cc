@@ -188,7 +188,7 @@ void Trader::FailIfOverflowed(const Exchange& exchange, double loss) const {
 
 void Trader::KeepSample(const Lot& lot) {
   KeepDrawn(job_.input(), lot.batch->residuals(), lot.sample.view(),
-            std::bind_front(&Batch::AddOwnGradients, lot.batch.get()),
+            std::bind_front(&Batch::AddOwnGradients, lot.batch.get(), task_.pace().job_rows),
             [this](uint64_t id, ByteView row) { task_.KeepSample(id, row); });
 }
 

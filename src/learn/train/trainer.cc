@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/time_spent.h"
+#include "core/table/matrix_spec.h"
 #include "data/input/read/level_sample.h"
 #include "io/blob/blob.h"
 #include "io/net/lanes.h"
@@ -158,16 +159,27 @@ class Trainer {
     all.Receive(task_.Pull(all.keys));  // In full precision, as the exported model has them.
     const std::span<const float> scores = now_.batch->Score();
     scores_.assign(scores.begin(), scores.end());
-    const auto pull_squares = [&] { all.Receive(task_.Pull(all.keys, {.squares = true})); };
     if (!rows.chances.empty()) {
       AddDayLevels(job_.averages(), rows, scores_);
       AddColumnSums(job_.input(), *now_.batch, rows, scores_, sums);
-      now_.batch->Unlearn(rows, pull_squares, scores_);
+      now_.batch->Unlearn(
+          rows, [&] { PullSquares(all); }, scores_);
     } else if (has_found) {
       ApplyAverages(job_.input(), found, *now_.batch, rows, scores_);
     }
     for (float& score : scores_) score += task_.bias_shift();
     return scores_;
+  }
+
+  // A network's layers have none, and keep their values.
+  void PullSquares(const Exchange& all) {
+    Exchange some;
+    for (size_t i = 0; i < all.parts.size(); ++i) {
+      if (UsesAdam(job_.matrices(static_cast<int>(all.parts[i].matrix)))) continue;
+      some.parts.push_back(all.parts[i]);
+      some.keys.push_back(all.keys[i]);
+    }
+    some.Receive(task_.Pull(some.keys, {.squares = true}));
   }
 
   size_t LotRows() const {
@@ -190,6 +202,8 @@ class Trainer {
     }
     AddLabels(rows_, lot.labels);  // The last read may have met only damaged lines.
     lot.summary = feed.EndStep();
+    VisitDrawn(job_.input(), lot.sample.view(),
+               std::bind_front(&Batch::NoteSampled, lot.batch.get()));
     Route(lot, has_spans_);
     return true;
   }

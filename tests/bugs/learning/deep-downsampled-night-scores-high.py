@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`deep` predicts a quarter too many clicks after one night whose unclicked rows were sampled.
 
 The night keeps every click and one unclicked row in 30, which has `--weight` 30, as
@@ -8,16 +7,6 @@ no fault. `train` exits 0 and publishes. New rows from the same source then scor
 high. `lr` is within 2% on the same files. The final calibration makes most of the error: with
 `--level latest`, which leaves it out, the same night is about 7% high.
 
-Kind: wrong answer.
-Cause: src/learn/train/trainer.cc, Trainer::Score, and src/learn/models/deep/deep_level.cc,
-CalibrateNetwork. The level sample is scored after it was trained. DeepBatch has no Unlearn, so
-each sampled row still holds its own update in its rare ids. The unclicked rows carry nearly all
-the weight, and each has pushed its own ids far down with a gradient of 30 times its prediction.
-So the sample seems to predict too few clicks, and the bias is raised for all rows.
-Fix: find the level from scores that do not hold the row's own update: take it out as `lr` does,
-or keep the sample's rows out of the rare ids until they are scored. The same mistake scores new
-rows 7 to 9% too low under `--trials` with long-tailed counts, and it feeds the day levels.
-Seen: 3 of 3 runs (1.28 to 1.29), control 2 of 2 (0.996).
 --control: as many rows, none of them dropped, so that every weight is 1.
 """
 

@@ -100,7 +100,8 @@ void TakeArray(ByteReader& stored, size_t count, std::vector<T>& array) {
 }  // namespace
 
 pb::LevelSample PlanLevelSample(const Rows& typical, uint64_t rows, uint32_t epochs,
-                                uint32_t shards, uint32_t gradients_of_feature) {
+                                uint32_t shards, uint32_t gradients_of_feature,
+                                size_t gradients_of_row) {
   // The level is off by the predictions' relative deviation, usually 1 to 2, over the root of the
   // sample's rows. A small night's own click rate is off by more than that.
   constexpr double kUsualRows = 65536;
@@ -109,8 +110,10 @@ pb::LevelSample PlanLevelSample(const Rows& typical, uint64_t rows, uint32_t epo
   const auto size = static_cast<double>(std::max<size_t>(typical.size(), 1));
   const auto entries = static_cast<double>(typical.features.size()) / size;
   const double features = static_cast<double>(typical.columns.size()) + entries;
-  const double row_bytes = sizeof(StoredRow) + features * sizeof(Feature) +
-                           (entries + features * gradients_of_feature) * sizeof(float);
+  const double row_bytes =
+      sizeof(StoredRow) + features * sizeof(Feature) +
+      (entries + features * gradients_of_feature + static_cast<double>(gradients_of_row)) *
+          sizeof(float);
   const double wanted = std::clamp(static_cast<double>(rows) / 16, kFewestLevelRows,
                                    std::max(kUsualRows, kRowsOfAShard * shards));
   const auto [weight, clicks] = SumLabels(typical);
@@ -155,6 +158,14 @@ void LevelSampler::Draw(const Rows& rows, size_t before, Bytes& sample) {
       const double chance = std::min(chances.Of(WeightOf(rows, row), rows.labels[row]), 1.0);
       Store(rows, row, run.first_id + i, before + row, static_cast<float>(chance), sample);
     }
+  }
+}
+
+void VisitDrawn(const pb::InputSpec& spec, ByteView sample,
+                absl::FunctionRef<void(size_t row)> visit) {
+  while (const std::optional<StoredRow> row = ByteReader(sample).Take<StoredRow>()) {
+    if (row->empty_column == 0) visit(row->place);
+    sample.remove_prefix(row->bytes(spec.columns_size()));
   }
 }
 

@@ -15,7 +15,8 @@ constexpr double kFewestLevelRows = 16384;  // The level sample holds all of a s
 
 // `typical` is a sample of the input, and `rows` its estimated size.
 pb::LevelSample PlanLevelSample(const Rows& typical, uint64_t rows, uint32_t epochs,
-                                uint32_t shards, uint32_t gradients_of_feature = 0);
+                                uint32_t shards, uint32_t gradients_of_feature = 0,
+                                size_t gradients_of_row = 0);
 
 // For one attempt of a task. Rows are drawn in proportion to their weight, and clicks more often.
 // The draw follows from a row's id, so every task and epoch has the same.
@@ -38,6 +39,10 @@ class LevelSampler {
   double clicks_seen_ = 0;
   std::vector<std::pair<uint32_t, Feature>> watched_;  // Columns, each with its empty value.
 };
+
+// Names the rows of a step that are in its `sample`.
+void VisitDrawn(const pb::InputSpec& spec, ByteView sample,
+                absl::FunctionRef<void(size_t row)> visit);
 
 // Gives `keep` each row of a step's `sample`, with the residual that the step has found for it and
 // the gradients that `add_gradients` appends.

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "learn/calibration/day_levels.h"
+#include "learn/models/deep/own_updates.h"
 #include "learn/models/lr/kernels.h"
 
 namespace nightjar {
@@ -30,6 +31,7 @@ void DeepBatch::Clear() {
   targets_.Clear();
   day_levels_.clear();
   features_.Clear();
+  sampled_.clear();
 }
 
 void DeepBatch::Add(const Rows& rows) {
@@ -149,6 +151,70 @@ void DeepBatch::FindSlopes(Learner& learner, size_t first, std::span<float> slop
   std::ranges::transform(residuals, slopes.begin(), [unit](float x) { return x / unit; });
 }
 
+void DeepBatch::NoteSampled(size_t row) {
+  if (job_.level_sample().keeps_slopes()) sampled_.push_back({row, {}});
+}
+
+// This must come before the ids' values are replaced with their gradients.
+void DeepBatch::KeepSlopes(const NetworkPass& pass, const EmbeddedRows& part,
+                           GridView input_slopes) {
+  for (auto sampled = std::ranges::lower_bound(sampled_, part.first_row, {}, &SampledRow::row);
+       sampled != sampled_.end() && sampled->row < part.first_row + part.rows; ++sampled) {
+    const KeptSlopes places(job_);
+    const size_t units = job_.matrices(kFirstLayerMatrix).width();
+    const size_t row = sampled->row - part.first_row;
+    std::vector<float>& kept = sampled->kept;
+    kept.resize(places.OfColumn(0));
+    for (size_t input = 0; input < places.columns * part.width; ++input) {
+      const size_t place = features_.places()[input / part.width];
+      if (place < part.columns) {
+        kept.push_back(input_slopes.row(row)[place * part.width + input % part.width]);
+      } else {  // The pass does not go back as far as the inputs of folded columns.
+        const float* weights = &values_[kFirstLayerMatrix][input * units];
+        kept.push_back(
+            std::transform_reduce(weights, weights + units, pass.first_slopes().row(row), 0.0F));
+      }
+    }
+    // Of an id's occurrences before it has a row, only the one that admits it is applied.
+    const float admits =
+        1 / static_cast<float>(std::max(job_.matrices(kEmbeddingMatrix).min_count(), 1U));
+    features_.VisitUses(sampled->row, [&](IdUse use) {
+      const bool has_row = part.values[use.id * row_width_] != 0;
+      kept.push_back(std::ranges::count(held_ids_, use.id) > 0 ? 0 : has_row ? 1 : admits);
+    });
+  }
+}
+
+void DeepBatch::AddOwnGradients(uint64_t job_rows, size_t row,
+                                std::vector<float>& gradients) const {
+  if (sampled_.empty()) return;
+  const auto& kept = std::ranges::lower_bound(sampled_, row, {}, &SampledRow::row)->kept;
+  gradients.insert(gradients.end(), kept.begin(), kept.end())[KeptSlopes::kJobRows] =
+      static_cast<float>(job_rows);
+}
+
+void DeepBatch::Unlearn(const Rows& sample, const std::function<void()>& pull_squares,
+                        std::span<float> scores) {
+  if (sample.gradients.empty()) return;
+  const PlainVector<float> values = values_[kEmbeddingMatrix];
+  pull_squares();
+  OwnUpdates updates(job_, sample, features_, values, values_[kEmbeddingMatrix]);
+  // No two rows share an embedding now, so no column is folded.
+  DeepNetwork network(job_, DeepNetwork::Use::kScoring);
+  for (int matrix = kFirstLayerMatrix; matrix < job_.matrices_size(); ++matrix) {
+    network.Load(matrix, values_[matrix]);
+  }
+  NetworkPass pass(network);
+  for (size_t first = 0; first < scores.size(); first += NetworkPass::kMostRows) {
+    const std::span some =
+        scores.subspan(first, std::min(NetworkPass::kMostRows, scores.size() - first));
+    for (size_t i = 0; i < some.size(); ++i) {
+      some[i] += updates.Without(first + i, pass.inputs().row(i)) - margins_[first + i];
+    }
+    pass.Forward(some);
+  }
+}
+
 void DeepBatch::LearnGroup(Learner& learner, size_t first, size_t count) {
   const uint32_t repeated = features_.repeated();
   const bool folds = features_.Folded().columns > 0;
@@ -159,8 +225,9 @@ void DeepBatch::LearnGroup(Learner& learner, size_t first, size_t count) {
     const size_t done = part.first_row - first;
     const std::span slopes(&learner.slopes[done], part.rows);
     FindSlopes(learner, part.first_row, slopes);
-    ScatterSlopes(part, learner.pass.Backward(slopes), slopes.data(), repeated,
-                  learner.sums.data());
+    const GridView input_slopes = learner.pass.Backward(slopes);
+    KeepSlopes(learner.pass, part, input_slopes);
+    ScatterSlopes(part, input_slopes, slopes.data(), repeated, learner.sums.data());
     for (size_t row = 0; folds && row < part.rows; ++row) {
       std::copy_n(learner.pass.first_slopes().row(row), units,
                   learner.folded.sums().row(done + row));

@@ -23,6 +23,10 @@ class DeepBatch : public Batch {
   void EndSpan() override;
   std::span<const float> Score() override;
   std::span<const float> residuals() const override { return residuals_; }
+  void NoteSampled(size_t row) override;
+  void AddOwnGradients(uint64_t job_rows, size_t row, std::vector<float>& gradients) const override;
+  void Unlearn(const Rows& sample, const std::function<void()>& pull_squares,
+               std::span<float> scores) override;
 
  private:
   // What one member of the crew needs for the rows that it takes, and learns from them.
@@ -35,6 +39,11 @@ class DeepBatch : public Batch {
     double loss = 0;
   };
 
+  struct SampledRow {
+    size_t row;
+    std::vector<float> kept;  // See KeptSlopes.
+  };
+
   // Loads `network`, and shares some rows out among the crew, in groups that suit FoldedColumns.
   void ShareRows(DeepNetwork& network, std::vector<Learner>& members, size_t first, size_t count,
                  absl::FunctionRef<void(Learner&, size_t first, size_t count)> work);
@@ -44,6 +53,7 @@ class DeepBatch : public Batch {
                absl::FunctionRef<void(const EmbeddedRows&)> after_pass);
   void LearnGroup(Learner& learner, size_t first, size_t count);
   void FindSlopes(Learner& learner, size_t first, std::span<float> slopes);
+  void KeepSlopes(const NetworkPass& pass, const EmbeddedRows& part, GridView input_slopes);
   // These write the sums of the learners' gradients, for one of slices() equal parts.
   void AddUpLayers(size_t slice);
   void AddUpIds(size_t slice, uint32_t first_id, uint32_t end_id);
@@ -69,6 +79,7 @@ class DeepBatch : public Batch {
   std::vector<float> margins_;              // These three are by row.
   std::vector<float> day_levels_;
   std::vector<float> residuals_;
+  std::vector<SampledRow> sampled_;  // In order.
   // By column: the key that every row has had, in all steps so far. Empty before the first.
   std::vector<std::optional<Key>> constants_;
   std::vector<uint32_t> held_ids_;

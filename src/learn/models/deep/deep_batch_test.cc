@@ -228,6 +228,38 @@ TEST_P(DeepBatchTest, TwoLanesTogetherPushWhatOneWould) {
   for (const auto& [place, value] : missing) ASSERT_NEAR(value, 0, 1e-3);
 }
 
+TEST_P(DeepBatchTest, ASampledRowIsScoredWithoutItsOwnStep) {
+  constexpr float kBeta = 8;  // At so high a rate, it alone sets every step.
+  job_.mutable_matrices(kEmbeddingMatrix)->set_learning_rate(1e9F);
+  job_.mutable_matrices(kEmbeddingMatrix)->set_beta(kBeta);
+  job_.mutable_series()->set_weight_unit(1);
+  job_.mutable_level_sample()->set_keeps_slopes(true);
+  for (size_t row = 0; row < rows_.size(); ++row) batch_.NoteSampled(row);
+  Pull();
+  batch_.Learn({});
+  Rows sample = rows_;
+  sample.chances.assign(sample.size(), 1);
+  sample.residuals.assign(batch_.residuals().begin(), batch_.residuals().end());
+  for (size_t row = 0; row < sample.size(); ++row) batch_.AddOwnGradients(0, row, sample.gradients);
+
+  parts_ = batch_.Hold(sample);
+  Pull();
+  std::vector<float> scores(sample.size());
+  std::ranges::copy(batch_.Score(), scores.begin());
+  const auto squares = std::get<std::span<float>>(parts_[0].values);
+  batch_.Unlearn(
+      sample, [&] { std::ranges::fill(squares, 1000); }, scores);
+
+  const size_t last = rows_.size() - 1;
+  std::fill_n(rows_.weights.begin(), last, 0.0F);
+  parts_ = batch_.Hold(rows_);
+  Pull();
+  batch_.Learn({});
+  parts_.resize(1);
+  ForEachValue([](std::vector<double>& row, size_t i, float own) { row[i] += own / kBeta; });
+  EXPECT_NEAR(scores[last], Margin(last), 1e-4);
+}
+
 TEST_P(DeepBatchTest, AStepWithoutRowsPushesNoGradient) {
   const std::vector<KeyedValues> parts = batch_.Hold({});
   EXPECT_EQ(batch_.Learn({}), 0);

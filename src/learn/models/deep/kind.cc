@@ -12,6 +12,7 @@
 #include "learn/models/column_averages.h"
 #include "learn/models/deep/deep_batch.h"
 #include "learn/models/deep/deep_level.h"
+#include "learn/models/deep/own_updates.h"
 #include "learn/models/feature_matrices.h"
 #include "learn/models/id_estimate.h"
 #include "learn/models/lr/kind.h"
@@ -176,8 +177,12 @@ void PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   job.set_shifts_level(HasTimeOfDay(input) || request.options.latest_level.has_value());
   NoteDayColumns(input.sample, job);
   if (!job.shifts_level() && job.day_columns().empty()) return;
+  // In one epoch over rows of one weight, what clicks and other rows teach their own ids cancels.
+  const bool keeps_slopes = !input.sample.weights.empty() || job.epochs() > 1;
   *job.mutable_level_sample() =
-      PlanLevelSample(input.sample, input.estimated_rows, job.epochs(), job.servers());
+      PlanLevelSample(input.sample, input.estimated_rows, job.epochs(), job.servers(),
+                      keeps_slopes ? 1 : 0, keeps_slopes ? KeptSlopes(job).OfUse(0) : 0);
+  job.mutable_level_sample()->set_keeps_slopes(keeps_slopes);
 }
 
 // The network takes a full step for each window, so one with few clicks mostly teaches it chance.

@@ -45,6 +45,16 @@ void StepFeatures::Seal(uint32_t often, uint32_t often_for_numbers) {
   for (ItemUse& item : items_) item.column = places_[item.column];
 }
 
+void StepFeatures::VisitUses(size_t row, absl::FunctionRef<void(IdUse)> visit) const {
+  for (size_t column = 0; column < places_.size(); ++column)
+    visit({column, ColumnIds(column)[row]});
+  const EmbeddedRows own = Unfolded().Part(row, 1);
+  for (const uint32_t* id = own.item_ids; const ItemUse item : own.items) {
+    const size_t column = std::ranges::find(places_, item.column) - places_.begin();
+    visit({column, *id++, item.share});
+  }
+}
+
 EmbeddedRows StepFeatures::Unfolded() const {
   return {.rows = rows_,
           .columns = places_.size() - folded_,

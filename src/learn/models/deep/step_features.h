@@ -1,11 +1,20 @@
 // Numbers the distinct features of a step's rows, and counts them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "learn/models/deep/embedded_rows.h"
 #include "learn/models/grouped_ids.h"
 #include "nightjar/types.h"
 
 namespace nightjar {
+
+// A column's own feature in one row, or an item of its list.
+struct IdUse {
+  size_t column;
+  size_t id;
+  float share = 1;
+};
 
 // Use: Add any number of times, Seal, and Clear for the next step.
 class StepFeatures {
@@ -30,6 +39,8 @@ class StepFeatures {
   std::span<const uint32_t> DistinctIds(size_t column) const { return groups_.DistinctIds(column); }
   // By column: its place among the others. The folded ones come last.
   std::span<const uint32_t> places() const { return places_; }
+  // A row's columns, and then its items. The order does not depend on the other rows.
+  void VisitUses(size_t row, absl::FunctionRef<void(IdUse)> visit) const;
   // All rows, in the columns of each kind. These leave the width and the values to the caller.
   EmbeddedRows Unfolded() const;
   EmbeddedRows Folded() const;

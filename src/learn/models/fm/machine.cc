@@ -183,7 +183,8 @@ std::span<const float> MachineBatch::Score() {
 }
 
 // The centring of the factors' gradients is left out: it is slight for the features that are rare.
-void MachineBatch::AddOwnGradients(size_t row, std::vector<float>& gradients) const {
+void MachineBatch::AddOwnGradients(uint64_t /*job_rows*/, size_t row,
+                                   std::vector<float>& gradients) const {
   if (!KeepsFactorGradients(job_)) return;
   const size_t fields = fields_.size();
   const auto factor = [&](size_t slot, size_t k) {

@@ -25,7 +25,7 @@ class MachineBatch : public Batch {
   void VisitColumns(const ColumnVisitor& visit) const override { linear_.VisitColumns(visit); }
   float bias() const override { return linear_.bias(); }
   std::span<const float> residuals() const override { return linear_.residuals(); }
-  void AddOwnGradients(size_t row, std::vector<float>& gradients) const override;
+  void AddOwnGradients(uint64_t job_rows, size_t row, std::vector<float>& gradients) const override;
   void Unlearn(const Rows& sample, const std::function<void()>& pull_squares,
                std::span<float> scores) override;
 
