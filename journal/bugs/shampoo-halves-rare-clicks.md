@@ -6,14 +6,14 @@
 
 **Fix.** One factor scales many windows: the ratio of two fading sums of squares, before and after whitening.
 
-| Share of the sums that a window keeps | Predicted over counted clicks, mean of four such nights | Loss on 1M rows of `generate clicks --interactions 1 --click-rate 0.04`, three seeds of `replay` | On 2M rows of `generate ads`, two seeds |
+| Share of the sums that a window keeps | Predicted over counted clicks, mean of four such nights | Loss on 1M rows of `generate clicks --interactions 1 --click-rate 0.04`, three seeds of `replay` | On 2M rows of `generate ads` |
 | --- | --: | --- | --- |
-| 0, as before | 0.52 | 0.14652, 0.14662, 0.14632 | 0.12182, 0.12189 |
+| 0, as before | 0.52 | 0.14652, 0.14662, 0.14632 | 0.12182, 0.12189, 0.12180 |
 | 0.9 | 0.85 | 0.14665, 0.14661, 0.14650 | |
-| **0.98** | 0.86 | 0.14659, 0.14660, 0.14634 | 0.12177, 0.12183 |
+| **0.98** | 0.86 | 0.14659, 0.14660, 0.14634 | 0.12177, 0.12183, 0.12181 |
 | `--optimizer adam` | 0.92 | | |
 
-**Cost.** 0.02% of loss on the first set, and a gain of 0.05% on the second. Seeds differ by more.
+**Cost.** 0.02% of loss on the first set, and a gain of 0.03% on the second. Seeds differ by more.
 
 **What remains.** With `--level latest` such nights are still a tenth low, under Adam too. We believe that is because Adam and AdaGrad count a click's own gradient in the divisor of its step.
 

@@ -1,4 +1,4 @@
-"""New rows are calibrated within 3%, whatever the model, the weights, the epochs and the penalty."""
+"""New rows are calibrated within 3%, whatever the model, weights, epochs and penalty."""
 
 import os
 import signal
@@ -65,10 +65,11 @@ def test_new_rows_get_the_nights_click_rate(lab, kind, job):
     assert mean_score(lab) == pytest.approx(rate, rel=0.03)
 
 
+@pytest.mark.usefixtures("brake")
 def test_a_deep_job_that_loses_workers_and_a_server_trains_each_row_once_and_keeps_its_level(lab):
     options, rate = write_night(lab, "sampled")
     job = lab.train(model="deep", layers="32,16", step_rows=16, span_steps=4, **options)
-    status = job.wait_for(lambda status: status["rows_trained"] > 5000)
+    status = job.wait_for_rows(500)
     for process in *status["tasks"], status["servers"][0]:
         os.kill(process["pid"], signal.SIGKILL)
     assert job.finish()["rows_trained"] == ROWS
