@@ -49,6 +49,7 @@ from .processes import (
 )
 from .series import flip_middle_bit, train_hour, weights_files
 from .storage import S3, Nginx, Proxy, Server
+from .tenants import Tenants
 from .verdicts import CONTROL, CannotJudge, begin, conclude, end, give_up, main, need_pyarrow
 from .workloads import (
     COUNTER,
