@@ -20,7 +20,7 @@ class Tenants:
         """Returns the command, once its job is in the store."""
         where = ["--workers", 1, "--store", self.store, "--out", out]
         command = start("run", self.job_file, *where, *more)
-        until(lambda: "Starting job" in command.err, 120, f"the start of {out}")
+        until(lambda: ": workers " in command.err, 120, f"the start of {out}")
         return command
 
     def train(self, out, *more):
