@@ -71,7 +71,7 @@ def run_elastic(lab: Lab, args: argparse.Namespace) -> int:
     store, few = Etcd(lab).url, args.machines // 3
     for index in range(few):
         start_machine(lab, store, index, args)
-    job = start_job(lab, store, args, agents=few, workers=args.workers)
+    job = start_job(lab, store, args, agents=few, workers=args.workers or f"1..{args.machines}")
     before = measure_speed(job, 0.08, 0.25)
     tasks, began = at_work(reach(job, 0)), time.monotonic()
     late = [start_machine(lab, store, index, args) for index in range(few, args.machines)]
@@ -102,7 +102,7 @@ def main() -> None:
     parser.add_argument("options", nargs="*", help="for `train`, after --")
     parser.add_argument("--machines", type=int, default=9, help="in the end")
     parser.add_argument("--model", default="deep")
-    parser.add_argument("--workers", help="MIN..MAX, if not the default")
+    parser.add_argument("--workers", help="MIN..MAX (1 to one for each machine)")
     parser.add_argument("--then", choices=["drain", "kill"], help="all late machines, or one")
     parser.add_argument("--no-fixed", action="store_true", help="leave out the fixed job")
     parser.add_argument("--scratch", type=Path)

@@ -50,9 +50,10 @@ That costs `deep` processor time until it grows. On three agents of one core tha
 | `deep` | 1..9 | 43.2, 43.5 | 35.9, 31.0 | 0.11250, 0.11247 | 0.11253, 0.11257 |
 | `mf` | 1..8, asked for | 3.4, 2.8 | 1.7, 2.0 | 0.51610, 0.51610 | 0.51613, 0.51613 |
 
-On a large cluster round trips set the pace, and we expect smaller steps to cost more there; that was not measured. So without a range, a job is planned for three times its cluster only within 64 cores. Beyond that it grows only where its steps stay as large.
+On a large cluster round trips set the pace, and we expect smaller steps to cost more there; that was not measured. At 5fde0656 a job without `--workers` got a range, planned for three times its cluster within 64 cores.
+That default was taken out again: leaving tasks can still overfill a machine's memory, which no job should risk unasked.
 
-A custom worker's job is elastic only on request. A released program may divide its work by `job.workers`, index rows by `task.id`, or tick a matrix in every third of its own steps. The last would deadlock at staleness 0 beside a task that began later.
+A custom worker has more reasons to be asked. A released program may divide its work by `job.workers`, index rows by `task.id`, or tick a matrix in every third of its own steps. The last would deadlock at staleness 0 beside a task that began later.
 
 ## Figures
 

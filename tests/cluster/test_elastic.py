@@ -127,16 +127,14 @@ def test_the_bound_holds_for_and_against_custom_workers_that_join(lab, etcd, pro
 
 
 @needs_python
-def test_a_program_keeps_its_number_of_workers_unless_it_is_given_a_range(
-    lab, etcd, program, counted
-):
+def test_a_job_keeps_its_number_of_workers_unless_it_is_given_a_range(lab, etcd, program, counted):
     start_cluster(lab, etcd, *program)
     job = run_program(lab, etcd, counted)
     job.finish()
     assert "workers 1," in job.process.output
     built_in = lab.train(**counted.options(store=etcd.url, out="counts"))
     counted.check(built_in)
-    assert "workers 1..1," in built_in.process.output
+    assert "workers 1," in built_in.process.output
 
 
 @pytest.mark.parametrize("model", ["lr", "fm", "deep"])

@@ -258,12 +258,6 @@ absl::Status ChooseShapeAndSteps(const JobOptions& options, const ModelRequest& 
   return absl::OkStatus();
 }
 
-// A released program may divide its work by the number of workers, so only its user can ask for it.
-bool FollowsCluster(const JobOptions& options, const Capacity& capacity) {
-  return options.least_workers ||
-         (!options.workers && capacity.server_machines > 0 && !HasOwnLoop(options.model));
-}
-
 Capacity WithMoreWorkers(Capacity capacity, uint32_t times) {
   const uint32_t most = capacity.most_cores == 0 ? UINT32_MAX : capacity.most_cores;
   times = std::clamp(most / std::max(capacity.cores, 1U), 1U, times);
@@ -280,34 +274,23 @@ Capacity WithMoreWorkers(Capacity capacity, uint32_t times) {
 absl::Status ChooseElasticShape(JobOptions options, const ModelRequest& request,
                                 const Capacity& capacity, pb::JobSpec& job) {
   constexpr uint32_t kMostGrowth = 3;
-  // On a larger cluster round trips set the pace, so smaller steps and more shards cost speed.
-  constexpr uint32_t kMostCoresUnasked = 64;
   if (request.input.files.empty() && HasOwnLoop(job.model())) {
     return absl::InvalidArgumentError(
         "--workers MIN..MAX needs --data: tasks that come and go share their work by its splits");
   }
   const uint32_t least = options.least_workers.value_or(1);
-  uint32_t growth = kMostCoresUnasked / std::max(capacity.cores, 1U);
-  if (options.workers) {
-    if (KindOf(job.model()).traits().has_network) {
-      const uint64_t busy = StepsOfNetwork(request, capacity, job).BusyWorkers(options.step_rows);
-      options.workers = std::clamp<uint64_t>(busy, least, *options.workers);
-    }
-    const uint32_t threads =
-        NetworkSteps::HasThreads(job) ? options.threads.value_or(MostThreads(job, capacity)) : 1;
-    growth = std::lround(1.0 * *options.workers * threads / WorkerCores(capacity));
+  uint32_t most = options.workers.value_or(least);
+  if (KindOf(job.model()).traits().has_network) {
+    const uint64_t busy = StepsOfNetwork(request, capacity, job).BusyWorkers(options.step_rows);
+    options.workers = most = std::clamp<uint64_t>(busy, least, most);
   }
+  const uint32_t threads =
+      NetworkSteps::HasThreads(job) ? options.threads.value_or(MostThreads(job, capacity)) : 1;
+  const uint32_t growth = std::lround(1.0 * most * threads / WorkerCores(capacity));
   const bool local = capacity.server_machines == 0;
   const Capacity grown = WithMoreWorkers(capacity, local ? 1 : std::clamp(growth, 1U, kMostGrowth));
-  pb::JobSpec largest = job;
   NJ_RETURN_IF_ERROR(ChooseShapeAndSteps(options, request, grown, job));
-  if (!options.workers) {  // It may grow further where that leaves its steps as large.
-    JobOptions same_servers = options;
-    same_servers.servers = job.servers();
-    NJ_RETURN_IF_ERROR(ChooseShapeAndSteps(same_servers, request,
-                                           WithMoreWorkers(capacity, kMostGrowth), largest));
-    if (largest.step_rows() >= job.step_rows()) job = largest;
-  } else if (job.rows_in_flight() > 0) {
+  if (job.rows_in_flight() > 0) {
     const uint64_t busy = job.rows_in_flight() / job.step_rows() * kWorkersOfTwoTurns / 2;
     job.set_workers(std::clamp<uint64_t>(busy, least, job.workers()));
   }
@@ -358,9 +341,8 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   if (job.epochs() == 0 || options.step_rows == 0) {
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");
   }
-  NJ_RETURN_IF_ERROR(FollowsCluster(options, capacity)
-                         ? ChooseElasticShape(options, request, capacity, job)
-                         : ChooseShapeAndSteps(options, request, capacity, job));
+  NJ_RETURN_IF_ERROR(options.least_workers ? ChooseElasticShape(options, request, capacity, job)
+                                           : ChooseShapeAndSteps(options, request, capacity, job));
   if (!options.servers) AddServersForBandwidth(capacity, job);
   job.clear_matrices();
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));

@@ -132,12 +132,16 @@ TEST(CompleteJob, FewThreadsOrLongRowsGetShorterStandingSteps) {
   EXPECT_EQ(job.span_steps(), 4);
 }
 
-TEST(CompleteJob, ASmallClustersJobIsPlannedLikeAFixedOneOnThreeTimesTheMachines) {
+TEST(CompleteJob, OnlyARangeIsPlannedLikeAFixedOneOnThreeTimesTheMachines) {
   for (const auto model : {pb::JobSpec::DEEP, pb::JobSpec::LR}) {
-    const pb::JobSpec elastic = *Complete({.model = model}, 100'000'000, ClusterOf(3, 4));
+    JobOptions range{.model = model};
+    EXPECT_EQ(Complete(range, 100'000'000, ClusterOf(3, 4))->least_workers(), 0);
+    range.least_workers = 1;
+    range.workers = model == pb::JobSpec::DEEP ? 9 : 30;
+    const pb::JobSpec elastic = *Complete(range, 100'000'000, ClusterOf(3, 4));
     const pb::JobSpec fixed =
         *Complete({.model = model, .workers = elastic.workers()}, 100'000'000, ClusterOf(9, 4));
-    EXPECT_EQ(elastic.workers(), model == pb::JobSpec::DEEP ? 9 : 33);
+    EXPECT_EQ(elastic.workers(), range.workers);
     EXPECT_EQ(elastic.least_workers(), 1);
     EXPECT_EQ(fixed.least_workers(), 0);
     const auto plan = [](const pb::JobSpec& job) {
@@ -163,12 +167,13 @@ TEST(CompleteJob, ALargeClusterGetsMoreShardsOnlyForBandwidthOrARange) {
 
 TEST(CompleteJob, RoomToGrowEndsWithThePortsTheCoresAllowedAndTheTurns) {
   JobOptions options{.model = pb::JobSpec::DEEP};
+  options.least_workers = 1;
+  options.workers = 9;
   Capacity cluster = ClusterOf(3, 4);
   cluster.server_ports = 2;
   EXPECT_EQ(Complete(options, 100'000'000, cluster)->servers(), 6);
   cluster.most_cores = 12;
-  EXPECT_EQ(Complete(options, 100'000'000, cluster)->workers(), 3);
-  options.least_workers = 1;
+  EXPECT_EQ(Complete(options, 100'000'000, cluster)->servers(), 3);
   options.workers = 1000;
   EXPECT_LT(Complete(options, 4'000'000, ClusterOf(3, 4))->workers(), 10);
   options.model = pb::JobSpec::LR;
