@@ -115,6 +115,35 @@ TEST(Seats, ADrainOfMostCoresStaysWithinTheMemoryOfTheRest) {
   EXPECT_LE(most_elsewhere * Needs(cluster.setup.job).worker_memory, 3 * kMemory);
 }
 
+TEST(Seats, TasksBeyondTheLeastMakeRoomForServersThatAreLostOrDrained) {
+  for (const auto& [count, drains] : {std::pair(1U, false), {2U, false}, {3U, true}}) {
+    FakeCluster cluster({.workers = 18,
+                         .servers = 3,
+                         .machines = 6,
+                         .cores = 3,
+                         .splits = 20'000,
+                         .least_workers = 2});
+    cluster.setup.job.mutable_matrices(0)->set_rows(1 << 24);
+    cluster.StartMaster();
+    const Needs needs(cluster.setup.job);
+    for (auto& machine : cluster.machines)
+      machine.report.set_memory_bytes(needs.server_memory + needs.worker_memory);
+    cluster.Run(5s);
+    ASSERT_EQ(cluster.stored->tasks_size(), 9);
+    for (ServerId id = 0; id < count; ++id) {
+      const size_t machine = cluster.Server(id).machine;
+      drains ? cluster.machines[machine].report.set_draining(true) : cluster.Freeze(machine);
+    }
+    const auto has_recovered = [&, count = count] {
+      const auto has_moved = [](const auto& server) { return server.attempt().number() > 1; };
+      return std::ranges::count_if(cluster.stored->servers(), has_moved) >= count &&
+             cluster.Whole();
+    };
+    EXPECT_LT(cluster.RunUntil(has_recovered), 30s) << count;
+    EXPECT_LE(cluster.stored->tasks_size(), 9) << count;
+  }
+}
+
 TEST(Seats, AWorkerThatIsSlowToStartHoldsNobodyBackNorDelaysTheEnd) {
   ElasticCluster cluster(1, 4, /*splits=*/200);
   cluster.setup.job.set_custom_worker(true);

@@ -1,13 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Two of three tasks have finished, and the machine of the last is preempted. The job never ends.
 
 Each machine has memory for one worker. The finished tasks' processes only wait inside `finish` for
 the job's end, yet they keep their memory, so the last task's next attempt is never placed.
-
-Kind: stall.
-Cause: src/core/master/safety/attempts.cc. A finished task's attempt is ended only if the task is
-leaving (FollowUp), and Place does not end one to make room for a task that has work left.
 --control: the machines have memory for two workers. Needs etcd.
 """
 

@@ -1,13 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One machine joins a healthy job with --workers 1..3 before its share is mounted, and the job fails.
 
 Each machine has memory for one worker, and two sound ones are training. The job adds a task for the
 new machine, where it finds no input. No other machine has room, so it fails there four times.
-
-Kind: crash.
-Cause: Seats::MayLeave (src/core/master/judgement/seats.cc) keeps a task that has crashed, and no
-task leaves a sound machine so that it can be tried there.
 --control: the new machine has its mount. Needs root and etcd.
 """
 

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job with a range of workers fills the memory of its spare machines with tasks that it does not
-need. A server's machine is lost, and no task makes room for its successor. So the shards keep two
-copies, a second loss stops the job for good, and a drain for an urgent job never ends.
+need. Two servers' machines are lost, and no task makes room for their successors. So the job
+stands still for good, on one copy.
 --control: the job is fixed at its fewest workers."""
 
 import rig
@@ -26,34 +25,34 @@ task.finish()
 
 
 def case():
-    for index in range(100):
-        rig.write_rows(f"logs/{index}.csv", ["click", "ad"], [(n % 2, n) for n in range(500)])
+    for index in range(2000):
+        rig.write_rows(f"logs/{index}.csv", ["click", "ad"], [(n % 2, n) for n in range(20)])
     rig.write("job.toml", JOB)
     store, program = rig.Etcd().url, worker_command(WORKER)
     rig.agents(store, 1, "--roles", "master")
     options = ["--roles", "server,worker", "--memory", MEMORY, *program]
-    agents = {name: rig.agent(store, name, *options) for name in ("a", "b", "c", "d")}
+    agents = {name: rig.agent(store, name, *options) for name in "abcde"}
     command = ["run", "job.toml", "--data", "logs", "--format", "csv", "--label", "click"]
     command += ["--servers", 3, "--workers", 1 if CONTROL else "1..8"]
-    rig.start(*command, "--store", store, "--agents", 5, "--out", "model")
+    rig.start(*command, "--store", store, "--agents", 6, "--out", "model")
 
     def status():
         return rig.ask("status", store) or {"tasks": []}
 
     def has_grown():
         now = status()
-        return sum(task["steps"] > 0 for task in now["tasks"]) >= (1 if CONTROL else 5) and now
+        return sum(task["steps"] > 0 for task in now["tasks"]) >= (1 if CONTROL else 7) and now
 
     def is_whole_again():
         now = status()
         return (
             now["tasks"]
-            and now["servers"][0]["attempt"] > lost["attempt"]
+            and now["servers"][1]["attempt"] > lost["attempt"]
             and not now["degraded_shards"]
         )
 
-    lost = rig.until(has_grown, 120, "all tasks", 0.2)["servers"][0]
-    next(agents[name] for name in agents if lost["state_dir"].startswith(rig.path(name))).kill()
+    for lost in rig.until(has_grown, 120, "all tasks", 0.2)["servers"][:2]:
+        next(agents[name] for name in agents if lost["state_dir"].startswith(rig.path(name))).kill()
     whole = rig.wait_for(is_whole_again, 60, 0.2)
     return not whole, f"{status()['degraded_shards']} shards lack a copy"
 

@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job with --workers 1..3 loses one of three worker machines, and stands still for good.
 
 Each machine has memory for one worker. Task 0's is preempted before that task's first step. Two
 machines remain and one would do, but their tasks only wait at the bound for task 0, which is never
 placed. With --crash it has trained and crashed once, and its successor is preempted instead.
-
-Kind: stall.
-Cause: src/core/master/judgement/seats.cc. MayLeave keeps a first task without a step, and one that
-has crashed or hung. ChooseLeavers lets no other task go in its place, since those are within their
-machines' seats, and only a task that leaves is placed without room.
 --control: the lost task has trained, and has not crashed. Needs etcd.
 """
 

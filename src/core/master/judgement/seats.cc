@@ -9,6 +9,15 @@
 namespace nightjar {
 namespace {
 
+bool IsSoundFor(const Cluster& cluster, const MachineView& machine, Slot slot) {
+  return !InTrouble(cluster, machine) && !machine.launch_failed[slot.role];
+}
+
+bool NeedsAnotherMachine(const Cluster& cluster, ServerId server) {
+  const MachineView* machine = cluster.MachineOf(Slot::Server(server));
+  return machine == nullptr || machine->report.draining() || cluster.servers[server].set_aside;
+}
+
 uint32_t CountSeats(const Cluster& cluster, const MachineView& machine, uint32_t taken,
                     const Needs& needs) {
   const Slot slot = Slot::Worker(0);
@@ -18,8 +27,7 @@ uint32_t CountSeats(const Cluster& cluster, const MachineView& machine, uint32_t
   const uint32_t by_cores = SeatsOn(cluster.job, machine.report);
   Occupancy filled(cluster.job, machine);
   filled.workers = std::min(taken, by_cores);
-  const bool is_sound = !InTrouble(cluster, machine) && !FoundSlow(cluster, machine) &&
-                        !machine.launch_failed[slot.role];
+  const bool is_sound = IsSoundFor(cluster, machine, slot) && !FoundSlow(cluster, machine);
   while (is_sound && filled.workers < by_cores &&
          HasRoom(machine, slot, filled.With(slot), needs)) {
     ++filled.workers;
@@ -44,8 +52,67 @@ Seats::Seats(const Cluster& cluster) : cluster_(cluster), taken_(cluster.machine
   for (MachineId id = 0; id < taken_.size(); ++id) {
     seats_.push_back(CountSeats(cluster, cluster.machines[id], taken_[id], needs));
   }
-  wanted_ = std::clamp(std::reduce(seats_.begin(), seats_.end()), LeastWorkers(cluster.job),
-                       cluster.job.workers());
+  for (ServerId id = 0; id < cluster.servers.size(); ++id) {
+    if (NeedsAnotherMachine(cluster, id)) ReserveRoomFor(id);
+  }
+  // Displaced tasks leave even if there are seats elsewhere, which new tasks then take.
+  const uint32_t most = displaced_ > 0 ? staying_ - displaced_ : cluster.job.workers();
+  wanted_ = std::clamp(std::reduce(seats_.begin(), seats_.end()), LeastWorkers(cluster.job), most);
+}
+
+// A replica comes before any task beyond the job's fewest. The machine is the one where the fewest
+// have yet to be told to leave, so the choice holds while they do.
+void Seats::ReserveRoomFor(ServerId server) {
+  const Slot slot = Slot::Server(server);
+  const PeerSites peers(cluster_, server);
+  const Needs needs =
+      CanSpare(cluster_, server) ? Needs(cluster_.job, cluster_.draft) : Needs(cluster_.job);
+  struct Choice {
+    uint32_t displaced;
+    uint32_t running_in_the_way;
+    MachineId machine;
+    uint32_t workers;
+    auto operator<=>(const Choice&) const = default;
+  };
+  std::optional<Choice> best;
+  for (MachineId id = 0; id < seats_.size(); ++id) {
+    const MachineView& machine = cluster_.machines[id];
+    if (!Accepts(cluster_, machine, slot) || !IsSoundFor(cluster_, machine, slot) ||
+        peers.Excludes(id) || reserved_.contains(id)) {
+      continue;
+    }
+    Occupancy after = Occupancy(cluster_.job, machine).With(slot);
+    after.workers = std::max(after.workers, seats_[id]);
+    while (after.workers > 0 && !HasRoom(machine, slot, after, needs)) --after.workers;
+    if (!HasRoom(machine, slot, after, needs)) continue;
+    const auto excess = [&](uint32_t count) { return count - std::min(count, after.workers); };
+    const Choice choice{excess(taken_[id]), excess(machine.workers), id, after.workers};
+    if (!best || choice < *best) best = choice;
+  }
+  if (!best || displaced_ + best->displaced + LeastWorkers(cluster_.job) > staying_) return;
+  displaced_ += best->displaced;
+  seats_[best->machine] = std::min(seats_[best->machine], best->workers);
+  reserved_.emplace(best->machine, Reservation{server, best->workers});
+}
+
+std::vector<TaskIndex> Seats::ChooseEvicted() const {
+  std::vector<TaskIndex> evicted;
+  for (const auto& [id, reservation] : reserved_) {
+    if (CanSpare(cluster_, reservation.server) ||
+        cluster_.attempt(Slot::Server(reservation.server)).has_machine()) {
+      continue;
+    }
+    const MachineView& machine = cluster_.machines[id];
+    uint32_t running = machine.workers;
+    for (TaskIndex task = 0; task < cluster_.workers.size() && running > reservation.workers;
+         ++task) {
+      if (!cluster_.task(task).leaving() || cluster_.MachineOf(Slot::Worker(task)) != &machine)
+        continue;
+      evicted.push_back(task);
+      --running;
+    }
+  }
+  return evicted;
 }
 
 bool Seats::MayLeave(TaskIndex id) const {
@@ -109,20 +176,34 @@ std::vector<MachineId> Seats::ChooseForNewTasks() {
   return chosen;
 }
 
-std::optional<MachineId> ChooseLodging(const Cluster& cluster) {
+std::optional<MachineId> ChooseLodging(const Cluster& cluster, TaskIndex task,
+                                       std::optional<MachineId> room) {
+  const Slot slot = Slot::Worker(task);
+  const auto is_sound = [&](MachineId id) {
+    return IsSoundFor(cluster, cluster.machines[id], slot);
+  };
+  if (room && (is_sound(*room) || cluster.attempt(slot).crashes() == 0)) return room;
+  const auto remains = [](const pb::TaskState& each) {
+    return !each.leaving() || !each.attempt().vacant();
+  };
+  if (!IsElastic(cluster.job) || cluster.phase() >= pb::JobStatus::EXPORTING ||
+      std::ranges::count_if(cluster.draft.tasks(), remains) <= LeastWorkers(cluster.job)) {
+    return room;
+  }
   const Needs needs(cluster.job, cluster.draft);
-  const auto spare_memory = [&](MachineId id) {
+  const auto merit = [&](MachineId id) {
     const MachineView& machine = cluster.machines[id];
-    return static_cast<int64_t>(machine.report.memory_bytes() -
-                                machine.workers * needs.worker_memory -
-                                machine.servers.size() * needs.server_memory);
+    const auto spare_memory =
+        static_cast<int64_t>(machine.report.memory_bytes() - machine.workers * needs.worker_memory -
+                             machine.servers.size() * needs.server_memory);
+    return std::pair(is_sound(id), spare_memory);
   };
   std::optional<MachineId> best;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
-    if (!Accepts(cluster, cluster.machines[id], Slot::Worker(0))) continue;
-    if (!best || spare_memory(id) > spare_memory(*best)) best = id;
+    if (!Accepts(cluster, cluster.machines[id], slot)) continue;
+    if (!best || merit(id) > merit(*best)) best = id;
   }
-  return best;
+  return best && (!room || is_sound(*best)) ? best : room;
 }
 
 int64_t FreeLodgings(const Cluster& cluster) {

@@ -2,6 +2,7 @@
 // job's range. See journal/elastic-jobs.md.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -20,13 +21,25 @@ class Seats {
   std::vector<TaskIndex> ChooseLeavers();
   // A machine for each task that the job lacks, and has a split for.
   std::vector<MachineId> ChooseForNewTasks();
+  // Leaving tasks that cannot finish where they are: the job stands still until a server has their
+  // memory.
+  std::vector<TaskIndex> ChooseEvicted() const;
 
  private:
+  // A machine that keeps memory for a server, and how many workers fit beside that.
+  struct Reservation {
+    ServerId server;
+    uint32_t workers;
+  };
+
+  void ReserveRoomFor(ServerId server);
   bool MayLeave(TaskIndex id) const;
 
   const Cluster& cluster_;
   std::vector<uint32_t> seats_;  // By machine.
   std::vector<uint32_t> taken_;  // By tasks that stay. It may exceed the seats.
+  std::map<MachineId, Reservation> reserved_;
+  uint32_t displaced_ = 0;  // Tasks that stay, and are in a reservation's way.
   uint32_t staying_ = 0;
   uint32_t leaving_ = 0;  // And not yet retired.
   uint32_t open_ = 0;     // Tasks that may be granted more splits.
@@ -34,9 +47,11 @@ class Seats {
   uint32_t wanted_ = 0;
 };
 
-// Where a leaving task finishes, though no machine has memory for it: the others wait at the
-// staleness bound until it does.
-std::optional<MachineId> ChooseLodging(const Cluster& cluster);
+// Where a task runs, given the best machine with `room` for it. A job with more than its fewest
+// tasks places it even without memory, since the others wait for it at the staleness bound, and
+// rather than try it again on a bad machine. It then leaves, or another does for it.
+std::optional<MachineId> ChooseLodging(const Cluster& cluster, TaskIndex task,
+                                       std::optional<MachineId> room);
 
 // How many more workers the machines have memory for, once those that lack a machine have one.
 int64_t FreeLodgings(const Cluster& cluster);

@@ -178,13 +178,28 @@ void Attempts::Place() {
     }
     if (cluster_.clock.Since(cluster_.view(slot).last_heard) < LaunchDelay(cluster_, slot))
       continue;
-    if (const auto machine = placer.Choose(slot)) {
+    std::optional<MachineId> machine = placer.Choose(slot);
+    if (!slot.is_server()) machine = ChooseLodging(cluster_, slot.id, machine);
+    if (machine) {
       state_.Assign(slot, *machine);
     } else if (slot.is_server()) {
       if (!gathering_ && StartsWithout(cluster_, slot.id)) state_.NumberNextAttempt(slot);
       servers_placed &= attempt.number() > 1;
     } else {
-      return;  // Workers are alike, so none of the others fits either.
+      return FreeFinishedTasksRoom();  // Workers are alike, so none of the others fits either.
+    }
+  }
+}
+
+// A finished task's worker only waits for the job's end. Programs tend to give task 0 last things
+// to do, so that goes last.
+void Attempts::FreeFinishedTasksRoom() {
+  if (std::ranges::all_of(cluster_.draft.tasks(), &pb::TaskState::done)) return;
+  for (auto id = static_cast<uint32_t>(cluster_.workers.size()); id-- > 0;) {
+    const Slot slot = Slot::Worker(id);
+    const MachineView* machine = cluster_.MachineOf(slot);
+    if (cluster_.task(id).done() && machine != nullptr && Accepts(cluster_, *machine, slot)) {
+      return state_.EndAttempt(slot);
     }
   }
 }
@@ -209,6 +224,8 @@ void Attempts::Resize() {
     if (attempt.has_machine()) state_.EndAttempt(slot);
     state_.NumberNextAttempt(slot);
   }
+  for (const TaskIndex id : seats.ChooseEvicted())
+    Supersede(Slot::Worker(id), {pb::Replacement::MOVED, "a server needs its memory"});
   for (const MachineId id : seats.ChooseForNewTasks())
     state_.Assign(Slot::Worker(state_.AddTask()), id);
 }
@@ -227,12 +244,7 @@ void Attempts::FollowUp(TaskIndex id) {
       state_.HoldTask(id);  // No sooner, since reads wait for it from now on.
     }
   }
-  if (!task.leaving()) return;
-  if (task.done() && task.attempt().has_machine()) {
-    state_.EndAttempt(slot);
-  } else if (!task.attempt().has_machine() && !task.attempt().vacant()) {
-    if (const auto machine = ChooseLodging(cluster_)) state_.Assign(slot, *machine);
-  }
+  if (task.leaving() && task.done() && task.attempt().has_machine()) state_.EndAttempt(slot);
 }
 
 }  // namespace nightjar

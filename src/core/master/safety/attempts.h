@@ -26,6 +26,7 @@ class Attempts {
   void TrackWholeness(ServerId id);
   void MendLinks();
   void FollowUp(TaskIndex id);
+  void FreeFinishedTasksRoom();
   void KeepScorers(size_t wanted);
   void LeaveSlowMachine();
   bool AllServersAreWhole() const;
