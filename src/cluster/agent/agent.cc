@@ -369,7 +369,8 @@ void Agent::FollowJob(Time now) {
 // them, and alone can say when they are spent.
 const pb::CurrentJob* Agent::ChooseJob() const {
   const pb::CurrentJob* borrower = BorrowerOf(current_.job, machine().name());
-  if (borrower != nullptr && borrower->agent() == machine().name()) return borrower;
+  const bool has_master = borrower != nullptr && borrower->agent() == machine().name();
+  if (has_master && !machine().draining()) return borrower;
   // Agents with two jobs' replicas all choose alike, or each job would wait for disks that the
   // other has. A job that is gathering comes last, as it has no master that could let the agent go.
   for (const bool gathering : {false, true}) {
@@ -382,7 +383,14 @@ const pb::CurrentJob* Agent::ChooseJob() const {
 
 bool Agent::LeaveJobIfDone(Time now) {
   if (!session_ || session_->processes().active() > 0) return false;
-  if (!job_.job.ended() && (!session_->recalled() || session_->HoldsReplicas())) return false;
+  // Nobody recalls an agent that drains, yet only its own master moves a resumed job's replicas.
+  const auto awaits_agent = [this](const pb::CurrentJob* job) {
+    return job->job() != job_.job.job() && holds_.contains(job->job());
+  };
+  const bool is_wanted =
+      session_->recalled() ||
+      (machine().draining() && std::ranges::any_of(RunningJobs(current_.job), awaits_agent));
+  if (!job_.job.ended() && (!is_wanted || session_->HoldsReplicas())) return false;
   LeaveJob();
   FollowJob(now);
   return true;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Three machines hold a suspended job and run an urgent one. All get SIGTERM, and six new machines
 come. That is room for both jobs, so the first resumes, which ends the handover of its replicas. The
 old agents are lent to the urgent job, and exit 0 once that has left, with the other's only copies.
