@@ -5,7 +5,7 @@ Up to b86985e a cluster ran one job. An hourly update either waited behind the n
 ## What is lent
 
 An agent works for one job at a time, so masters, servers and workers know nothing of sharing. To take an agent back, the scheduler changes its loan. The agent then reports to its master that it is draining, and leaves once it runs no process and the master has discarded its replicas.
-So no decision of the scheduler can lose saved work, however wrong or late it is. An agent that starts with a running job's replicas joins that job first, whatever its loan says.
+So no loan can lose saved work, however wrong or late it is. A [suspension](bugs/suspension-ends-last-replica.md) and a [resumption](bugs/resuming-job-loses-draining-disks.md) each could. An agent that starts with a running job's replicas joins that job first, whatever its loan says.
 
 Only the chosen options were built. The others were set aside on paper.
 

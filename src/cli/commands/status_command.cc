@@ -122,6 +122,13 @@ absl::StatusOr<std::string> FindJobToCancel(const ClusterView& view,
                                                       own[0]->suspended() ? "suspended" : "running",
                                                       " jobs, so name one: ", JoinIds(own)));
   }
+  // Of jobs that ran side by side, the one that started last need not be the one that ended last.
+  JobsByRank last = RankJobs(current, [](const auto& job) { return job.starts_since_end() == 0; });
+  std::erase_if(last, is_anothers);
+  if (arguments.discard && last.size() > 1) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "several jobs of ", arguments.owner, " have just ended, so name one: ", JoinIds(last)));
+  }
   if (!is_anothers(&current)) return current.job();
   const pb::CurrentJob& latest = LatestJob(current);
   return absl::FailedPreconditionError(absl::StrCat(

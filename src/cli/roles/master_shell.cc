@@ -139,6 +139,7 @@ class MasterShell : public Node, public MasterHost {
   Time LastStorageProgress() const override { return CurrentStorageProgress().last; }
   bool HearsAgents(Time now) const override { return heartbeat_.HearsAgents(now); }
   void SetStranded(bool stranded) override { heartbeat_.SetStranded(stranded); }
+  void SetExposed(bool exposed) override { heartbeat_.SetExposed(exposed); }
 
   void Publish(const pb::JobResults& results, std::function<void(absl::Status)> done) override {
     InBackground(

@@ -71,6 +71,7 @@ std::optional<Beat> Heartbeat::Poll(Time now, const std::optional<pb::JobStatus>
   Beat beat{.settled = loaded_beats_ > kBeatsToSettle && !stranded_,
             .healthy = loaded_beats_ * kBeatInterval > kHealthyMasterLife};
   beat.news.set_stranded(stranded_beats_ > kStrandedBeats && !said_ended_);
+  if (loaded_beats_ > (exposed_ ? kStrandedBeats : kBeatsToSettle)) beat.news.set_exposed(exposed_);
   beat.news.set_address(address_);
   beat.news.set_isolated(++lonely_beats_ > kLonelyBeats + report_interval_ / kBeatInterval);
   beat.news.set_ended(said_ended_);

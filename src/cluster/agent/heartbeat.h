@@ -34,6 +34,7 @@ class Heartbeat {
   void OnLoaded(std::string address, Duration report_interval);
   void OnSaved() { saved_since_beat_ = true; }
   void SetStranded(bool stranded) { stranded_ = stranded; }
+  void SetExposed(bool exposed) { exposed_ = exposed; }
   // The master's agent has written to it, with or without frames from other agents.
   void OnTrunk(Time now, bool with_frames);
   bool HearsAgents(Time now) const { return TrunkSilence(now) < 3 * kTrunkBeat; }
@@ -59,6 +60,7 @@ class Heartbeat {
   int lonely_beats_ = 0;
   bool stranded_ = false;
   int stranded_beats_ = 0;
+  bool exposed_ = false;
 };
 
 }  // namespace nightjar

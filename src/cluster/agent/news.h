@@ -13,6 +13,7 @@ inline bool SameToAgents(pb::CurrentJob a, pb::CurrentJob b) {
     job.clear_fruitless_claims();
     job.clear_isolated();
     job.clear_demand();
+    job.clear_exposed();
   };
   for (pb::CurrentJob* current : {&a, &b}) {
     clear(*current);

@@ -75,6 +75,7 @@ pb::CurrentJob NextRun(pb::CurrentJob job) {
   TakeAgentsAway(job);
   job.clear_fruitless_claims();
   job.clear_stranded();
+  job.clear_exposed();
   job.clear_failed_on();
   job.clear_last_crash();
   job.clear_silent();

@@ -5,6 +5,16 @@
 #include "core/protocol/worker_range.h"
 
 namespace nightjar {
+namespace {
+
+// What is left of several machines makes no room for a worker. So memory counts in whole workers,
+// and a server takes as many of those as it may displace.
+uint64_t MemoryUnitsOf(const pb::Demand& demand, uint64_t servers, uint64_t workers) {
+  const uint64_t unit = std::max(demand.worker_memory(), 1UL);
+  return servers * ((demand.server_memory() + unit - 1) / unit) + workers;
+}
+
+}  // namespace
 
 pb::Demand DemandOf(const pb::JobShape& job, const Needs& needs) {
   const ShardMap map(job);
@@ -49,9 +59,9 @@ Assets AssetsOf(const pb::CurrentJob& job, const pb::AgentRecord& agent) {
         std::min<uint64_t>(SeatsOn(shape, machine), assets[kCrowdedWorkerPlaces]);
     assets[kWorkerMachines] = std::min(assets[kWorkerPlaces], 1UL);
   }
-  if (assets[kServerMachines] + assets[kWorkerMachines] > 0) {
-    assets[kMemoryBytes] = machine.memory_bytes();
-  }
+  assets[kMemoryUnits] = assets[kWorkerMachines] > 0
+                             ? assets[kCrowdedWorkerPlaces]
+                             : MemoryUnitsOf(demand, assets[kServerPlaces], 0);
   if (machine.runs_servers() || machine.runs_workers()) assets[kLentCores] = machine.cores();
   return assets;
 }
@@ -63,15 +73,16 @@ Assets LeastAssets(const pb::Demand& demand) {
   least[kServerPlaces] = demand.servers();
   least[kWorkerMachines] = 2;
   least[kWorkerPlaces] = demand.least_workers();
-  least[kMemoryBytes] =
-      demand.servers() * demand.server_memory() + demand.least_workers() * demand.worker_memory();
+  least[kMemoryUnits] = MemoryUnitsOf(demand, demand.servers(), demand.least_workers());
   least[kSpareMasterMachines] = 2;
   return least;
 }
 
 bool LetsJobAdvance(const pb::Demand& demand, const Assets& held) {
+  const uint64_t servers = std::min<uint64_t>(held[kServerPlaces], demand.servers());
   // A machine that is full has one replica of each shard, and a commit takes two.
   return held[kMasterMachines] > 0 && held[kCrowdedWorkerPlaces] >= demand.least_workers() &&
+         held[kMemoryUnits] >= MemoryUnitsOf(demand, servers, demand.least_workers()) &&
          held[kServerPlaces] >= uint64_t{2} * demand.most_servers_on_a_machine();
 }
 

@@ -17,7 +17,7 @@ enum Asset : uint8_t {
   kServerPlaces,
   kWorkerMachines,
   kWorkerPlaces,  // Each has cores and memory for one worker.
-  kMemoryBytes,
+  kMemoryUnits,   // Each is the memory of one worker.
   kNeededAssets,  // A job can start without those that follow.
   kSpareMasterMachines = kNeededAssets,
   kCrowdedWorkerPlaces,  // Each has only the memory.

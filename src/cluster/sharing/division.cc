@@ -55,7 +55,9 @@ void Division::FindOwner(Lot& lot) {
     owner = share.job;
     lot.pinned = true;
   }
-  lot.pinned |= has_master;
+  // A job that gathers has no master to release an agent with its replicas.
+  lot.pinned |=
+      has_master || (owner != nullptr && owner->gathering() && HoldsFilesOf(agent, *owner));
   if (owner != nullptr) Give(lot, IndexOf(owner->job()));
   lot.first_owner = lot.owner;
 }
@@ -193,6 +195,17 @@ void Division::ShareTheRest() {
     Give(*best, taker);
     std::erase(unmoved, best);
   }
+}
+
+bool Division::HasEndlessDrain(const std::string& job) const {
+  const Share& share = shares_[IndexOf(job)];
+  const auto is_awaited = [&](const Lot& lot) {
+    return lot.agent->job() == job && HoldsFilesOf(*lot.agent, *share.job) &&
+           lot.owner != kNobody && shares_[lot.owner].job != share.job &&
+           shares_[lot.owner].job->gathering();
+  };
+  const auto lacks = [&](Asset asset) { return share.held[asset] < share.least[asset]; };
+  return (lacks(kServerMachines) || lacks(kServerPlaces)) && std::ranges::any_of(lots_, is_awaited);
 }
 
 PresentAgents Division::AgentsOf(const std::string& job) const {

@@ -26,9 +26,11 @@ class Division {
 
   // The record with the new loans. Absent agents keep theirs, and so return to the same job.
   pb::CurrentJob Record() const;
-  // These two take the id of a running job.
+  // These three take the id of a running job.
   const Assets& HeldBy(const std::string& job) const { return shares_[IndexOf(job)].held; }
   PresentAgents AgentsOf(const std::string& job) const;
+  // Another job waits for an agent whose replicas of this one have nowhere to go.
+  bool HasEndlessDrain(const std::string& job) const;
 
  private:
   static constexpr size_t kNobody = SIZE_MAX;

@@ -59,15 +59,29 @@ std::string FindObstacle(const pb::CurrentJob& current, const PresentAgents& age
   return "";
 }
 
-// Some job stands still for want of agents that the others have.
-bool IsSomeJobCrowdedOut(const pb::CurrentJob& current, const PresentAgents& agents) {
+// The job stands still, or keeps another from starting, for want of agents that the others have.
+bool IsCrowdedOut(const pb::CurrentJob& job, const Division& shared, const PresentAgents& agents) {
+  if (shared.HasEndlessDrain(job.job())) return true;
+  const Assets& held = shared.HeldBy(job.job());
+  if (LetsJobAdvance(job.demand(), held)) return false;
+  const Assets alone = Division(AloneInCluster(job), agents).HeldBy(job.job());
+  return LetsJobAdvance(job.demand(), alone) ||
+         (job.exposed() && held[kMasterMachines] == 0 && alone[kMasterMachines] > 0);
+}
+
+// The last job by rank, if some job is crowded out. One that is exposed must first have a master,
+// which records what its servers hold. If there is no machine for that, another job makes way.
+const pb::CurrentJob* ChooseJobToSuspend(const pb::CurrentJob& current,
+                                         const PresentAgents& agents) {
   const JobsByRank running = RunningJobs(current);
-  if (running.size() < 2) return false;
+  if (running.size() < 2) return nullptr;
   const Division shared(current, agents);
-  return std::ranges::any_of(running, [&](const pb::CurrentJob* job) {
-    return !LetsJobAdvance(job->demand(), shared.HeldBy(job->job())) &&
-           LetsJobAdvance(job->demand(), Division(AloneInCluster(*job), agents).HeldBy(job->job()));
+  const auto is_crowded_out = [&](const auto* job) { return IsCrowdedOut(*job, shared, agents); };
+  if (std::ranges::none_of(running, is_crowded_out)) return nullptr;
+  const auto last = std::find_if(running.rbegin(), running.rend(), [&](const auto* job) {
+    return !job->exposed() || shared.HeldBy(job->job())[kMasterMachines] > 0;
   });
+  return last == running.rend() ? nullptr : *last;
 }
 
 std::optional<pb::CurrentJob> ResumeOne(const pb::CurrentJob& current,
@@ -75,7 +89,12 @@ std::optional<pb::CurrentJob> ResumeOne(const pb::CurrentJob& current,
   for (const pb::CurrentJob* job : SuspendedJobs(current)) {
     absl::StatusOr<pb::CurrentJob> next =
         MakeRoom(current, PutFirst(current, NextRun(*job)), agents);
-    if (next.ok()) return *std::move(next);
+    if (!next.ok()) continue;
+    // Several resumptions count as one start, so that no command misses its job's end.
+    for (pb::CurrentJob& other : *next->mutable_earlier()) {
+      if (other.ended()) other.set_starts_since_end(std::max(other.starts_since_end(), 1U));
+    }
+    return *std::move(next);
   }
   return std::nullopt;
 }
@@ -100,7 +119,10 @@ absl::StatusOr<pb::CurrentJob> MakeRoom(const pb::CurrentJob& before, pb::Curren
     const std::string obstacle = FindObstacle(after, agents);
     if (obstacle.empty()) break;
     const pb::CurrentJob& last = *RunningJobs(after).back();
-    if (!Outranks(after.priority(), after.out(), last)) {
+    const pb::CurrentJob* was = FindJobRecord(before, after.job());
+    const bool made_way = was != nullptr && IsSuspended(*was) &&
+                          after.priority() == last.priority() && after.job() < last.job();
+    if (last.exposed() || !(made_way || Outranks(after.priority(), after.out(), last))) {
       return absl::ResourceExhaustedError(obstacle);
     }
     Suspend(*FindJobRecord(after, last.job()));
@@ -148,15 +170,22 @@ bool Scheduler::HasWork(const pb::CurrentJob& current) {
 
 std::optional<pb::CurrentJob> Scheduler::Decide(Time now, const pb::CurrentJob& current,
                                                 const PresentAgents& agents) {
-  const bool is_stuck = IsSomeJobCrowdedOut(current, agents);
+  pb::CurrentJob next = current;
+  for (auto& [id, beat] : beats_) {
+    pb::CurrentJob* job = FindJobRecord(next, id);
+    if (job == nullptr) continue;
+    if (job->gathering()) beat.second = now;  // It has no servers yet.
+    if (now - beat.second >= kBeatLasts) job->set_exposed(true);
+  }
+  const pb::CurrentJob* last = ChooseJobToSuspend(next, agents);
+  const bool is_stuck = last != nullptr;
   const bool has_watched = now - std::exchange(decided_, now) < kBeatLasts;
   if (!is_stuck || !has_watched) stuck_since_ = Time::max();
   if (is_stuck) stuck_since_ = std::min(stuck_since_, now);
-  pb::CurrentJob next = current;
   if (!is_stuck) {
-    if (std::optional<pb::CurrentJob> resumed = ResumeOne(current, agents)) return resumed;
-  } else if (now - stuck_since_ >= kStuckPatience) {
-    Suspend(*FindJobRecord(next, RunningJobs(current).back()->job()));
+    if (std::optional<pb::CurrentJob> resumed = ResumeOne(next, agents)) return resumed;
+  } else if (now - stuck_since_ >= kStuckPatience && !last->exposed()) {
+    Suspend(*FindJobRecord(next, last->job()));
   }
   next = WithLoans(std::move(next), agents);
   if (next.SerializeAsString() == current.SerializeAsString()) return std::nullopt;

@@ -1,6 +1,7 @@
 // Decides which jobs run, and on which agents. It keeps nothing but the current record, which it
 // changes by compare-and-swap, so any delegate can take its place. A wrong or outdated decision
-// costs only time: an agent leaves a running job only once that job's master has emptied it.
+// costs only time: an agent leaves a running job only once that job's master has emptied it, and
+// a job is not suspended while it is exposed.
 #pragma once
 
 #include <map>

@@ -202,6 +202,53 @@ TEST_F(SchedulerTest, TheYoungerJobGivesWayOnlyIfOneCannotAdvance) {
   EXPECT_EQ(Count("a"), 4);
 }
 
+TEST_F(SchedulerTest, AJobWithoutAMasterIsSuspendedOnlyOnceAnotherHasFoundThatSafe) {
+  AddAgents(2, "m");
+  AddAgents(6, "sw");
+  for (const char* id : {"a", "b"}) ASSERT_TRUE(Submit(Job(id, 1, 100)).ok());
+  for (pb::AgentRecord& agent : agents_) agent.set_job(JobOf(agent));
+  agents_.remove_if([&](const auto& it) { return it.runs_master() && JobOf(it) == "b"; });
+  for (int second = 1; second < 60; ++second) {
+    Record("a").set_beats(second);
+    scheduler_.Observe(now_, current_);
+    Decide();
+    ASSERT_TRUE(IsRunning(Record("b")));
+  }
+  EXPECT_EQ(Count("b"), 7);
+  EXPECT_TRUE(absl::IsResourceExhausted(Submit(Job("c", 1, 100, 1))));
+
+  Record("b").set_beats(1);
+  Record("b").set_exposed(false);
+  scheduler_.Observe(now_, current_);
+  Decide();
+  EXPECT_TRUE(IsRunning(Record("a")));
+  EXPECT_TRUE(IsSuspended(Record("b")));
+}
+
+TEST_F(SchedulerTest, ADrainThatCannotEndSuspendsTheLastJob) {
+  AddAgents(6);
+  ASSERT_TRUE(Submit(Job("a", 1, 100)).ok());
+  for (pb::AgentRecord& agent : agents_) {
+    agent.set_job("a");
+    agent.add_holds("a");
+  }
+  ASSERT_TRUE(Submit(Job("b", 1, 100, 1)).ok());
+  for (int second = 0; second < 20; ++second) EXPECT_FALSE(Decide());
+  LoseAgentOf("a");
+  for (int second = 0; second < 20; ++second) Decide();
+  EXPECT_EQ(Count("b"), 5);
+}
+
+TEST_F(SchedulerTest, AJobThatGathersKeepsEveryAgentWithItsReplicas) {
+  AddAgents(9);
+  ASSERT_TRUE(Submit(Job("b", 1, 100)).ok());
+  for (int holder = 0; holder < 6; ++holder) Agent(holder).add_holds("a");
+  ASSERT_TRUE(Submit(Job("a", 1, 1)).ok());
+  for (int holder = 0; holder < 5; ++holder) Agent(holder).set_job("a");
+  Decide();
+  EXPECT_EQ(Count("a"), 6);
+}
+
 TEST_F(SchedulerTest, AJobThatStatesNoDemandRunsAlone) {
   AddAgents(12);
   current_ = Job("a", 1, 1);

@@ -231,6 +231,7 @@ class MasterImpl final : public Master {
       saving_queries_ = std::exchange(waiting_queries_, {});
     }
     host_.SetStranded(IsStranded(cluster_));
+    host_.SetExposed(RestsOnLastReplica(cluster_));
     store_.StartSave(now);
   }
 

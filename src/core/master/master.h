@@ -56,6 +56,8 @@ class MasterHost {
   virtual bool HearsAgents(Time /*now*/) const { return true; }
   // Before each save: whether the job needs machines that this master does not hear.
   virtual void SetStranded(bool /*stranded*/) {}
+  // Likewise: whether stopping the servers now could lose the job.
+  virtual void SetExposed(bool /*exposed*/) {}
 };
 
 class Master : public Node {

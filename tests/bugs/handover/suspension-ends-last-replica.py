@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Two jobs share six machines, of which two may run a master. The younger job loses its master's
 machine and one more. Its last server still runs and has every step. The scheduler suspends the job
 while it has no master to record that, so the disk that is left proves nothing, and the job is lost.

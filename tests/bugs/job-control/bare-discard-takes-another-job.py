@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Two jobs ran side by side, and the later one was cancelled, to be resumed. `cancel` ends the other.
 `cancel --discard` then deletes the saved steps of the job that started last, and not of that one.
 --control: the jobs ran one after the other."""

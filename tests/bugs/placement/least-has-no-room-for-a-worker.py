@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Each of seven machines has memory for a server or for workers, but not for both, so a job needs
 four. The scheduler adds their memory up, and finds three enough. So it runs an urgent job beside the
 first, and does not suspend that, though the urgent job's worker has no room.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the machine must be lost before the drain has ended.
 """A job has a server on each of six machines, and an urgent job is lent three of them. One of the
 other three is lost. The first job can then never finish its drain, so the urgent job never starts.
 The scheduler counts the lent machines as the urgent job's, and so suspends nobody.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the job must be resumed before the lost machines are missed.
 """A job with replicas on six machines is resumed, just as the three that were to take another job's
 servers are lost. That job is then lent machines with the first one's replicas, which only its
 master could release. It gets no master until the other job has left, so each waits for the other.

@@ -60,6 +60,7 @@ class Masters::Host : public Node, public MasterHost {
 
   bool HearsAgents(Time now) const override { return heartbeat_.HearsAgents(now); }
   void SetStranded(bool stranded) override { heartbeat_.SetStranded(stranded); }
+  void SetExposed(bool exposed) override { heartbeat_.SetExposed(exposed); }
 
   void Publish(const pb::JobResults& publication, std::function<void(absl::Status)> done) override {
     self_.Run(

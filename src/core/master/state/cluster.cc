@@ -175,6 +175,17 @@ bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
   });
 }
 
+bool RestsOnLastReplica(const Cluster& cluster) {
+  const auto reports = [&](const pb::Member& member) {
+    return cluster.IsCurrent(member) && cluster.Responsive(cluster.servers[member.server()]);
+  };
+  return cluster.saved().opened() &&
+         std::ranges::any_of(cluster.saved().shards(), [&](const pb::ShardState& shard) {
+           return !shard.has_commit_bound() &&
+                  std::ranges::count_if(shard.config().in_sync(), reports) == 1;
+         });
+}
+
 bool AtHand(const Cluster& cluster, const pb::ReplicaDisk& disk) {
   const MachineView& machine = cluster.machines[disk.machine()];
   return cluster.Responsive(machine) && machine.HasDisk(disk.server());

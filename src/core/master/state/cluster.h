@@ -146,6 +146,9 @@ inline uint64_t UngrantedSplits(const Cluster& cluster) {
 bool CanSpare(const Cluster& cluster, ServerId server);
 // Whether any in-sync replica of the shard reports on time.
 bool AnyMemberReports(const Cluster& cluster, ShardId shard);
+
+// Some shard has just one replica that reports, and no saved bound by which its disk would do.
+bool RestsOnLastReplica(const Cluster& cluster);
 // The disk's machine reports, and still has the files.
 bool AtHand(const Cluster& cluster, const pb::ReplicaDisk& disk);
 // How many of the shard's in-sync disks pass the test. Twins count as one, since one is a copy of
