@@ -1,5 +1,6 @@
 """A job has one version of its program."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -141,7 +142,8 @@ def test_a_compiled_program_outlives_its_master(lab, counted, file):
     def kill_worker():  # A warm spare still has the old version.
         pid = ((job.status() or {}).get("tasks") or [{}])[0].get("pid")
         if pid in lab.living():
-            os.kill(pid, signal.SIGKILL)
+            with contextlib.suppress(ProcessLookupError):  # A refused worker ends by itself.
+                os.kill(pid, signal.SIGKILL)
         return not job.process.running()
 
     wait_until(kill_worker, "the job to fail")
