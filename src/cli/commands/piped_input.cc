@@ -9,18 +9,14 @@
 namespace nightjar {
 namespace {
 
-absl::Status CopyToEnd(int from, const std::string& name, int to, const std::string& folder) {
+absl::Status CopyToEnd(int from, const std::string& name, BlobWriter& to) {
   std::vector<char> buffer(1 << 20);
   fcntl(from, F_SETPIPE_SZ, buffer.size());  // Fewer wake-ups, if it is a pipe.
   while (true) {
     const ssize_t count = read(from, buffer.data(), buffer.size());
     if (count == 0) return absl::OkStatus();
     if (count < 0) return FileError("read", name);
-    for (ssize_t done = 0; done < count;) {
-      const ssize_t written = write(to, buffer.data() + done, count - done);
-      if (written < 0) return FileError("keep piped input in $TMPDIR,", folder);
-      done += written;
-    }
+    NJ_RETURN_IF_ERROR(to.Append({buffer.data(), static_cast<size_t>(count)}));
   }
 }
 
@@ -39,18 +35,14 @@ absl::Status PipedInput::Copy(std::vector<std::string>& paths) {
     }
     const Descriptor from(standard ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY));
     if (!from) return FileError("open", path);
-    const char* given = std::getenv("TMPDIR");
-    const std::string folder = given != nullptr && *given != 0 ? given : "/tmp";
-    std::string name = folder + "/nightjar-XXXXXX";
-    const Descriptor& copy = copies_.emplace_back(mkstemp(name.data()));
-    if (!copy) return FileError("make a file in", folder);
-    unlink(name.c_str());
-    NJ_RETURN_IF_ERROR(CopyToEnd(from.get(), path, copy.get(), folder));
+    NJ_ASSIGN_OR_RETURN(copies_.emplace_back(), NamelessFile::Create("piped input"));
+    NamelessFile& copy = *copies_.back();
+    NJ_RETURN_IF_ERROR(CopyToEnd(from.get(), path, copy));
     if (standard) {  // Messages then name it as the user knows it.
-      dup2(copy.get(), STDIN_FILENO);
+      dup2(copy.descriptor(), STDIN_FILENO);
       path = "/dev/stdin";
     } else {
-      path = "/dev/fd/" + std::to_string(copy.get());
+      path = copy.path();
     }
   }
   return absl::OkStatus();

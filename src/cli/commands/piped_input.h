@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "io/os/descriptor.h"
+#include "io/blob/nameless_file.h"
 
 namespace nightjar {
 
@@ -18,7 +18,7 @@ class PipedInput {
   absl::Status Copy(std::vector<std::string>& paths);
 
  private:
-  std::vector<Descriptor> copies_;
+  std::vector<std::unique_ptr<NamelessFile>> copies_;
   std::set<std::string> emptied_;  // A pipe gives its bytes once.
 };
 

@@ -214,6 +214,7 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   if (train.estimated_rows == 0) return absl::InvalidArgumentError("--data holds no rows");
   if (options.eval.empty()) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(eval, SurveyInput(options.eval, train.spec));
+  eval.indexes.clear();  // Workers read the gate's places, and could not reach the survey's points.
   if (eval.estimated_rows == 0) return absl::InvalidArgumentError("--eval holds no rows");
   return absl::OkStatus();
 }

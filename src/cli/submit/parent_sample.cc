@@ -5,19 +5,16 @@
 
 namespace nightjar {
 
-absl::StatusOr<pb::Baseline> PlanParentSample(const pb::ModelIndex& parent,
-                                              const InputSurvey& input) {
-  constexpr Sampling kSampling{.places = kSpreadPlaces};
-  NJ_ASSIGN_OR_RETURN(const std::vector<pb::Piece> places, ChoosePlaces(input, kSampling));
-  pb::Baseline sample;
-  *sample.mutable_model() = parent;
-  sample.mutable_model()->clear_bases();  // They could outgrow the job's record in the store.
+absl::Status PlanParentSample(const InputSurvey& input, pb::Baseline& sample) {
+  NJ_ASSIGN_OR_RETURN(const auto places, ChoosePlaces(input, {.places = kSpreadPlaces}));
   sample.set_is_init(true);
   sample.mutable_rows()->mutable_pieces()->Add(places.begin(), places.end());
   // An extract costs its writer a visit to each place, which a small model is not worth.
-  const uint64_t model_bytes = WholeBytes(parent, PartKind::kWeights);
-  sample.set_extracts(model_bytes > places.size() * kSampling.max_seek_bytes);
-  return sample;
+  constexpr uint64_t kBytesOfVisit = 1 << 20;
+  sample.set_extracts(WholeBytes(sample.model(), PartKind::kWeights) >
+                      places.size() * kBytesOfVisit);
+  sample.mutable_model()->clear_bases();  // They could outgrow the job's record in the store.
+  return absl::OkStatus();
 }
 
 }  // namespace nightjar

@@ -7,7 +7,7 @@ namespace nightjar {
 
 // For a warm start of a network, whose day levels follow from those scores: see
 // learn/models/deep/deep_level.h, and FitParent in learn/train/baseline.h.
-absl::StatusOr<pb::Baseline> PlanParentSample(const pb::ModelIndex& parent,
-                                              const InputSurvey& input);
+// `sample` has the parent's model. Call it after PlanInput, whose restart points workers can read.
+absl::Status PlanParentSample(const InputSurvey& input, pb::Baseline& sample);
 
 }  // namespace nightjar

@@ -381,8 +381,7 @@ class Submitter {
         options.snapshot_log_bytes.value_or(DefaultSnapshotLogBytes(job, offer)));
     NJ_RETURN_IF_ERROR(PrepareModelFolders(job));
     if (previous && KindOf(job.model()).traits().has_network && job.has_level_sample()) {
-      NJ_ASSIGN_OR_RETURN(*job.mutable_parent_sample(),
-                          PlanParentSample(previous->index, input_->train));
+      *job.mutable_parent_sample()->mutable_model() = previous->index;
     }
     return job;
   }
@@ -394,6 +393,9 @@ class Submitter {
     if (!request_.job.data.empty()) {
       RemoveRestartFiles(job);
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
+      if (job.has_parent_sample()) {
+        NJ_RETURN_IF_ERROR(PlanParentSample(input_->train, *job.mutable_parent_sample()));
+      }
     }
     absl::Status admitted =
         AdmitJob(kKnownModels, input_->train, input_->eval, request_.job.accept, job, plan);

@@ -71,7 +71,8 @@ double WeightOfClicks(const Rows& sample) {
 }
 
 // From a bias of 0, the weight of each hour in turn would take a part of the way, and rows without
-// a known hour would lack it. Gives 0 if the sample has only one label.
+// a known hour would lack it. A label that the sample lacks is rare, and counts as half a row.
+// Gives 0 for labels that are no clicks, such as ratings.
 float InitialBias(const Rows& sample) {
   double clicks = 0;
   double others = 0;
@@ -80,7 +81,10 @@ float InitialBias(const Rows& sample) {
     clicks += weight * sample.labels[row];
     others += weight * (1 - sample.labels[row]);
   }
-  return clicks > 0 && others > 0 ? static_cast<float>(std::log(clicks / others)) : 0;
+  if (clicks < 0 || others < 0) return 0;
+  const double half_row = WeightUnit(sample) / 2;
+  return static_cast<float>(
+      std::log((clicks > 0 ? clicks : half_row) / (others > 0 ? others : half_row)));
 }
 
 // A night's mean weight varies, and a user may mean one night to count for less than another. But

@@ -82,10 +82,10 @@ absl::StatusOr<SpreadRows> SampleEvenly(const InputSurvey& input) {
     spread.pieces.assign(all.pieces().begin(), all.pieces().end());
     for (pb::Piece& piece : spread.pieces) piece.set_text_bytes(static_cast<uint64_t>(kMostBytes));
   } else {
-    NJ_ASSIGN_OR_RETURN(
-        const auto places,
-        ChoosePlaces(input,
-                     {kSpreadPlaces, static_cast<uint64_t>(bytes) / kSpreadPlaces, 2 << 20}));
+    NJ_ASSIGN_OR_RETURN(const auto places,
+                        ChoosePlaces(input, {.places = kSpreadPlaces,
+                                             .bytes = static_cast<uint64_t>(bytes) / kSpreadPlaces,
+                                             .meets_many_files = true}));
     spread.pieces = JoinNeighbours(places);
   }
   NJ_ASSIGN_OR_RETURN(const auto parts, ReadPlaces(input, spread.pieces, Labels::kRequired));

@@ -49,7 +49,8 @@ absl::Status OrderedScan::PlanSplits(const pb::JobSpec& job, const ScoredFiles& 
   if (files.reading.dialect().quote_given()) spec.mutable_dialect()->clear_quote();
   spec.MergeFrom(files.reading);
   if (files.max_damaged_share) spec.set_max_damaged_share(*files.max_damaged_share);
-  NJ_ASSIGN_OR_RETURN(const InputSurvey survey, SurveyInput(files.paths, spec, labels_));
+  NJ_ASSIGN_OR_RETURN(const InputSurvey survey,
+                      SurveyInput(files.paths, spec, labels_, {.cheap_sample = true}));
   spec_ = survey.spec;
   first_text_ = PlainColumns(spec_);
   texts_ = 0;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`lr` learns little of the daily cycle if a night has one log file for each of a few dozen hosts.
 
 Each of 37 plain CSV files covers the whole day in order of time, as a server writes its log. Default
@@ -9,14 +8,6 @@ from 2 million rows. The same rows in 7 or in 200 such files are within 7% at al
 and so are the 37 files with `--step-rows 512`.
 
 Kind: wrong answer.
-Cause: src/learn/models/lr/logistic.cc, LogisticBatch::Learn. Centre takes each step's own level out of
-its gradients, and only a value that all of the step's rows share gets it back (GroupingPlaces). Here a step
-holds two to four neighbouring hours. None is shared by all rows, so an hour is only ever compared with its
-neighbours. IsGrouped (src/data/input/plan/input_order.cc) passes over columns of time, so nothing is mixed.
-Default steps grow with the night, so 12 million rows in 41 files were as bad. 25 to 80 files had it.
-Fix: mix input in which time starts over from file to file, or give a step's level back to every value
-that is far more frequent in that step than in the job. `fm` shares this code, and is as wrong.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the same rows in 7 files.
 """
 

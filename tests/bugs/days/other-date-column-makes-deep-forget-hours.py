@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A column of dates, such as the day an ad was made, makes `deep` lose the daily cycle.
 
 One night in time order has `hour` from 0 to 23, and `ad_created`, a date in the past months. Noon is
@@ -8,13 +7,6 @@ One night in time order has `hour` from 0 to 23, and `ad_created`, a date in the
 as words, each hour is within a few percent, and the loss is 1.5% lower. Nothing says so.
 
 Kind: wrong answer.
-Cause: src/data/input/plan/planner.cc, WouldForgetHours, takes any WEEKDAY feature that is no day
-  column for proof of a history of three days or more. Every column of dates has such a feature. So
-  the night is trained in order, and the network follows the cycle with its biases.
-Fix: mix unless the rows' own times show that each hour comes at least three times, or always mix a
-  network's input that has hours. The same test takes 48 hours that touch three dates in UTC
-  for a long history (1.57 and 0.71). Three whole days in order were not enough either (1.24 and 0.84).
-Seen: 2 of 2 runs, control 1 of 1.
 --control: puts a letter before each date.
 """
 

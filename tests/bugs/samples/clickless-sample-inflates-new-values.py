@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """If `train`'s small sample happens to hold no click, `deep` scores unseen values many times too high.
 
 The night has 500,000 rows of 500 bytes, and a steady 0.1% of clicks. The sample is 1 MiB, or 2,100
@@ -10,12 +9,6 @@ three new values it scores about 80 times. The same rows in their first order gi
 Warm starts keep the mistake, since only a series' first night sets the bias.
 
 Kind: wrong answer.
-Cause: src/learn/models/feature_matrices.cc, InitialBias, gives 0 for a sample with one label, and
-PlanLevel (src/learn/models/deep/kind.cc) takes that as the model's level. The way from 50% to 0.1% is
-then learnt by the embeddings of the frequent values, and a row that lacks them goes back towards 50%.
-Fix: never start from 0. Count half a click in such a sample, or sample until there are some clicks.
-src/learn/models/torch/kind.cc and lr/kind.cc call the same function.
-Seen: 2 of 2 runs, control 2 of 2. Four other nights with 0.1 to 1% clicks gave 14 to 85 times.
 --control: as many clicks are moved, but not the earliest.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`deep` learns no daily cycle from a gzipped night whose hours are whole numbers.
 
 The night is one .csv.gz in order of time, with hours from 0 to 23. Default settings, no fault,
@@ -8,15 +7,6 @@ rows without gzip are within 1% for the night and 6% by the hour, and `lr` is ca
 This is deep-forgets-numbered-hours, with another trigger.
 
 Kind: wrong answer.
-Cause: src/data/input/plan/input_order.cc, HasTimeOfDay and TellsHour, want 18 different hours in
-the survey's sample. That sample has only the first MiB of each archive, so it shows an hour or
-two. PlanLevel (src/learn/models/deep/kind.cc) then plans no calibration, and WouldForgetHours no
-mixing. IsGrouped samples later, through the restart points. It does find the hours, and so keeps
-the order.
-Fix: settle once whether a column tells the hour, from a sample that spans the whole night, and
-use that answer both for the order and for the level. A plain file fails in the same way if its
-quiet hours fall between the survey's 32 places but not between IsGrouped's 61.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: the same rows, not compressed.
 """
 

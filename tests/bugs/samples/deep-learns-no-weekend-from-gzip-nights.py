@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`deep` never learns the weekend's level if each night is one gzip file.
 
 Each night is a whole day in UTC, in time order, with a daily cycle. Weekends are 0.25 higher in log
@@ -7,14 +6,6 @@ odds. All nights exit 0. The third weekend is predicted at about 0.76 of its cli
 so was the fourth. The same rows without gzip score within 5%.
 
 Kind: wrong answer.
-Cause: PlanParentSample in src/cli/submit/parent_sample.cc chooses its places before the archive has
-  restart points, so all 127 lie in the first 4 MiB of text: the small hours. CalibrateNetwork in
-  src/learn/models/deep/deep_level.cc compares the parent's mean prediction on those rows with the click
-  rate of the whole night (MissOfParent). So the level seems to rise every night, by more than a weekend
-  does, and the fit of day levels loses the weekend in that.
-Fix: compare predictions and clicks on the same rows, or score the parent on the level sample, which
-  spans the night. WeighAgainstRate takes the same figure as the anchor of a small night's level.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: leaves the files uncompressed.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """If each night is one gzip file that starts before midnight in UTC, the wrong weekdays get its level.
 
 The logs are cut at midnight in Berlin, and have times such as 2026-09-07T00:10:00+02:00. So each file
@@ -9,14 +8,6 @@ predicted at 1.25 times its clicks, Saturday at 0.87, Sunday at 0.83 and the nex
 That is worse than no weekday levels. The same rows without gzip score within 5%.
 
 Kind: wrong answer.
-Cause: the survey samples only the first MiB of text of an archive (kShallowBytes in
-  src/data/input/plan/survey.cc, PlacesInFile in sampler.cc). FindDayColumns in
-  src/learn/calibration/day_levels.cc takes that sample's shares for the night's, so the whole night is
-  booked under the weekday of its first rows. Training and scoring add each row's real weekday's level.
-  FindBias (level.cc) takes off the other day's, so the error feeds back into the next fit.
-Fix: take the days' shares from the rows that were trained (count them, or use the level sample), never
-  from the survey. NoteWeekdays, HasTimeOfDay and PlanParentSample trust the same head of the archive.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: leaves the files uncompressed.
 """
 

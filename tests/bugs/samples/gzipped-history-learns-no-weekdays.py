@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Three weeks of logs in one .csv.gz teach no weekdays, under `deep` and under `lr`.
 
 The rows are in order and have a timestamp. Weekends click half as much again. Default settings,
@@ -8,13 +7,6 @@ on the very rows that they were trained on. Without gzip each day is within 7%. 
 `lr` does the same.
 
 Kind: wrong answer.
-Cause: src/data/input/plan/survey.cc, SampleText and SampleRows, read only the first MiB of an
-archive. That shows Monday and Tuesday, so NoteWeekdays puts the other five days in
-`unseen_weekdays`, and training itself reads them all as Tuesday. FindDayColumns
-(src/learn/calibration/day_levels.cc) also takes the history for one night, and holds its weekday.
-Fix: conclude that a value is absent from the input only from a sample that spans each archive,
-as IsGrouped's does through the restart points. HasTimeOfDay has the same mistake.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: the same rows, not compressed.
 """
 

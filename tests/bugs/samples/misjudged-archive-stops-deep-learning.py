@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`deep` all but stops learning part-way through a gzipped night whose first rows are longer.
 
 The night has 600,000 rows. A column that the job ignores holds a trace in the first 1% of them, and is
@@ -10,14 +9,6 @@ warning. The held-out loss is over 2% above that of the same file without gzip. 
 the rows, so that no rate faded, left the model 6% too low.
 
 Kind: wrong answer.
-Cause: ShareOfRate (src/core/table/rate_schedule.h) ends at InputSurvey::estimated_rows, through
-LinearSchedule (src/learn/models/feature_matrices.cc) and AddEmbeddings (deep/kind.cc). MeasureText and
-SampleRows take that from an archive's first 2 MiB. IndexArchive then reads every row of this file before
-the job starts, but the estimate is never corrected.
-Fix: let the schedule follow the share of the input's stored bytes that has been read, or correct the
-job's rows from the index and from finished splits. Of over 64 files only 16 are measured, which can
-mislead as much. PyTorch modules (torch/kind.cc), `mf`'s Cooling and StepsOfSpan use the same estimate.
-Seen: 2 of 2 runs, control 2 of 2.
 --control: the traces are spread evenly over the night.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A number is not learnt if a night comes as 32 like files that are each sorted by it. With 31 or 33 it is.
 
 The files are plain CSV. Each has a random share of the rows, sorted by `latitude`, as the buckets of a
@@ -8,13 +7,6 @@ of the sample falls at a file's start or end, so it holds only the smallest and 
 buckets are cut from those, and most rows land in one. The held-out loss is 3.6% higher.
 
 Kind: wrong answer.
-Cause: src/data/input/plan/sampler.h, Sampling::places, is 32, and OffsetOfPlace spaces them evenly. The
-other samples there use primes, "so that the places do not all fall at the starts of files". But the survey's
-does not, and it settles the types, the cuts and the initial bias. 64 files cost 3.5%, but nothing when the
-number was a long-tailed count. 80 files, which it meets only at their ends and middles, cost 1.6%.
-Fix: draw each place at random, from a fixed seed, within its own stretch of the input. That also mends
-61 or 127 files in the other samples.
-Seen: 2 of 2 runs, control 2 of 2.
 --control: 33 files.
 """
 

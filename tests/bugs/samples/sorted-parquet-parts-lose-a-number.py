@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A number is not learnt if each of a night's Parquet files is sorted by it.
 
 The night is 79 local files of 25,000 rows, each sorted by `latitude`, as Spark's sortWithinPartitions and
@@ -10,12 +9,6 @@ every row lands in one. The held-out loss is 3% above that of the same files as 
 category. That cost `lr` 4.5%, and `deep` 9.5% on one file of 73 row groups.
 
 Kind: wrong answer.
-Cause: src/data/input/plan/sampler.cc, PlacesInFile, with FileText::CheapOffsetNear, moves a place back to
-its row group's start if that is within half the places' spacing. With over 64 row groups that is nearly
-every place. Types, cuts, the initial bias, the order and the gate's profile all come from such samples.
-Fix: let samples fall evenly within row groups too, for example by keeping each place's drawn offset in
-local files. Remote row groups and archives, which are sampled at their starts, have the same mistake.
-Seen: 2 of 2 runs (one with 80 files), control 2 of 2.
 --control: the files are not sorted.
 """
 

@@ -8,6 +8,7 @@
 #include "data/input/read/file_text.h"
 #include "data/input/read/packing.h"
 #include "data/input/text/record_scanner.h"
+#include "io/blob/nameless_file.h"
 
 namespace nightjar {
 namespace {
@@ -22,10 +23,13 @@ std::string RestartFolder(const pb::JobSpec& job) { return JoinUrl(job.out(), ".
 
 RestartFile::RestartFile(const pb::JobSpec& job) : url_(JoinUrl(RestartFolder(job), job.id())) {}
 
-absl::StatusOr<pb::Piece> RestartFile::Append(std::string_view state) {
-  const std::string packed = PackBytes(state);
+absl::StatusOr<pb::Piece> RestartFile::Append(std::string_view packed) {
   const std::lock_guard lock(mutex_);
-  if (!writer_) {
+  if (url_.empty()) {
+    NJ_ASSIGN_OR_RETURN(auto file, NamelessFile::Create("an archive's restart points"));
+    url_ = file->path();
+    writer_ = std::move(file);
+  } else if (!writer_) {
     NJ_ASSIGN_OR_RETURN(writer_, CreateBlob(url_));
   }
   NJ_RETURN_IF_ERROR(writer_->Append(packed));
@@ -36,19 +40,28 @@ absl::StatusOr<pb::Piece> RestartFile::Append(std::string_view state) {
 }
 
 absl::Status RestartFile::Commit(std::initializer_list<ArchiveIndexes*> inputs) {
+  std::vector<pb::Piece*> states;
+  for (ArchiveIndexes* indexes : inputs) {
+    for (auto& [file, index] : *indexes) {
+      for (pb::RestartPoint& point : index.points) {
+        if (point.has_state()) states.push_back(point.mutable_state());
+      }
+    }
+  }
+  for (pb::Piece* state : states) {
+    if (state->url().empty()) continue;
+    const BlobInfo other{state->url(), state->file_size(), state->file_version()};
+    NJ_ASSIGN_OR_RETURN(const std::string packed,
+                        ReadBlobRange(other, state->begin(), state->end()));
+    NJ_ASSIGN_OR_RETURN(*state, Append(packed));
+  }
   if (!writer_) return absl::OkStatus();
   NJ_RETURN_IF_ERROR(writer_->Commit());
   NJ_ASSIGN_OR_RETURN(const BlobInfo file, StatBlob(url_));
-  const auto enter = [&](ArchiveIndex& index) {
-    for (pb::RestartPoint& point : index.points) {
-      if (!point.has_state()) continue;
-      point.mutable_state()->set_url(file.url);
-      point.mutable_state()->set_file_size(file.size);
-      point.mutable_state()->set_file_version(file.version);
-    }
-  };
-  for (ArchiveIndexes* indexes : inputs) {
-    for (auto& [file, index] : *indexes) enter(index);
+  for (pb::Piece* state : states) {
+    state->set_url(file.url);
+    state->set_file_size(file.size);
+    state->set_file_version(file.version);
   }
   return absl::OkStatus();
 }
@@ -75,7 +88,7 @@ absl::StatusOr<ArchiveIndex> IndexArchive(const pb::InputSpec& spec, const BlobI
   decompressor->MarkRestartPoints(
       spacing, [&](pb::RestartPoint point, std::string_view state) -> absl::Status {
         if (!state.empty()) {
-          NJ_ASSIGN_OR_RETURN(*point.mutable_state(), states.Append(state));
+          NJ_ASSIGN_OR_RETURN(*point.mutable_state(), states.Append(PackBytes(state)));
         }
         point.set_zstd(zstd);
         points.push_back(std::move(point));
@@ -90,7 +103,7 @@ absl::StatusOr<ArchiveIndex> IndexArchive(const pb::InputSpec& spec, const BlobI
   static std::mutex one_at_a_time;
   std::unique_lock alone(one_at_a_time, std::defer_lock);
   if (decompressor->window_bytes() > kLargestSharedWindowBytes) alone.lock();
-  ArchiveIndex index;
+  ArchiveIndex index{.spacing = spacing};
   std::array<Record, 512> records{};
   size_t next = 0;  // The first point that no record has reached.
   for (size_t count = 1; count > 0;) {

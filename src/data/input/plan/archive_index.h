@@ -13,24 +13,28 @@ namespace nightjar {
 
 struct ArchiveIndex {
   uint64_t text_bytes = 0;
+  uint64_t spacing = 0;                  // That was asked for.
   std::vector<pb::RestartPoint> points;  // In order. The archive's start is not among them.
 };
 
 using ArchiveIndexes = std::map<size_t, ArchiveIndex>;  // By the file's place in its input.
 
-// Holds the decoder states of all of a job's restart points, which are too large for the store.
-// It lies in the job's output folder, which every machine can read. Thread-safe.
+// Holds the decoder states of restart points, which are too large for the store. Thread-safe.
 class RestartFile {
  public:
+  // A job's lies in its output folder, which every machine can read.
   explicit RestartFile(const pb::JobSpec& job);
+  // A survey's lies in $TMPDIR without a name, and goes with this object.
+  RestartFile() = default;
 
-  // Returns the range of the file that holds `state`, compressed.
-  absl::StatusOr<pb::Piece> Append(std::string_view state);
-  // Makes the file readable, and enters its name and version in the points.
+  // Returns the range of the file that holds `packed`, which is a compressed state.
+  absl::StatusOr<pb::Piece> Append(std::string_view packed);
+  // Makes the file readable, and enters its name and version in the points. It first copies the
+  // states that lie in another file.
   absl::Status Commit(std::initializer_list<ArchiveIndexes*> inputs);
 
  private:
-  const std::string url_;
+  std::string url_;
   std::mutex mutex_;
   std::unique_ptr<BlobWriter> writer_;  // Null until the first state.
   uint64_t bytes_ = 0;

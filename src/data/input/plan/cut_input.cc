@@ -50,8 +50,7 @@ void CutEvenly(const Segment& whole, uint64_t count, std::vector<Segment>& segme
   }
 }
 
-absl::Status IndexArchives(InputSurvey& input, uint64_t least_bytes, uint64_t spacing,
-                           RestartFile& states) {
+absl::StatusOr<std::vector<size_t>> FindLargeArchives(InputSurvey& input, uint64_t least_bytes) {
   std::vector<FileText>& texts = input.texts;
   // A size that was guessed from other files must not decide.
   NJ_RETURN_IF_ERROR(ForEachInBatches(texts.size(), [&](size_t file) -> absl::Status {
@@ -60,10 +59,24 @@ absl::Status IndexArchives(InputSurvey& input, uint64_t least_bytes, uint64_t sp
     }
     return absl::OkStatus();
   }));
+  std::vector<size_t> large;
+  for (size_t file = 0; file < texts.size(); ++file) {
+    if (texts[file].storage == FileText::kCompressed && texts[file].bytes > least_bytes) {
+      large.push_back(file);
+    }
+  }
+  return large;
+}
+
+absl::Status IndexArchives(InputSurvey& input, std::span<const size_t> files, uint64_t spacing,
+                           RestartFile& states) {
+  constexpr uint64_t kTimesCoarser = 4;  // That still leaves each worker several splits.
+  std::vector<FileText>& texts = input.texts;
   std::vector<size_t> indexed;
   uint64_t total = 0;
-  for (size_t file = 0; file < texts.size(); ++file) {
-    if (texts[file].storage != FileText::kCompressed || texts[file].bytes <= least_bytes) continue;
+  for (const size_t file : files) {
+    const auto known = input.indexes.find(file);
+    if (known != input.indexes.end() && known->second.spacing <= kTimesCoarser * spacing) continue;
     indexed.push_back(file);
     input.indexes[file] = {};
     total += texts[file].bytes;
@@ -84,7 +97,8 @@ absl::StatusOr<std::vector<Segment>> CutInput(InputSurvey& input, uint64_t bytes
                                               ArchiveCuts most) {
   std::vector<FileText>& texts = input.texts;
   const bool has_parquet = std::ranges::count(texts, FileText::kParquet, &FileText::storage) > 0;
-  const uint64_t part_bytes = has_parquet ? RowGroupPartBytes(input, bytes) : bytes;
+  const uint64_t part_bytes =
+      has_parquet && !most.sorted_row_groups ? RowGroupPartBytes(input, bytes) : bytes;
   // A file that would stay whole as one row group is not worth a look at its footer.
   const uint64_t whole = most.without_index == 1 ? part_bytes : bytes;
   NJ_RETURN_IF_ERROR(ForEachInBatches(texts.size(), [&](size_t file) -> absl::Status {

@@ -5,6 +5,9 @@
 
 namespace nightjar {
 
+inline constexpr uint64_t kMaxSplitBytes = 32 << 20;
+inline constexpr uint64_t kLeastPointSpacing = 256 << 10;
+
 // A range of one file's text. It is the planner's short form of a pb::Piece.
 struct Segment {
   size_t file;
@@ -14,14 +17,18 @@ struct Segment {
   uint64_t bytes() const { return end - begin; }
 };
 
-// Finds restart points, about `spacing` apart, in the archives with more text than `least_bytes`.
-absl::Status IndexArchives(InputSurvey& input, uint64_t least_bytes, uint64_t spacing,
+// Finds restart points, about `spacing` apart, in these archives. An index that is nearly as fine
+// is kept.
+absl::Status IndexArchives(InputSurvey& input, std::span<const size_t> files, uint64_t spacing,
                            RestartFile& states);
+// The archives with more text than `least_bytes`. Measures the files that may be among them.
+absl::StatusOr<std::vector<size_t>> FindLargeArchives(InputSurvey& input, uint64_t least_bytes);
 
 // Each segment of an archive decompresses from the restart point before it, so there are limits.
 struct ArchiveCuts {
   uint64_t between_points = 2;
   uint64_t without_index = 1;
+  bool sorted_row_groups = false;  // They are cut as finely as text, though that costs time.
 };
 
 // All of the input, in order, in segments of about `bytes`. Measures the files that it may cut.

@@ -4,13 +4,16 @@
 #include <absl/strings/str_format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <cmath>
 #include <map>
 #include <numeric>
 
 #include "data/input/encode/feature_hash.h"
+#include "data/input/plan/cut_input.h"
 #include "data/input/plan/sampler.h"
+#include "io/blob/parallel.h"
 
 namespace nightjar {
 namespace {
@@ -21,20 +24,67 @@ constexpr size_t kOrderPlaceRows = 128;
 constexpr size_t kFewestPlaceRows = 32;  // Fewer may share a feature by chance.
 constexpr double kDeviations = 4;        // Of a statistic, for it to be beyond chance.
 
-bool TellsHour(const ColumnEncoder& encoder, std::span<const Feature> features) {
+// The survey's rows count too, so that every caller has the same evidence.
+std::vector<size_t> FindHourColumns(const InputSurvey& input, std::span<const Rows> places) {
   constexpr size_t kFewestHours = 18;  // A sample passes over the quietest ones.
-  if (encoder.type() == pb::ColumnEncoding::HOUR) return true;
-  const absl::flat_hash_map<Feature, int> hours = HoursByFeature(encoder);
-  const absl::flat_hash_set<Feature> values(features.begin(), features.end());
-  return values.size() >= kFewestHours &&
-         std::ranges::all_of(values, [&](Feature value) { return hours.contains(value); });
+  const std::vector<ColumnEncoder> encoders = MakeEncoders(input.spec);
+  std::vector<size_t> found;
+  for (size_t column = 0; column < std::min(encoders.size(), input.sample.columns.size());
+       ++column) {
+    const absl::flat_hash_map<Feature, int> hours = HoursByFeature(encoders[column]);
+    if (hours.empty()) continue;
+    const std::vector<Feature>& surveyed = input.sample.columns[column];
+    absl::flat_hash_set<Feature> values(surveyed.begin(), surveyed.end());
+    for (const Rows& rows : places) {
+      if (rows.size() > 0) values.insert(rows.columns[column].begin(), rows.columns[column].end());
+    }
+    values.erase(EmptyFeatureOf(input.spec, static_cast<int>(column)));
+    const auto is_hour = [&](Feature value) { return hours.contains(value); };
+    if (encoders[column].type() == pb::ColumnEncoding::HOUR ||
+        (values.size() >= kFewestHours && std::ranges::all_of(values, is_hour))) {
+      found.push_back(column);
+    }
+  }
+  return found;
 }
 
-bool TellsTime(const InputSurvey& input, size_t column, const ColumnEncoder& encoder,
-               const Rows& sample) {
-  return input.spec.encodings(static_cast<int>(column)).passing() ||
-         encoder.type() == pb::ColumnEncoding::WEEKDAY ||
-         TellsHour(encoder, sample.columns[column]);
+// The feature that over half of a place's rows have in a column.
+std::optional<Feature> UsualFeature(const Rows& place, size_t column) {
+  if (place.size() == 0) return std::nullopt;
+  FeatureCounts counts;
+  for (const Feature feature : place.columns[column]) {
+    if (2 * ++counts[feature] > place.size()) return feature;
+  }
+  return std::nullopt;
+}
+
+// Those of all places that have one. Empty unless most do, as where the column follows file order.
+std::vector<Feature> UsualFeatures(std::span<const Rows> places, size_t column) {
+  std::vector<Feature> usual;
+  for (const Rows& place : places) {
+    if (const std::optional<Feature> own = UsualFeature(place, column)) usual.push_back(*own);
+  }
+  if (2 * usual.size() <= places.size()) usual.clear();
+  return usual;
+}
+
+// How often the hours go round in file order. Many rounds are undercounted. 0 if they have no
+// order.
+double CountRounds(const InputSurvey& input, std::span<const Rows> places) {
+  constexpr int kLateHours = 3;  // A step back by so few is no new round.
+  const std::vector<ColumnEncoder> encoders = MakeEncoders(input.spec);
+  int most = 0;
+  for (const size_t column : FindHourColumns(input, places)) {
+    const absl::flat_hash_map<Feature, int> hours = HoursByFeature(encoders[column]);
+    std::vector<Feature> usual = UsualFeatures(places, column);
+    std::erase_if(usual, [&](Feature value) { return !hours.contains(value); });
+    int passed = 0;
+    for (size_t i = 1; i < usual.size(); ++i) {
+      passed += (hours.at(usual[i]) - hours.at(usual[i - 1]) + 24 + kLateHours) % 24 - kLateHours;
+    }
+    most = std::max(most, passed);
+  }
+  return most / 24.0;
 }
 
 FeatureCounts CountFeatures(const Rows& rows, std::span<const size_t> columns) {
@@ -46,11 +96,13 @@ FeatureCounts CountFeatures(const Rows& rows, std::span<const size_t> columns) {
   return counts;
 }
 
-absl::StatusOr<std::vector<Rows>> ReadOrderPlaces(const InputSurvey& input, uint64_t rows) {
+Sampling OrderSampling(const InputSurvey& input, uint64_t rows) {
   const uint64_t row_bytes = input.text_bytes() / std::max<uint64_t>(input.estimated_rows, 1) + 1;
-  const uint64_t bytes = std::min<uint64_t>(rows * row_bytes, 1 << 20);
-  NJ_ASSIGN_OR_RETURN(std::vector<Rows> places,
-                      ReadPlaces(input, {.places = kOrderPlaces, .bytes = bytes}));
+  return {.places = kOrderPlaces, .bytes = std::min<uint64_t>(rows * row_bytes, 1 << 20)};
+}
+
+absl::StatusOr<std::vector<Rows>> ReadOrderPlaces(const InputSurvey& input, uint64_t rows) {
+  NJ_ASSIGN_OR_RETURN(std::vector<Rows> places, ReadPlaces(input, OrderSampling(input, rows)));
   std::erase_if(places, [](const Rows& place) { return place.size() < kFewestPlaceRows; });
   return places;
 }
@@ -154,11 +206,14 @@ absl::StatusOr<bool> IsGrouped(const InputSurvey& input) {
   if (places.empty()) return false;
 
   const Rows sample = JoinRows(places);
-  const std::vector<ColumnEncoder> encoders = MakeEncoders(input.spec);
+  const std::vector<size_t> hours = FindHourColumns(input, places);
   std::vector<size_t> times;
   std::vector<size_t> others;
   for (size_t column = 0; column < static_cast<size_t>(PlainColumns(input.spec)); ++column) {
-    (TellsTime(input, column, encoders[column], sample) ? times : others).push_back(column);
+    const pb::ColumnEncoding& encoding = input.spec.encodings(static_cast<int>(column));
+    const bool tells_time = encoding.passing() || encoding.type() == pb::ColumnEncoding::WEEKDAY ||
+                            std::ranges::count(hours, column) > 0;
+    (tells_time ? times : others).push_back(column);
   }
   if (HasLocalFeatures(places, others)) return true;
 
@@ -172,13 +227,48 @@ absl::StatusOr<bool> IsGrouped(const InputSurvey& input) {
   return ClickRatesDiffer(places, times) && FeaturesFollowClicks(std::move(places), others);
 }
 
-bool HasTimeOfDay(const InputSurvey& input) {
-  const std::vector<ColumnEncoder> encoders = MakeEncoders(input.spec);
-  for (size_t column = 0; column < std::min(encoders.size(), input.sample.columns.size());
-       ++column) {
-    if (TellsHour(encoders[column], input.sample.columns[column])) return true;
+absl::StatusOr<bool> ArePartsSorted(const InputSurvey& input) {
+  std::vector<Segment> parts;
+  for (size_t file = 0; file < input.texts.size() && parts.size() < Sampling().places; ++file) {
+    const FileText& text = input.texts[file];
+    if (text.storage != FileText::kParquet && !input.indexes.contains(file)) continue;
+    const uint64_t bytes = text.row_groups.empty() ? text.bytes : text.row_groups[0];
+    parts.push_back({file, 0, bytes});
   }
-  return false;
+  std::vector<size_t> columns(PlainColumns(input.spec));
+  std::iota(columns.begin(), columns.end(), 0);
+  const uint64_t bytes = OrderSampling(input, kOrderPlaceRows).bytes;
+  std::atomic<size_t> sorted = 0;
+  NJ_RETURN_IF_ERROR(ForEachInParallel(parts.size(), [&](size_t i) -> absl::Status {
+    std::vector<Rows> places;
+    for (const uint64_t quarters : {1, 3}) {
+      const uint64_t begin = parts[i].bytes() / 4 * quarters;
+      NJ_RETURN_IF_ERROR(ReadPlace(input.spec,
+                                   PieceOf(input, {parts[i].file, begin, begin + bytes}),
+                                   Labels::kRequired, places.emplace_back()));
+    }
+    const auto has_rows = [](const Rows& rows) { return rows.size() >= kFewestPlaceRows; };
+    if (std::ranges::all_of(places, has_rows) && HasLocalFeatures(places, columns)) ++sorted;
+    return absl::OkStatus();
+  }));
+  return 2 * sorted > parts.size();
+}
+
+absl::StatusOr<bool> HasTimeOfDay(const InputSurvey& input) {
+  if (input.sample.columns.empty()) return false;
+  NJ_ASSIGN_OR_RETURN(const std::vector<Rows> places, ReadOrderPlaces(input, kOrderPlaceRows));
+  return !FindHourColumns(input, places).empty();
+}
+
+absl::StatusOr<TimeOrder> FindTimeOrder(const InputSurvey& input) {
+  NJ_ASSIGN_OR_RETURN(const std::vector<Rows> places, ReadOrderPlaces(input, kOrderPlaceRows));
+  size_t days = 0;
+  for (int column = 0; column < PlainColumns(input.spec); ++column) {
+    if (input.spec.encodings(column).type() != pb::ColumnEncoding::WEEKDAY) continue;
+    const std::vector<Feature> usual = UsualFeatures(places, column);
+    days = std::max(days, absl::flat_hash_set<Feature>(usual.begin(), usual.end()).size());
+  }
+  return TimeOrder{CountRounds(input, places), days};
 }
 
 absl::flat_hash_map<Feature, int> HoursByFeature(const ColumnEncoder& encoder) {

@@ -15,8 +15,19 @@ namespace nightjar {
 // grouped too: in file order the bias would follow that chance, and leave the weights nothing.
 absl::StatusOr<bool> IsGrouped(const InputSurvey& input);
 
+// Whether most archives or row groups have other features early than late. Those cannot be mixed
+// by reading them side by side from their starts.
+absl::StatusOr<bool> ArePartsSorted(const InputSurvey& input);
+
 // Whether the input has an hour column, as HoursByFeature defines it.
-bool HasTimeOfDay(const InputSurvey& input);
+absl::StatusOr<bool> HasTimeOfDay(const InputSurvey& input);
+
+// How time passes in file order.
+struct TimeOrder {
+  double rounds = 0;    // Of the hours, if they follow file order. Over 20 are undercounted.
+  size_t weekdays = 0;  // Of a date that follows file order, as an ad's date does not.
+};
+absl::StatusOr<TimeOrder> FindTimeOrder(const InputSurvey& input);
 
 // The hour of the day that each of a column's features would stand for. A column is an hour column
 // if it has the type of one, or is a category whose values are the whole numbers from 0 to 23.

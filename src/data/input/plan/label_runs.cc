@@ -91,7 +91,10 @@ absl::StatusOr<bool> HasRunOfClicks(const InputSurvey& survey) {
   const std::vector<float>& labels = survey.sample.labels;
   if (survey.sorted_by_label) return true;
   if (labels.empty() || std::ranges::max(labels) > 0) return false;
-  const Sampling looks{.places = kReachesForRareClicks, .bytes = kRowsInLook * RowBytes(survey)};
+  const Sampling looks{.places = kReachesForRareClicks,
+                       .bytes = kRowsInLook * RowBytes(survey),
+                       .max_seek_bytes = 1 << 20,
+                       .meets_many_files = true};
   NJ_ASSIGN_OR_RETURN(const std::vector<Rows> places, ReadPlaces(survey, looks));
   return std::ranges::any_of(places, [](const Rows& rows) {
     return rows.size() >= kRowsInLook / 2 && std::ranges::min(rows.labels) > 0;

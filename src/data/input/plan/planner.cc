@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <numbers>
 #include <numeric>
 #include <set>
@@ -23,7 +25,6 @@ using Splits = std::vector<pb::Split>;
 
 constexpr uint64_t kSplitsPerWorker = 16;  // Enough for a slow machine to take fewer.
 constexpr uint64_t kMinSplitBytes = 32 << 10;
-constexpr uint64_t kMaxSplitBytes = 32 << 20;
 constexpr uint64_t kMaxSplits = 100'000;
 constexpr uint64_t kFileCostBytes = 4 << 10;  // Opening a file takes as long as reading this.
 constexpr uint64_t kQuickSeekBytes = 64 << 20;
@@ -181,7 +182,7 @@ bool LeavesWorkersIdle(const InputSurvey& input, const pb::JobSpec& job) {
 // not soon find its place, or where one worker would still be reading after the others had ended.
 absl::Status IndexLargeArchives(InputSurvey& survey, const pb::JobSpec& job, bool all,
                                 RestartFile& states) {
-  const uint64_t spacing = std::max<uint64_t>(SplitBytes(survey, job.workers()), 256 << 10);
+  const uint64_t spacing = std::max(SplitBytes(survey, job.workers()), kLeastPointSpacing);
   uint64_t least_bytes = kMaxSeekBytes;
   if (all) {
     least_bytes = 0;
@@ -193,7 +194,8 @@ absl::Status IndexLargeArchives(InputSurvey& survey, const pb::JobSpec& job, boo
         std::clamp<uint64_t>(finer ? 2 * uint64_t{job.workers()} : 0, kFewestShares, 48);
     least_bytes = std::clamp(survey.text_bytes() / shares, 2 * kMinSplitBytes, kMaxSeekBytes);
   }
-  return IndexArchives(survey, least_bytes, spacing, states);
+  NJ_ASSIGN_OR_RETURN(const std::vector<size_t> large, FindLargeArchives(survey, least_bytes));
+  return IndexArchives(survey, large, spacing, states);
 }
 
 bool LearnsClicks(const InputSurvey& train, const pb::JobSpec& job) {
@@ -201,29 +203,65 @@ bool LearnsClicks(const InputSurvey& train, const pb::JobSpec& job) {
          train.spec.format() != pb::InputSpec::RATINGS;
 }
 
-// If each hour comes once, in order, a network follows the daily cycle with its biases and learns
-// no hour. A history of three days or more, whose weekday is no day column, teaches them in order.
-bool WouldForgetHours(const pb::JobSpec& job) {
-  if (!job.shifts_level()) return false;
-  bool has_dates = false;
-  for (int column = 0; const pb::ColumnEncoding& encoding : job.input().encodings()) {
-    const std::string& name = job.input().columns(column++);
-    if (encoding.type() != pb::ColumnEncoding::WEEKDAY) continue;
-    if (std::ranges::count(job.day_columns(), name, &pb::ColumnShares::column) > 0) return true;
-    has_dates = true;
+enum class TrainingOrder { kFiles, kBlurred, kMixed };
+
+// If each hour comes only a few times, a network follows the daily cycle with its biases.
+bool WouldForgetHours(TimeOrder time) {
+  // Without dates, a few rounds may as well be the logs of a few hosts.
+  if (time.weekdays == 0) return time.rounds < 6.5;
+  return time.weekdays < 3 || (time.rounds > 0 && time.rounds < 2.5);
+}
+
+// For a night of clicks that is large enough to go in file order, and is not sorted by label.
+absl::StatusOr<TrainingOrder> ChooseOrder(const InputSurvey& train, const pb::JobSpec& job) {
+  NJ_ASSIGN_OR_RETURN(const TimeOrder time, FindTimeOrder(train));
+  if (job.shifts_level() && WouldForgetHours(time)) return TrainingOrder::kMixed;
+  NJ_ASSIGN_OR_RETURN(const bool grouped, IsGrouped(train));
+  if (grouped) {
+    spdlog::info("the rows are grouped by something other than time, so they are mixed");
+    return TrainingOrder::kMixed;
   }
-  return !has_dates;
+  // In a history, or a log for each host, a step would hold a few neighbouring hours. The bias
+  // takes each step's own level, so noon would never be compared with midnight.
+  const bool is_built_in = job.model() != pb::JobSpec::TORCH;
+  return is_built_in && time.rounds > 1.5 ? TrainingOrder::kBlurred : TrainingOrder::kFiles;
+}
+
+// The last rows keep their order, so a history's model still follows a drift. Each of the other
+// segments comes as if it lay up to three times as far before them, so steps hold many hours and
+// days. See journal/true-samples.md.
+absl::StatusOr<Splits> PlanBlurred(InputSurvey& train, const pb::JobSpec& job, bool sorted_parts) {
+  // A network's rates fade over up to a quarter of its rows, and it keeps what came just before.
+  const uint64_t in_order = train.text_bytes() / (job.model() == pb::JobSpec::DEEP ? 4 : 16);
+  const uint64_t split_bytes = SplitBytes(train, job.workers());
+  const uint64_t piece_bytes =
+      std::max({split_bytes / kInterleavedPieces, kMinSplitBytes, train.text_bytes() / kMaxSplits});
+  NJ_ASSIGN_OR_RETURN(const auto segments,
+                      CutInput(train, piece_bytes, {kInterleavedPieces, 1, sorted_parts}));
+  std::multimap<double, Segment, std::greater<>> by_age;
+  for (uint64_t age = train.text_bytes(); age > in_order;) {
+    const Segment& segment = segments[by_age.size()];
+    const double draw = std::fmod(static_cast<double>(by_age.size()) * std::numbers::phi, 1);
+    by_age.emplace(static_cast<double>(age - in_order) * (1 + 2 * draw), segment);
+    age -= segment.bytes();
+  }
+  std::vector<Segment> blurred;
+  for (const auto& [age, segment] : by_age) blurred.push_back(segment);
+  SplitMaker maker(train, false);
+  maker.AddMixed(blurred, split_bytes, kSplitsPerWorker / 4 * job.workers());
+  maker.AddInOrder(std::span(segments).subspan(blurred.size()), split_bytes);
+  return maker.Take();
 }
 
 // Every split draws on many places at once. An archive is cut into `fewest_pieces`, or more if the
 // input is small enough to be decompressed again for each.
 absl::StatusOr<Splits> PlanMixed(InputSurvey& train, const pb::JobSpec& job, bool by_label,
-                                 uint64_t fewest_pieces) {
+                                 uint64_t fewest_pieces, bool sorted_parts) {
   const uint64_t affordable = kMaxSeekBytes / std::max<uint64_t>(train.text_bytes(), 1);
   const uint64_t pieces = std::clamp(
       affordable, fewest_pieces, std::max(ArchivePieces(train, job, true), kPiecesInMixedArchive));
   const uint64_t piece_bytes = MixedPieceBytes(train, job, by_label || train.sorted_by_label);
-  NJ_ASSIGN_OR_RETURN(auto segments, CutInput(train, piece_bytes, {pieces, pieces}));
+  NJ_ASSIGN_OR_RETURN(auto segments, CutInput(train, piece_bytes, {pieces, pieces, sorted_parts}));
   // A long zstd window makes each piece cost much time and memory, so a split gets about two.
   const bool slow_seeks =
       by_label && std::ranges::any_of(segments, [&](const Segment& segment) {
@@ -262,20 +300,22 @@ absl::StatusOr<Splits> PlanTraining(InputSurvey& train, const pb::JobSpec& job, 
   const bool whole_night = LearnsClicks(train, job) && !job.latest_level();
   const bool mixed = by_label || train.sorted_by_label ||
                      (whole_night && train.estimated_rows < kFewestRowsInOrder);
+  TrainingOrder order = mixed ? TrainingOrder::kMixed : TrainingOrder::kFiles;
+  if (whole_night && !mixed) {
+    NJ_ASSIGN_OR_RETURN(order, ChooseOrder(train, job));
+  }
   const uint64_t pieces = ArchivePieces(train, job, mixed);
+  NJ_ASSIGN_OR_RETURN(const bool sorted_parts,
+                      order != TrainingOrder::kFiles ? ArePartsSorted(train) : false);
   // To find where the label changes takes each archive's exact size, and short seeks.
-  const bool all = by_label || pieces > 1;
+  const bool all = by_label || pieces > 1 || sorted_parts;
   if (all || !IsRemote(train) || IndexSavesTime(train)) {
     NJ_RETURN_IF_ERROR(IndexLargeArchives(train, job, all, states));
   }
   NJ_RETURN_IF_ERROR(states.Commit({&train.indexes, &eval.indexes}));
-  if (mixed) return PlanMixed(train, job, by_label, kPiecesInMixedArchive);
-  if (WouldForgetHours(job)) return PlanMixed(train, job, false, 1);
-  NJ_ASSIGN_OR_RETURN(const bool grouped, whole_night ? IsGrouped(train) : false);
-  if (grouped) {
-    spdlog::info("the rows are grouped by something other than time, so they are mixed");
-    return PlanMixed(train, job, false, 1);
-  }
+  if (mixed) return PlanMixed(train, job, by_label, kPiecesInMixedArchive, sorted_parts);
+  if (order == TrainingOrder::kMixed) return PlanMixed(train, job, false, 1, sorted_parts);
+  if (order == TrainingOrder::kBlurred) return PlanBlurred(train, job, sorted_parts);
   const ArchiveCuts cuts{.between_points = std::max(pieces, ArchiveCuts().between_points)};
   return PlanInOrder(train, SplitBytes(train, job.workers()), false, cuts);
 }
@@ -293,13 +333,16 @@ absl::Status RequireUtf8Paths(std::span<const BlobInfo> files) {
 }  // namespace
 
 absl::StatusOr<Splits> CutSplits(InputSurvey survey, uint32_t workers) {
+  survey.indexes.clear();  // The splits may outlast their states.
   return PlanInOrder(survey, SplitBytes(survey, workers), false);
 }
 
 absl::StatusOr<pb::InputPlan> PlanInput(InputSurvey& train, InputSurvey eval,
                                         const pb::JobSpec& job) {
   for (InputSurvey* input : {&train, &eval}) {
-    input->indexes.clear();  // An earlier plan's belong to its job.
+    // An earlier plan's indexes belong to its job, and a custom worker may read whole archives.
+    const bool keeps = input->surveyed && job.model() != pb::JobSpec::CUSTOM;
+    input->indexes = keeps ? input->surveyed->indexes : ArchiveIndexes();
     NJ_RETURN_IF_ERROR(RequireUtf8Paths(input->files));
     NJ_RETURN_IF_ERROR(RequireUtf8Paths(input->empty_files));
   }

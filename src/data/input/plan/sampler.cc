@@ -1,7 +1,9 @@
 #include "data/input/plan/sampler.h"
 
 #include <algorithm>
+#include <map>
 
+#include "base/numbers.h"
 #include "data/input/plan/cut_input.h"
 #include "io/blob/parallel.h"
 
@@ -20,23 +22,22 @@ absl::StatusOr<FileText> KnownText(const InputSurvey& survey, size_t file, uint6
   return MeasureText(survey.files[file]);
 }
 
-// Moves the places in one file to where they are cheap to read.
+// Moves the places in one file that would cost too much to reach.
 absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, Sampling sampling,
                                                     size_t file,
                                                     std::span<const uint64_t> offsets) {
-  const uint64_t depth = std::max(sampling.max_seek_bytes, offsets.size() * sampling.bytes);
+  const uint64_t depth = std::max(kShallowBytes, offsets.size() * sampling.bytes);
   NJ_ASSIGN_OR_RETURN(const FileText text, KnownText(survey, file, depth));
-  const uint64_t spacing = survey.text_bytes() / sampling.places;
+  const uint64_t reach = survey.indexes.contains(file)
+                             ? sampling.max_seek_bytes
+                             : std::min(sampling.max_seek_bytes, kShallowBytes);
   std::vector<pb::Piece> places;
   uint64_t end = 0;  // Of the last place.
   for (uint64_t begin : offsets) {
     begin = std::min(begin, text.bytes - std::min(text.bytes, sampling.bytes));
-    if (spacing > 2 * sampling.bytes) begin = text.CheapOffsetNear(begin, spacing / 2);
     const pb::RestartPoint* point = PointBefore(survey, file, begin);
     const uint64_t entry = point == nullptr ? 0 : point->record_offset();
-    if (text.storage == FileText::kCompressed && begin - entry > sampling.max_seek_bytes) {
-      begin = entry;
-    }
+    if (text.storage == FileText::kCompressed && begin - entry > reach) begin = entry;
     // To get far into a remote row group fetches all that precedes the place. The input's very end
     // is worth that, since rows that are sorted by label show there.
     const bool is_end = file + 1 == survey.files.size() && begin + sampling.bytes >= text.bytes;
@@ -56,8 +57,10 @@ absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, S
 
 // A place in remote Parquet takes a request or two for each column. So in a large input, each
 // sample keeps to the places of the next finer one, and their blocks are fetched once.
-uint64_t OffsetOfPlace(const InputSurvey& survey, uint64_t total, size_t place, size_t places) {
+uint64_t OffsetOfPlace(const InputSurvey& survey, uint64_t total, size_t place, Sampling sampling) {
+  size_t places = sampling.places;
   constexpr uint64_t kLargeBytes = uint64_t{2} << 30;
+  if (place == 0) return 0;
   if (place + 1 == places) return total - 1;
   if (total >= kLargeBytes && survey.texts[0].storage == FileText::kParquet &&
       IsRemoteUrl(survey.files[0].url)) {
@@ -67,23 +70,63 @@ uint64_t OffsetOfPlace(const InputSurvey& survey, uint64_t total, size_t place, 
       places = finer;
     }
   }
-  return total * place / places;
+  const uint64_t stretch = total / places;
+  const double share = static_cast<double>(Mix64(place) >> 11) * 0x1p-53;
+  const auto drawn = static_cast<uint64_t>(share * static_cast<double>(stretch));
+  return total * place / places + std::min(drawn, stretch - std::min(stretch, sampling.bytes));
+}
+
+using OffsetsByFile = std::map<size_t, std::vector<uint64_t>>;
+
+OffsetsByFile DrawOffsets(const InputSurvey& survey, Sampling sampling) {
+  const uint64_t total = survey.text_bytes();
+  OffsetsByFile offsets;
+  uint64_t file_begin = 0;
+  for (size_t place = 0, file = 0; total > 0 && place < sampling.places; ++place) {
+    const uint64_t offset = OffsetOfPlace(survey, total, place, sampling);
+    while (offset >= file_begin + survey.texts[file].bytes)
+      file_begin += survey.texts[file++].bytes;
+    offsets[file].push_back(offset - file_begin);
+  }
+  return offsets;
+}
+
+// Each place keeps its share of the way through its file.
+OffsetsByFile MoveToIndexedArchives(const InputSurvey& survey, const OffsetsByFile& drawn) {
+  OffsetsByFile moved;
+  for (const auto& [file, offsets] : drawn) {
+    size_t nearest = file;
+    if (survey.SeemsLargeArchive(file)) {
+      const auto distance = [from = file](const auto& index) {
+        return std::max(index.first, from) - std::min(index.first, from);
+      };
+      nearest = std::ranges::min_element(survey.indexes, {}, distance)->first;
+    }
+    const double scale = static_cast<double>(survey.texts[nearest].bytes) /
+                         static_cast<double>(survey.texts[file].bytes);
+    for (const uint64_t offset : offsets) {
+      moved[nearest].push_back(static_cast<uint64_t>(static_cast<double>(offset) * scale));
+    }
+    std::ranges::sort(moved[nearest]);
+  }
+  return moved;
 }
 
 }  // namespace
 
+std::vector<size_t> SampledFiles(const InputSurvey& survey, Sampling sampling) {
+  std::vector<size_t> files;
+  for (const auto& [file, offsets] : DrawOffsets(survey, sampling)) files.push_back(file);
+  return files;
+}
+
 absl::StatusOr<std::vector<pb::Piece>> ChoosePlaces(const InputSurvey& survey, Sampling sampling) {
-  const uint64_t total = survey.text_bytes();
-  sampling.bytes = std::clamp<uint64_t>(total / sampling.places, 1, sampling.bytes);
-  std::vector<std::pair<size_t, std::vector<uint64_t>>> offsets;  // By file.
-  uint64_t file_begin = 0;
-  for (size_t place = 0, file = 0; total > 0 && place < sampling.places; ++place) {
-    const uint64_t offset = OffsetOfPlace(survey, total, place, sampling.places);
-    while (offset >= file_begin + survey.texts[file].bytes)
-      file_begin += survey.texts[file++].bytes;
-    if (offsets.empty() || offsets.back().first != file) offsets.push_back({file, {}});
-    offsets.back().second.push_back(offset - file_begin);
+  sampling.bytes = std::clamp<uint64_t>(survey.text_bytes() / sampling.places, 1, sampling.bytes);
+  OffsetsByFile drawn = DrawOffsets(survey, sampling);
+  if (!sampling.meets_many_files && !survey.indexes.empty()) {
+    drawn = MoveToIndexedArchives(survey, drawn);
   }
+  const std::vector<std::pair<size_t, std::vector<uint64_t>>> offsets(drawn.begin(), drawn.end());
   std::vector<std::vector<pb::Piece>> by_file(offsets.size());
   NJ_RETURN_IF_ERROR(ForEachInParallel(offsets.size(), [&](size_t i) -> absl::Status {
     NJ_ASSIGN_OR_RETURN(by_file[i],

@@ -1,22 +1,29 @@
-// The one sampler of the input. It reads a little at each of many evenly spaced places.
+// The one sampler of the input. It cuts the input into equal stretches, and reads a little at one
+// place in each. The places are drawn from a fixed seed, so that they keep in step with no files.
 #pragma once
 
 #include "data/input/plan/survey.h"
 
 namespace nightjar {
 
-// Primes, so that the places do not all fall at the starts of files.
 inline constexpr size_t kOrderPlaces = 61;
 inline constexpr size_t kSpreadPlaces = 127;
+// A sample goes this far into an archive that has no index.
+inline constexpr uint64_t kShallowBytes = 2 << 20;
 
 struct Sampling {
   size_t places = 32;
   uint64_t bytes = 32 << 10;  // Of text at each place, at most.
-  // Where more of an archive's text than this lies between two restart points, or it has none, the
-  // places move to the start of that stretch. So do those in a remote row group. The default
-  // suits a sample that must be cheap.
-  uint64_t max_seek_bytes = 1 << 20;
+  // A place that lies further than this from a restart point, or from the start of a remote row
+  // group, moves back to there.
+  uint64_t max_seek_bytes = 64 << 20;
+  // A place in a large archive without an index moves to the nearest one that has an index, so
+  // that the rows are typical. A sample that must rather meet many files takes the archive's head.
+  bool meets_many_files = false;
 };
+
+// The files in which the places fall, in order.
+std::vector<size_t> SampledFiles(const InputSurvey& survey, Sampling sampling);
 
 // In file order, from the input's very start to its very end. No two overlap, so places that would
 // coincide are fewer. Each has its `text_bytes`.

@@ -6,21 +6,22 @@
 #include <numeric>
 
 #include "data/input/archive/decompress.h"
+#include "data/input/plan/cut_input.h"
 #include "data/input/plan/listing.h"
-#include "data/input/plan/planner.h"
 #include "data/input/plan/sampler.h"
 #include "data/input/text/parser.h"
+#include "io/blob/parallel.h"
 
 namespace nightjar {
 namespace {
 
 constexpr uint64_t kSamplePlaces = Sampling().places;
 constexpr uint64_t kSampleBytes = Sampling().bytes;
-constexpr uint64_t kShallowBytes = Sampling().max_seek_bytes;
 constexpr size_t kEnoughRecords = 8 * kSamplePlaces;
 
-bool IsDeep(const FileText& text) {
-  return text.storage == FileText::kCompressed && text.bytes > kShallowBytes;
+// A job's settings follow from the training sample, which is therefore worth long seeks.
+Sampling SamplingOf(const InputSurvey& survey, size_t places, uint64_t bytes) {
+  return {places, bytes, survey.is_cheap ? 1 << 20 : kMaxCutArchiveBytes};
 }
 
 // Samples the text of the values, and settles how it is quoted on the way.
@@ -33,7 +34,8 @@ absl::StatusOr<TextSample> SampleText(Labels labels, InputSurvey& survey) {
     if (whole) {
       split = WholeFiles(survey.files);
     } else {
-      NJ_ASSIGN_OR_RETURN(const auto places, ChoosePlaces(survey, {.bytes = bytes}));
+      NJ_ASSIGN_OR_RETURN(const auto places,
+                          ChoosePlaces(survey, SamplingOf(survey, kSamplePlaces, bytes)));
       split.mutable_pieces()->Add(places.begin(), places.end());
     }
     NJ_ASSIGN_OR_RETURN(TextSample sample, SampleAndChooseQuote(split, labels, survey.spec));
@@ -44,6 +46,64 @@ absl::StatusOr<TextSample> SampleText(Labels labels, InputSurvey& survey) {
       return sample;
     }
   }
+}
+
+// All large archives, or of many those in which the sample's places fall.
+absl::StatusOr<std::vector<size_t>> ChooseSampledArchives(InputSurvey& survey) {
+  const auto is_other = [&](size_t file) { return !survey.SeemsLargeArchive(file); };
+  std::vector<size_t> files(survey.files.size());
+  std::iota(files.begin(), files.end(), 0);
+  std::erase_if(files, is_other);
+  if (files.size() > kSamplePlaces) files = SampledFiles(survey, {});
+  NJ_RETURN_IF_ERROR(ForEachInParallel(files.size(), [&](size_t i) -> absl::Status {
+    FileText& text = survey.texts[files[i]];
+    if (text.storage != FileText::kUnknown) return absl::OkStatus();
+    NJ_ASSIGN_OR_RETURN(text, MeasureText(survey.files[files[i]]));
+    return absl::OkStatus();
+  }));
+  std::erase_if(files, is_other);
+  return files;
+}
+
+absl::Status IndexSampledArchives(std::span<const size_t> files, InputSurvey& survey) {
+  constexpr uint64_t kPoints = 512;  // Enough for the plan of most jobs, which then needs no pass.
+  const auto text_bytes = [&] {
+    uint64_t bytes = 0;
+    for (const size_t file : files) bytes += survey.texts[file].bytes;
+    return bytes;
+  };
+  const uint64_t estimate = text_bytes();
+  const uint64_t spacing = std::clamp(estimate / kPoints, kLeastPointSpacing, kMaxSplitBytes);
+  const auto made = std::make_shared<SurveyIndexes>();
+  survey.indexes.clear();
+  survey.spec.mutable_dialect()->set_on_trial(true);
+  NJ_RETURN_IF_ERROR(IndexArchives(survey, files, spacing, made->states));
+  survey.spec.mutable_dialect()->clear_on_trial();
+  NJ_RETURN_IF_ERROR(made->states.Commit({&survey.indexes}));
+  made->indexes = survey.indexes;
+  survey.surveyed = made;
+  // The heads of the other archives are taken to mislead as much.
+  const double scale = static_cast<double>(text_bytes()) / static_cast<double>(estimate);
+  for (size_t file = 0; file < survey.files.size(); ++file) {
+    if (!survey.SeemsLargeArchive(file) || survey.indexes.contains(file)) continue;
+    survey.texts[file].bytes = std::ceil(static_cast<double>(survey.texts[file].bytes) * scale);
+  }
+  return absl::OkStatus();
+}
+
+// Restart points lie where records start, which depends on the quoting. So the archives' heads
+// settle that first, and the points are found again if the rows beyond need another.
+absl::StatusOr<TextSample> SampleThroughArchives(Labels labels, InputSurvey& survey) {
+  NJ_ASSIGN_OR_RETURN(const std::vector<size_t> archives, ChooseSampledArchives(survey));
+  NJ_ASSIGN_OR_RETURN(TextSample sample, SampleText(labels, survey));
+  if (archives.empty()) return sample;
+  const pb::Dialect::Quote of_heads = survey.spec.dialect().quote();
+  NJ_RETURN_IF_ERROR(IndexSampledArchives(archives, survey));
+  NJ_ASSIGN_OR_RETURN(sample, SampleText(labels, survey));
+  if (survey.spec.dialect().quote() != of_heads) {
+    NJ_RETURN_IF_ERROR(IndexSampledArchives(archives, survey));
+  }
+  return sample;
 }
 
 double SquaredDeviations(const std::vector<float>& labels) {
@@ -64,7 +124,7 @@ bool IsSortedByLabel(const std::vector<float>& labels) {
   return labels.size() >= kFewestRowsToTell && changes < SquaredDeviations(labels) / 4;
 }
 
-absl::Status SampleRows(Labels labels, uint64_t depth, InputSurvey& survey) {
+absl::Status SampleRows(Labels labels, InputSurvey& survey) {
   // A place ends with its file, so files of a few rows need more places to show an order.
   constexpr uint64_t kTinyFileBytes = 1 << 10;
   const bool tiny_files = survey.files.size() > kSamplePlaces &&
@@ -73,9 +133,7 @@ absl::Status SampleRows(Labels labels, uint64_t depth, InputSurvey& survey) {
   double sampled_bytes = 0;
   // Long rows need larger samples.
   for (uint64_t bytes = kSampleBytes; bytes <= kMaxLineBytes / 8; bytes *= 8) {
-    NJ_ASSIGN_OR_RETURN(
-        const auto places,
-        ChoosePlaces(survey, {.places = count, .bytes = bytes, .max_seek_bytes = depth}));
+    NJ_ASSIGN_OR_RETURN(const auto places, ChoosePlaces(survey, SamplingOf(survey, count, bytes)));
     NJ_ASSIGN_OR_RETURN(const auto samples, ReadPlaces(survey, places, labels));
     survey.sample = JoinRows(samples);
     sampled_bytes = 0;
@@ -88,57 +146,6 @@ absl::Status SampleRows(Labels labels, uint64_t depth, InputSurvey& survey) {
   survey.estimated_rows = std::llround(static_cast<double>(survey.sample.size()) *
                                        static_cast<double>(survey.text_bytes()) / sampled_bytes);
   survey.sorted_by_label = IsSortedByLabel(survey.sample.labels);
-  return absl::OkStatus();
-}
-
-// An archive's size is otherwise an estimate, and rare clicks may all lie at its very end.
-absl::Status MeasureExactly(const BlobInfo& file, FileText& text) {
-  NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(file, file.size));
-  std::vector<char> block(kShallowBytes);
-  uint64_t bytes = 0;
-  for (size_t count = 1; count > 0; bytes += count) {
-    NJ_ASSIGN_OR_RETURN(count, stream.reader->Read(block));
-  }
-  text.bytes = bytes;
-  return absl::OkStatus();
-}
-
-enum class LabelOrder { kUniform, kSorted, kUnsorted };
-
-// Unsorted rows soon return to their first label, so only other files are read to the end.
-absl::StatusOr<LabelOrder> ReadLabelOrder(const InputSurvey& survey, size_t file) {
-  SplitReader reader(survey.spec, WholeFiles({&survey.files[file], 1}));
-  std::optional<float> first;
-  LabelOrder order = LabelOrder::kUniform;
-  for (Rows rows;; rows.clear()) {
-    NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(kEnoughRecords, rows));
-    if (records == 0) return order;
-    for (const float label : rows.labels) {
-      if (!first) first = label;
-      if (order == LabelOrder::kSorted && label == first) return LabelOrder::kUnsorted;
-      if (label != first) order = LabelOrder::kSorted;
-    }
-  }
-}
-
-// Archives that start with a single label may be sorted, or may only have rare clicks.
-absl::Status LookIntoUniformArchives(InputSurvey& survey) {
-  const auto deep = std::ranges::find_if(survey.texts, IsDeep);
-  if (deep == survey.texts.end() || survey.sample.size() == 0 ||
-      SquaredDeviations(survey.sample.labels) > 0) {
-    return absl::OkStatus();
-  }
-  // Each may be sorted by itself, or all together, so that the clicks are at the very end.
-  NJ_ASSIGN_OR_RETURN(LabelOrder order, ReadLabelOrder(survey, deep - survey.texts.begin()));
-  if (order == LabelOrder::kUniform) {
-    NJ_ASSIGN_OR_RETURN(order, ReadLabelOrder(survey, survey.files.size() - 1));
-  }
-  if (order == LabelOrder::kUnsorted) return absl::OkStatus();
-  if (FileText& last = survey.texts.back(); IsDeep(last) && last.bytes <= kMaxCutArchiveBytes) {
-    NJ_RETURN_IF_ERROR(MeasureExactly(survey.files.back(), last));
-  }
-  NJ_RETURN_IF_ERROR(SampleRows(Labels::kRequired, kMaxCutArchiveBytes, survey));
-  survey.sorted_by_label |= order == LabelOrder::kSorted;
   return absl::OkStatus();
 }
 
@@ -162,10 +169,17 @@ uint64_t InputSurvey::text_bytes() const {
   return total;
 }
 
+bool InputSurvey::SeemsLargeArchive(size_t file) const {
+  const FileText& text = texts[file];
+  const bool expands = text.storage == FileText::kUnknown && text.bytes > files[file].size &&
+                       texts[0].storage != FileText::kParquet;
+  return (text.storage == FileText::kCompressed || expands) && text.bytes > kShallowBytes;
+}
+
 absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         const pb::InputSpec& spec, Labels labels,
                                         const SchemaHints& hints) {
-  InputSurvey survey{.spec = spec};
+  InputSurvey survey{.spec = spec, .is_cheap = hints.cheap_sample};
   const Repeats repeats = labels == Labels::kRequired ? Repeats::kRefused : Repeats::kAllowed;
   NJ_ASSIGN_OR_RETURN(survey.files,
                       ListInput(paths, repeats, &survey.empty_files, &survey.empty_folders));
@@ -180,14 +194,15 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
   if (!held_out) NJ_RETURN_IF_ERROR(FindColumns(survey.files, hints, survey.spec));
   if (survey.files.empty()) return survey;
   NJ_ASSIGN_OR_RETURN(survey.texts, MeasureTexts(survey.files));
-  NJ_ASSIGN_OR_RETURN(const TextSample text, SampleText(labels, survey));
+  NJ_ASSIGN_OR_RETURN(const TextSample text, survey.is_cheap
+                                                 ? SampleText(labels, survey)
+                                                 : SampleThroughArchives(labels, survey));
   if (!held_out) NJ_RETURN_IF_ERROR(ChooseEncodings(text, hints, survey.spec));
   if (held_out) FindCommas(text, survey.spec);
   if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(ResolveLabels(text, survey.spec));
   NJ_RETURN_IF_ERROR(CheckValuesFit(text, survey.spec));
   survey.columns = ProfileColumns(text, survey.spec);
-  NJ_RETURN_IF_ERROR(SampleRows(labels, kShallowBytes, survey));
-  if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(LookIntoUniformArchives(survey));
+  NJ_RETURN_IF_ERROR(SampleRows(labels, survey));
   if (survey.sample.size() == 0) NJ_RETURN_IF_ERROR(ReadFirstRows(labels, survey));
   if (text.share == 1 && survey.sample.size() > 0 && survey.text_bytes() <= kShallowBytes &&
       survey.files.size() <= kSamplePlaces) {

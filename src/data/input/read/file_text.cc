@@ -47,10 +47,6 @@ uint64_t FileText::RowGroupAt(uint64_t offset) const {
   return after == row_groups.begin() ? 0 : *std::prev(after);
 }
 
-uint64_t FileText::CheapOffsetNear(uint64_t offset, uint64_t slack) const {
-  return storage == kParquet && offset - RowGroupAt(offset) < slack ? RowGroupAt(offset) : offset;
-}
-
 pb::Piece FileText::Cut(const BlobInfo& file, uint64_t begin, uint64_t end) const {
   pb::Piece piece;
   piece.set_url(file.url);

@@ -13,8 +13,6 @@ struct FileText {
 
   // Where the row group that holds this offset begins.
   uint64_t RowGroupAt(uint64_t offset) const;
-  // For a sample: the start of the row group if that is within `slack`, as it is cheaper to read.
-  uint64_t CheapOffsetNear(uint64_t offset, uint64_t slack) const;
 
   // From `begin` up to `end` of this text, or to the real end if `end` reaches `bytes`.
   pb::Piece Cut(const BlobInfo& file, uint64_t begin, uint64_t end) const;

@@ -17,6 +17,7 @@ struct SchemaHints {
   bool keeps_places = false;    // Of the columns of `previous`, for a worker that knows them so.
   bool tags_items = false;      // The user names each list's matrix.
   bool has_day_levels = false;  // The model can learn a weekday from nights of one day each.
+  bool cheap_sample = false;    // The heads of archives and remote row groups will do.
   uint32_t octave_bits = 0;     // For new columns of numbers.
 };
 

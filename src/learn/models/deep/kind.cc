@@ -169,20 +169,22 @@ void AddCrossLayer(const pb::JobSpec* previous, pb::JobSpec& job) {
 
 // Where rows have no time of day, a daily cycle cannot be told from a drift, which the last rows
 // follow best.
-void PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
+absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   const InputSurvey& input = request.input;
   InheritAverages(request.previous, job);
   if (request.previous == nullptr) job.mutable_averages()->set_bias(InitialBias(input.sample));
-  if (job.latest_level()) return;
-  job.set_shifts_level(HasTimeOfDay(input) || request.options.latest_level.has_value());
+  if (job.latest_level()) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const bool has_hours, HasTimeOfDay(input));
+  job.set_shifts_level(has_hours || request.options.latest_level.has_value());
   NoteDayColumns(input.sample, job);
-  if (!job.shifts_level() && job.day_columns().empty()) return;
+  if (!job.shifts_level() && job.day_columns().empty()) return absl::OkStatus();
   // In one epoch over rows of one weight, what clicks and other rows teach their own ids cancels.
   const bool keeps_slopes = !input.sample.weights.empty() || job.epochs() > 1;
   *job.mutable_level_sample() =
       PlanLevelSample(input.sample, input.estimated_rows, job.epochs(), job.servers(),
                       keeps_slopes ? 1 : 0, keeps_slopes ? KeptSlopes(job).OfUse(0) : 0);
   job.mutable_level_sample()->set_keeps_slopes(keeps_slopes);
+  return absl::OkStatus();
 }
 
 // The network takes a full step for each window, so one with few clicks mostly teaches it chance.
@@ -228,7 +230,7 @@ class Deep : public ModelKind {
     for (const uint32_t units : shape.layers) AddLayer(request, units, job);
     AddLayer(request, 1, job);
     while (job.cross_layers() < shape.cross_layers) AddCrossLayer(request.previous, job);
-    PlanLevel(request, job);
+    NJ_RETURN_IF_ERROR(PlanLevel(request, job));
     if (IsDeepModel(job)) return absl::OkStatus();
     return absl::InvalidArgumentError(
         absl::StrCat("the network over these ", job.input().columns_size(), " columns would have ",

@@ -76,7 +76,7 @@ absl::Status ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
   if (request.previous != nullptr) {
     ExtendValueScales(sample, request.previous->input(), input);
   } else if (HasUnitsOfTheirOwn(sample)) {
-    const Sampling larger{.bytes = 1 << 20, .max_seek_bytes = 32 << 20};
+    const Sampling larger{.bytes = 1 << 20};
     NJ_ASSIGN_OR_RETURN(const std::vector<Rows> more, ReadPlaces(request.input, larger));
     ChooseValueScales(input.sums_repeats() ? merged(JoinRows(more)) : JoinRows(more), input);
   } else {

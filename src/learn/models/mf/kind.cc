@@ -4,7 +4,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "data/input/plan/sampler.h"
 #include "learn/models/mf/factorization.h"
 #include "registry/model_io/features.h"
 
@@ -13,14 +12,6 @@ namespace {
 
 constexpr uint32_t kDefaultMfRank = 8;
 constexpr float kBetaOfDeviation = 4;
-
-// The survey samples only the start of an archive, which has the lowest ratings if they are sorted.
-absl::StatusOr<std::vector<float>> TypicalRatings(const InputSurvey& input) {
-  if (!input.sorted_by_label) return input.sample.labels;
-  const Sampling deep{.max_seek_bytes = kMaxCutArchiveBytes};
-  NJ_ASSIGN_OR_RETURN(const std::vector<Rows> places, ReadPlaces(input, deep));
-  return JoinRows(places).labels;
-}
 
 // Sets the job's mean rating and range of ratings, and returns their deviation.
 float DescribeRatings(std::span<const float> ratings, pb::JobSpec& job) {
@@ -71,8 +62,7 @@ absl::Status AddFactors(const ModelRequest& request, pb::JobSpec& job) {
   NJ_ASSIGN_OR_RETURN(const uint32_t rank,
                       ChooseRank(request, RankOfMf(request.previous), kDefaultMfRank));
   const bool warm = RankOfMf(request.previous).has_value();
-  NJ_ASSIGN_OR_RETURN(const std::vector<float> ratings, TypicalRatings(input));
-  const float deviation = DescribeRatings(ratings, job);
+  const float deviation = DescribeRatings(input.sample.labels, job);
   const float scale =
       warm ? request.previous->matrices(kUserMatrix).beta() / kBetaOfDeviation : deviation;
   job.mutable_series()->set_default_l2(!options.l2 &&

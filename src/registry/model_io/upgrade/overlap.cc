@@ -171,7 +171,8 @@ absl::Status DemandProof(const NightList& nights, const NightFiles& night,
 bool HasNoRows(const NightFiles& night, size_t index) {
   if (At(night.hashes.old_rows(), index) > 0) return false;
   if (At(night.hashes.old_bodies(), index) != 0) return true;
-  const absl::StatusOr<InputSurvey> alone = SurveyInput({night.files[index].url}, night.spec);
+  const absl::StatusOr<InputSurvey> alone =
+      SurveyInput({night.files[index].url}, night.spec, Labels::kRequired, {.cheap_sample = true});
   return alone.ok() && alone->estimated_rows == 0;
 }
 
