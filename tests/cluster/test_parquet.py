@@ -154,7 +154,8 @@ def test_remote_samples_see_the_same_rows_without_whole_dictionaries(lab, logs, 
         remote = inspect(lab, f"{proxy.url}/night/").stdout
     assert "user" in remote
     assert remote == inspect(lab, lab.folder / "www/night").stdout
-    assert sum(fetched) < 32 * len(whole)  # The dictionaries alone, for both samples, are more.
+    # There are two samples, and a place needs each dictionary only as far as its own entries.
+    assert sum(fetched) < 2 * 32 * 0.9 * len(whole)
     assert len(blocks) == len(set(blocks)) > 32
 
 

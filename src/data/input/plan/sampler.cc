@@ -28,9 +28,9 @@ absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, S
                                                     std::span<const uint64_t> offsets) {
   const uint64_t depth = std::max(kShallowBytes, offsets.size() * sampling.bytes);
   NJ_ASSIGN_OR_RETURN(const FileText text, KnownText(survey, file, depth));
-  const uint64_t reach = survey.indexes.contains(file)
-                             ? sampling.max_seek_bytes
-                             : std::min(sampling.max_seek_bytes, kShallowBytes);
+  const bool goes_deep = text.storage == FileText::kParquet ? !sampling.meets_many_files
+                                                            : survey.indexes.contains(file);
+  const uint64_t reach = std::min(sampling.max_seek_bytes, goes_deep ? UINT64_MAX : kShallowBytes);
   std::vector<pb::Piece> places;
   uint64_t end = 0;  // Of the last place.
   for (uint64_t begin : offsets) {
@@ -42,7 +42,7 @@ absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, S
     // is worth that, since rows that are sorted by label show there.
     const bool is_end = file + 1 == survey.files.size() && begin + sampling.bytes >= text.bytes;
     if (text.storage == FileText::kParquet && IsRemoteUrl(survey.files[file].url) && !is_end &&
-        begin - text.RowGroupAt(begin) > sampling.max_seek_bytes) {
+        begin - text.RowGroupAt(begin) > reach) {
       begin = text.RowGroupAt(begin);
     }
     begin = std::max(begin, end);

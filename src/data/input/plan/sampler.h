@@ -18,7 +18,8 @@ struct Sampling {
   // group, moves back to there.
   uint64_t max_seek_bytes = 64 << 20;
   // A place in a large archive without an index moves to the nearest one that has an index, so
-  // that the rows are typical. A sample that must rather meet many files takes the archive's head.
+  // that the rows are typical. A sample that must rather meet many files takes the head of such an
+  // archive, or of a remote row group.
   bool meets_many_files = false;
 };
 
