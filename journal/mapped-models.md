@@ -60,3 +60,7 @@ With [the faster encoder](deep-scoring.md) both beat 3b752781, which copied: 2.3
 The manual states the rules that a user needs. These complete them.
 
 - Each file is read once, to check it; an open base is not checked again for a delta, except `fm`'s.
+
+## Later
+
+Mappings are now [locked in memory](bugs/bad-sector-changes-mapped-scores.md), so both versions stay resident during a change, and the commands copy.

@@ -147,7 +147,9 @@ absl::StatusOr<std::unique_ptr<LeasedMapping>> LeasedMapping::Open(const BlobInf
       new LeasedMapping(std::move(file), status, static_cast<char*>(data), break_time * 9 / 10));
   mapping->intact_until_ = leased_at + mapping->patience_;
   Watcher::Get().Add(mapping.get(), leased_at);
-  return mapping;
+  if (mapping->LockPages()) return mapping;
+  return absl::ResourceExhaustedError(
+      blob.url + " cannot be locked in memory, which takes CAP_IPC_LOCK or enough `ulimit -l`");
 }
 
 LeasedMapping::~LeasedMapping() {
@@ -162,7 +164,8 @@ LeasedMapping::~LeasedMapping() {
 void LeasedMapping::LookAtLease() {
   if (!file_) return;
   const Time now = Time::clock::now();
-  if (fcntl(file_->descriptor(), F_GETLEASE) == F_RDLCK) {
+  if (fcntl(file_->descriptor(), F_GETLEASE) == F_RDLCK &&
+      (!std::exchange(needs_locking_, false) || LockPages())) {
     intact_until_ = now + patience_;
     return;
   }
@@ -205,26 +208,22 @@ absl::Status LeasedMapping::CheckIntact() const {
   return absl::DataLossError(path_ + " was overwritten before this process could copy it");
 }
 
-absl::Status LeasedMapping::CheckIsAtItsPath() const {
+absl::Status LeasedMapping::CheckMatchesItsPath() const {
   struct stat now {};
   if (stat(path_.c_str(), &now) != 0) return FileError("read", path_);
-  return now.st_dev == status_.st_dev && now.st_ino == status_.st_ino ? absl::OkStatus()
-                                                                      : BlobChanged(path_);
+  const bool is_same_file = now.st_dev == status_.st_dev && now.st_ino == status_.st_ino;
+  const std::lock_guard lock(Watcher::Get().mutex);
+  // Once the lease is gone, a writer may have mended the file, but not the private copy.
+  return is_same_file && file_ ? absl::OkStatus() : BlobChanged(path_);
 }
 
 // In pieces, since other threads cannot get memory from the kernel during a call.
-void LeasedMapping::Advise(int advice) const {
+bool LeasedMapping::LockPages() const {
   constexpr size_t kPiece = size_t{4} << 20;
   for (size_t begin = 0; begin < size_; begin += kPiece) {
-    madvise(data_ + begin, std::min(kPiece, size_ - begin), advice);
+    if (mlock(data_ + begin, std::min(kPiece, size_ - begin)) != 0) return false;
   }
-}
-
-void LeasedMapping::MapAllPages() const { Advise(MADV_POPULATE_READ); }
-
-void LeasedMapping::UnmapAllPages() const {
-  const std::lock_guard lock(Watcher::Get().mutex);
-  if (file_) Advise(MADV_DONTNEED);  // It would wipe a private copy.
+  return true;
 }
 
 void LeasedMapping::BeforeFork() { Watcher::Get().mutex.lock(); }
@@ -233,6 +232,7 @@ void LeasedMapping::AfterForkInParent() { Watcher::Get().mutex.unlock(); }
 void LeasedMapping::AfterForkInChild(bool may_start_thread) {
   Watcher& watcher = Watcher::Get();
   watcher.has_thread = false;
+  for (LeasedMapping* mapping : watcher.mappings) mapping->needs_locking_ = true;
   if (may_start_thread) watcher.StartThread();
   watcher.mutex.unlock();
 }

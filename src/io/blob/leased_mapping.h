@@ -4,6 +4,8 @@
 // Removing or renaming over a file leaves a mapping alone, but writing into it does not. So the
 // mapping holds a read lease, under which the kernel makes a writer wait. A thread looks at the
 // leases, replaces the mapping of a wanted file by a private copy, and then lets the writer go on.
+// The pages are also locked in memory, since the kernel would read a reclaimed one from the disk
+// again, with no checksum.
 #pragma once
 
 #include <sys/stat.h>
@@ -38,12 +40,9 @@ class LeasedMapping {
   absl::Status CheckIntact() const;
   // A quick test that spares CheckIntact for every mapping of this process.
   static bool AllAreIntact();
-  // Fails if the path now names another file.
-  absl::Status CheckIsAtItsPath() const;
-
-  // These change only the speed of the next reads, and what counts as this process's memory.
-  void MapAllPages() const;
-  void UnmapAllPages() const;
+  // Fails unless the path has named data()'s bytes so far, so that checks of the file hold for
+  // them.
+  absl::Status CheckMatchesItsPath() const;
 
   // A child shares its parent's leases, and a writer waits for both. Without a thread, a child
   // looks at them only in CheckIntact.
@@ -55,7 +54,7 @@ class LeasedMapping {
   class Watcher;
 
   LeasedMapping(OpenFile file, const struct stat& status, char* data, Duration patience);
-  void Advise(int advice) const;
+  bool LockPages() const;
   void LookAtLease();
   bool ReplaceByCopy();
 
@@ -65,6 +64,7 @@ class LeasedMapping {
   const size_t size_;
   const Duration patience_;         // A writer surely waits this long.
   std::unique_ptr<OpenFile> file_;  // While it is leased. Under the watcher's lock.
+  bool needs_locking_ = false;      // A forked child inherits no locks. Under the same lock.
   std::atomic<Time> intact_until_;
 };
 

@@ -50,7 +50,6 @@ TEST_F(LeasedMappingTest, AReaderKeepsItsBytesWhateverHappensToTheFile) {
     });
     change();
     EXPECT_NE(ReadBlob(path_).value_or(""), bytes_);
-    mapping->UnmapAllPages();
     EXPECT_TRUE(HasItsBytes(*mapping));
   }
 }
@@ -64,9 +63,15 @@ TEST_F(LeasedMappingTest, AFileThatIsBeingWrittenIsNotMapped) {
 
 TEST_F(LeasedMappingTest, ItTellsWhenItsPathNamesAnotherFile) {
   const auto mapping = MapNewFile();
-  EXPECT_TRUE(mapping->CheckIsAtItsPath().ok());
+  EXPECT_TRUE(mapping->CheckMatchesItsPath().ok());
   MapNewFile();
-  EXPECT_FALSE(mapping->CheckIsAtItsPath().ok());
+  EXPECT_FALSE(mapping->CheckMatchesItsPath().ok());
+}
+
+TEST_F(LeasedMappingTest, ItTellsWhenItsFileHasBeenWrittenInPlace) {
+  const auto mapping = MapNewFile();
+  WriteInPlace(0);
+  EXPECT_FALSE(mapping->CheckMatchesItsPath().ok());
 }
 
 // Without a break time, every look comes too late, as it does in a process that was stopped.

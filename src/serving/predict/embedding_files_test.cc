@@ -5,7 +5,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <deque>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -147,14 +146,7 @@ TEST_F(EmbeddingFilesTest, AFilterKeepsTheRowsThatItWants) {
   const pb::JobSpec job = FirstNight(3, 3000);
   for (Table& table : tables_)
     std::erase_if(table, [](const auto& row) { return row.first % 7 > 0; });
-  // Only a file that is not mapped is filtered, such as one that a writer has open.
-  const Manifest version = ReadManifest(job.out()).value();
-  std::deque<std::fstream> writers;
-  for (const pb::ModelPart& part : version.index.parts()) {
-    writers.emplace_back(FileOf(job.out(), part, PartKind::kWeights).url);
-  }
-  const auto choose = [&](const pb::ModelIndex& index, bool is_mapped) {
-    EXPECT_FALSE(is_mapped);
+  const auto choose = [&](const pb::ModelIndex& index) {
     auto filter = std::make_unique<KeyFilter>(index.job());
     for (MatrixId matrix = 0; matrix < tables_.size(); ++matrix) {
       for (const auto& row : tables_[matrix])

@@ -25,8 +25,8 @@ absl::StatusOr<RowsAndModel> ReadAndLoad(
     const std::string& url, const ScoredFiles& files,
     absl::FunctionRef<absl::StatusOr<Batches>(const OrderedScan&)> read) {
   RowsAndModel both;
-  const auto choose = [&](const pb::ModelIndex& index,
-                          bool) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
+  const auto choose =
+      [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
     OrderedScan scan(Labels::kIgnored);
     NJ_RETURN_IF_ERROR(scan.Plan(index.job(), files));
     scan.KeepAllTexts();

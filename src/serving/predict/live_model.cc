@@ -163,7 +163,6 @@ absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& ur
   const StorageCall call;
   NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> first,
                       Model::Load(url, LoadOptions{.least_mapped_weights = kLeastMappedWeights}));
-  first->MapAllPages();
   // The process may change its folder later.
   std::unique_ptr<LiveModel> model(
       new LiveModel(AbsoluteUrl(url), poll_seconds, columns, std::move(first)));
@@ -259,9 +258,7 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
       model.reset();  // To make room.
       NJ_ASSIGN_OR_RETURN(model, Load(manifest.job().id(), polling));
     }
-    NJ_RETURN_IF_ERROR(MoveTo(model, manifest));
-    model->MapAllPages(old.get(), /*threads=*/1);
-    return absl::OkStatus();
+    return MoveTo(model, manifest);
   }();
   if (status.ok()) return true;
   return StaysInUse(manifest.number, version(), status);
@@ -282,14 +279,16 @@ absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& 
   const Time start = Time::clock::now();
   if (polling && job == damage_.job && start < damage_.read_again_at) return damage_.status;
   // The folder may have moved on. One thread leaves the other cores to the caller's requests.
-  const auto all_rows = [&](const pb::ModelIndex& index,
-                            bool) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
+  const auto all_rows =
+      [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
     NJ_RETURN_IF_ERROR(CheckCanServe(index.job()));
     return nullptr;
   };
   auto model = ReadUnlessForkWaits(
       /*is_long=*/true, [&] {
-        return Model::Load(url_, all_rows, {/*threads=*/1, current_.get(), kLeastMappedWeights});
+        return Model::Load(
+            url_, all_rows,
+            {.threads = 1, .earlier = current_.get(), .least_mapped_weights = kLeastMappedWeights});
       });
   // A damaged version must not keep a core busy. An outage is no damage, however long it took.
   if (!model.ok() && !IsTransient(model.status())) {

@@ -68,7 +68,7 @@ absl::Status RankPart(const pb::JobSpec& job, ShardId shard, RankedPart& part) {
            part.weights[rows.matrix]->AddInPlace(
                rows.keys, reinterpret_cast<const float*>(file.data() + end - bytes), copy);
   }));
-  return part.mapping->CheckIsAtItsPath();
+  return part.mapping->CheckMatchesItsPath();
 }
 
 }  // namespace

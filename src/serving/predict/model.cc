@@ -93,7 +93,7 @@ ScoreType ScoreTypeOf(const pb::JobSpec& job) {
 
 absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url,
                                                    const LoadOptions& options) {
-  const auto all_rows = [](const pb::ModelIndex&, bool) { return std::unique_ptr<KeyFilter>(); };
+  const auto all_rows = [](const pb::ModelIndex&) { return std::unique_ptr<KeyFilter>(); };
   return Load(url, all_rows, options);
 }
 
@@ -104,20 +104,17 @@ absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url, const
   const Model* const earlier = options.earlier != nullptr ? options.earlier : &none;
   absl::Status chosen;  // Its failure is no fault of the model's files.
   NJ_RETURN_IF_ERROR(ReadCurrentModel(url, [&](const Manifest& manifest) -> absl::Status {
-    absl::StatusOr<OpenTables> tables =
-        OpenTables::Open(url, manifest.index, earlier->tables_, options.threads);
-    const absl::StatusOr<std::unique_ptr<KeyFilter>> filter =
-        choose(manifest.index, tables.ok() && tables->sharing().ok());
+    const absl::StatusOr<std::unique_ptr<KeyFilter>> filter = choose(manifest.index);
     chosen = filter.status();
     if (!chosen.ok()) return absl::OkStatus();
     model->job_ = manifest.job();
     model->version_ = manifest.number;
-    NJ_ASSIGN_OR_RETURN(model->tables_, std::move(tables));
-    // The few weights that a filter keeps take less than the index of a mapping.
-    model->weights_ = *filter
-                          ? MappedWeights()
-                          : MappedWeights::Open(url, manifest.index, options.least_mapped_weights,
-                                                earlier->weights_);
+    const bool maps = options.maps && *filter == nullptr;
+    NJ_ASSIGN_OR_RETURN(model->tables_, OpenTables::Open(url, manifest.index, earlier->tables_,
+                                                         maps, options.threads));
+    model->weights_ = maps ? MappedWeights::Open(url, manifest.index, options.least_mapped_weights,
+                                                 earlier->weights_)
+                           : MappedWeights();
     return model->LoadMatrices(url, manifest.index, filter->get(), options.threads);
   }));
   NJ_RETURN_IF_ERROR(chosen);
@@ -177,20 +174,6 @@ absl::Status Model::CheckIntact() const {
   if (mappings_.empty() || LeasedMapping::AllAreIntact()) return absl::OkStatus();
   for (const LeasedMapping* mapping : mappings_) NJ_RETURN_IF_ERROR(mapping->CheckIntact());
   return absl::OkStatus();
-}
-
-void Model::MapAllPages(const Model* replaced, size_t threads) const {
-  std::vector<const LeasedMapping*> added = mappings_;
-  if (replaced != nullptr) {
-    for (const LeasedMapping* old : replaced->mappings_) {
-      if (std::erase(added, old) == 0) old->UnmapAllPages();
-    }
-  }
-  const auto map = [&](size_t i) {
-    added[i]->MapAllPages();
-    return absl::OkStatus();
-  };
-  ForEachInParallel(added.size(), map, threads).IgnoreError();
 }
 
 }  // namespace nightjar

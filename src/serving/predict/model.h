@@ -25,8 +25,10 @@ struct LoadOptions {
   size_t threads = kUsualThreads;
   // The files that this version has open are shared, and not read again. It must have all its rows.
   const Model* earlier = nullptr;
-  // Tables of lr and fm with this many weights are mapped. That saves memory, but `predict` would
-  // take half as long again, so only scorers that stay ask for it: see journal/mapped-models.md.
+  // A mapped file stays in memory whole. The commands copy, since their data may need few rows.
+  bool maps = true;
+  // Tables of lr and fm are mapped only with this many weights, since that slows scoring by half:
+  // see journal/mapped-models.md.
   uint64_t least_mapped_weights = UINT64_MAX;
 };
 
@@ -43,9 +45,8 @@ class Model {
                                                      const LoadOptions& options = {});
   // Likewise, but the model may lack any row that the filter does not want. `choose` gives null
   // for all rows, and is called again if the model is replaced meanwhile.
-  // With `is_mapped`, a filter saves nothing in embedding tables.
-  using ChooseRows = std::function<absl::StatusOr<std::unique_ptr<KeyFilter>>(const pb::ModelIndex&,
-                                                                              bool is_mapped)>;
+  using ChooseRows =
+      std::function<absl::StatusOr<std::unique_ptr<KeyFilter>>(const pb::ModelIndex&)>;
   static absl::StatusOr<std::unique_ptr<Model>> Load(const std::string& url,
                                                      const ChooseRows& choose,
                                                      const LoadOptions& options = {});
@@ -54,8 +55,6 @@ class Model {
   absl::Status sharing() const {
     return weights_.sharing().ok() ? tables_.sharing() : weights_.sharing();
   }
-  // Spares the first calls their page faults. What only `replaced` maps stops counting first.
-  void MapAllPages(const Model* replaced = nullptr, size_t threads = kUsualThreads) const;
   // Calls `read`, which reads matrices. What it has got is right only if this succeeds: see
   // LeasedMapping::CheckIntact.
   absl::Status Read(auto read) const {

@@ -10,13 +10,13 @@ bool IsSameFile(const PartFile& a, const PartFile& b) {
 }
 
 absl::StatusOr<std::shared_ptr<OpenPart>> OpenPart::Open(const PartFile& file, pb::JobSpec shape,
-                                                         ShardId shard, Tables tables) {
+                                                         ShardId shard, Tables tables, bool maps) {
   std::shared_ptr<OpenPart> part(new OpenPart);
   NJ_ASSIGN_OR_RETURN(part->directory_, ReadPartDirectory(file));
   part->shape_ = std::move(shape);
   part->shard_ = shard;
   part->tables_ = std::move(tables);
-  part->mapping_ = LeasedMapping::Open(part->directory_.blob);
+  if (maps) part->mapping_ = LeasedMapping::Open(part->directory_.blob);
   return part;
 }
 
@@ -59,7 +59,7 @@ absl::Status OpenPart::Prepare(const KeyFilter* filter, double share) {
             {blocks[i].lowest, blocks[i].highest, blocks[i].bytes / (row_bytes + 1)});
         count += blocks[i].bytes / (row_bytes + sizeof(Key));
       }
-      if (mapping() == nullptr) count = static_cast<uint64_t>(static_cast<double>(count) * share);
+      count = static_cast<uint64_t>(static_cast<double>(count) * share);
       std::optional<SortedRows> made = SortedRows::Create(std::move(outlines), row_bytes, count);
       if (!made) return DamagedPart(file.url, "its rows are out of order");
       SortedRows& rows = rows_.emplace(std::pair(matrix, plane), *std::move(made)).first->second;
@@ -87,7 +87,7 @@ absl::Status OpenPart::Check(size_t piece, const KeyFilter* filter) {
     if (!block || Plane{block->content} != listed.plane || block->rows.matrix != listed.matrix) {
       return DamagedPart(directory_.file.url, "it lists a block wrongly");
     }
-    NJ_RETURN_IF_ERROR(Keep(i, block->rows, mapping() == nullptr ? filter : nullptr));
+    NJ_RETURN_IF_ERROR(Keep(i, block->rows, filter));
   }
   return absl::OkStatus();
 }
@@ -130,7 +130,7 @@ absl::Status OpenPart::Finish(bool checks_head) const {
     }
   }
   // The checks must have read the file that is mapped.
-  return mapping() != nullptr ? mapping()->CheckIsAtItsPath() : absl::OkStatus();
+  return mapping() != nullptr ? mapping()->CheckMatchesItsPath() : absl::OkStatus();
 }
 
 LayeredRows::Part OpenPart::RowsOf(MatrixId matrix, bool holds_changes) const {

@@ -26,10 +26,10 @@ class OpenPart {
 
   // `shape` has the version's matrices, and as many servers as the part's layer has parts.
   static absl::StatusOr<std::shared_ptr<OpenPart>> Open(const PartFile& file, pb::JobSpec shape,
-                                                        ShardId shard, Tables tables);
+                                                        ShardId shard, Tables tables, bool maps);
   bool Serves(const PartFile& file, const Tables& tables) const;
 
-  // Null if the file is copied. `sharing` then says why.
+  // Null if the file is copied. `sharing` then says why, if it was to be mapped.
   const LeasedMapping* mapping() const { return mapping_.ok() ? mapping_->get() : nullptr; }
   const absl::Status& sharing() const { return mapping_.status(); }
   uint64_t copied_bytes() const;
@@ -59,7 +59,7 @@ class OpenPart {
   pb::JobSpec shape_;
   ShardId shard_;
   Tables tables_;
-  absl::StatusOr<std::unique_ptr<LeasedMapping>> mapping_;
+  absl::StatusOr<std::unique_ptr<LeasedMapping>> mapping_ = nullptr;
   ZeroedMemory image_;        // In place of a mapping, unless there is a filter.
   std::vector<Bytes> apart_;  // By block: its keys and values, if they are not as in the file.
   std::vector<Place> places_;

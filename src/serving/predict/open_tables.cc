@@ -8,7 +8,7 @@ namespace nightjar {
 static_assert(kMostBases < LayeredRows::kMostLayers);
 
 absl::StatusOr<OpenTables> OpenTables::Open(const std::string& url, const pb::ModelIndex& index,
-                                            const OpenTables& earlier, size_t threads) {
+                                            const OpenTables& earlier, bool maps, size_t threads) {
   // A base is needed only for the tables to which the layer before it holds changes.
   std::vector<OpenPart::Tables> needed(index.bases_size() + 2);
   for (MatrixId matrix = 0; const pb::MatrixSpec& spec : index.job().matrices()) {
@@ -37,8 +37,8 @@ absl::StatusOr<OpenTables> OpenTables::Open(const std::string& url, const pb::Mo
     pb::JobSpec shape;
     *shape.mutable_matrices() = index.job().matrices();
     shape.set_servers(std::ranges::count(made.entries_, entry.layer, &Entry::layer));
-    NJ_ASSIGN_OR_RETURN(entry.part,
-                        OpenPart::Open(file, std::move(shape), parts[i]->shard(), entry.tables));
+    NJ_ASSIGN_OR_RETURN(
+        entry.part, OpenPart::Open(file, std::move(shape), parts[i]->shard(), entry.tables, maps));
     entry.is_new = true;
     return absl::OkStatus();
   };

@@ -11,7 +11,7 @@ class OpenTables {
  public:
   // Takes over the parts of `earlier` that this version has too. They are not read again.
   static absl::StatusOr<OpenTables> Open(const std::string& url, const pb::ModelIndex& index,
-                                         const OpenTables& earlier, size_t threads);
+                                         const OpenTables& earlier, bool maps, size_t threads);
   // What the parts that cannot be mapped take, without a filter.
   uint64_t copied_bytes() const;
   // Reads every new part once. `filter` and `share` are as for OpenPart::Prepare.

@@ -76,12 +76,10 @@ void OrderedScan::KeepText(const std::string& source, bool optional,
 absl::StatusOr<std::unique_ptr<Model>> OrderedScan::PlanAndLoad(const std::string& url,
                                                                 const ScoredFiles& files) {
   using Filter = absl::StatusOr<std::unique_ptr<KeyFilter>>;
-  return Model::Load(url, [&](const pb::ModelIndex& index, bool is_mapped) -> Filter {
+  const auto choose = [&](const pb::ModelIndex& index) -> Filter {
     NJ_RETURN_IF_ERROR(Plan(index.job(), files));
     uint64_t model_rows = 0;
-    for (const pb::ModelPart& part : index.parts()) {
-      model_rows += part.nonzero_rows() - (is_mapped ? part.ids() : 0);
-    }
+    for (const pb::ModelPart& part : index.parts()) model_rows += part.nonzero_rows();
     if (model_rows / kModelRowsPerDataRow <= estimated_rows_) return nullptr;
     auto filter = std::make_unique<KeyFilter>(index.job());
     NJ_RETURN_IF_ERROR(ForEachInParallel(splits_.size(), [&](size_t split) {
@@ -92,7 +90,8 @@ absl::StatusOr<std::unique_ptr<Model>> OrderedScan::PlanAndLoad(const std::strin
       });
     }));
     return filter;
-  });
+  };
+  return Model::Load(url, choose, {.maps = false});
 }
 
 absl::StatusOr<uint64_t> OrderedScan::ReadBatch(SplitReader& reader, uint64_t records,

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A scorer has loaded a sound `deep` model. Then a sector of one part goes bad on the disk, without an
 error, and the kernel reclaims the part's pages, as it does when other files need the cache. The scores
 must stay the same. --control leaves the disk sound."""

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`serve` refuses a new version, since one part arrived damaged. The operator copies the part again with
 `cp -p`, while `serve` is in one of its further tries. It must then give that version's scores. A large
 model's try takes seconds; here the open of another part is held, as by a slow disk.
