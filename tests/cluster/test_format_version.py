@@ -1,6 +1,7 @@
 """Release 0.3.0 reads format version 3, and ignores the fields that it does not know.
 
 So a model that it would score wrongly must have version 4, which it refuses.
+One that 0.4.0 cannot read has version 5.
 test_weekdays.py and test_noise.py check the same for their models.
 """
 
@@ -22,7 +23,7 @@ def test_a_category_that_tells_4_10_from_4_1(lab, options):
     assert format_version(lab) == 4
 
 
-@pytest.mark.parametrize(("kind", "version"), [("lr", 3), ("fm", 3), ("deep", 4)])
+@pytest.mark.parametrize(("kind", "version"), [("lr", 3), ("fm", 3), ("deep", 5)])
 def test_only_a_new_kind_of_model_changes_the_version_of_criteo_input(lab, kind, version):
     lab.run("generate", "clicks", "--out", "logs", "--rows", 3000)
     options = ["--format", "criteo", "--data", "logs/train", "--workers", 1, "--servers", 2]

@@ -1,14 +1,17 @@
 """What a release stored still opens. tests/released/make_fixtures.py describes the archives."""
 
+import collections
 import json
 import shutil
 import tarfile
 
 import pytest
-from harness import ROOT, flags
+from harness import ROOT, SANITIZED, flags
+
+LATEST = pytest.param("0.4.0", marks=pytest.mark.skipif(SANITIZED, reason="0.3.0 takes its paths"))
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", LATEST])
 def release(request):
     return request.param
 
@@ -82,8 +85,9 @@ def test_an_interrupted_job_resumes(lab, release, kind):
 
 
 @pytest.mark.parametrize("case", ["ring-count", "spread-count", "spread-lr"])
-def test_an_interrupted_job_on_agents_resumes(lab, etcd, case):
-    options = unpack(lab, "0.3.0", f"clusters/{case}")
+@pytest.mark.parametrize("release", ["0.3.0", LATEST])
+def test_an_interrupted_job_on_agents_resumes(lab, etcd, release, case):
+    options = unpack(lab, release, f"clusters/{case}")
     etcd.restore(lab.folder / "etcd.snapshot")
     (old_job,) = {folder.name for folder in lab.folder.glob("machine-*/servers/*")}
     for index, roles in enumerate(json.loads((lab.folder / "roles.json").read_text())):
@@ -133,3 +137,30 @@ def test_the_first_night_after_the_upgrade_can_be_replayed(lab, release):
     (lab.folder / "more").write_text("".join(lines[:12]))
     lab.train(**options, data="more", init="model", epochs=1).finish()
     assert "in place of version 2" in lab.run("replay", "model", 1).stdout
+
+
+def ids_seen_twice(lab, *files):
+    lines = [line for name in files for line in (lab.folder / name).read_text().split()[1:]]
+    seen = collections.Counter(value for line in lines for value in line.split(",")[1:])
+    return sum(count >= 2 for count in seen.values())
+
+
+def test_a_deep_model_scores_as_before_and_keeps_its_counts_of_ids(lab):
+    options = unpack(lab, "0.4.0", "models/deep")
+    assert lab.run("dump", "model").stdout == (lab.folder / "dump").read_text()
+    check_predictions(lab, 2e-6)
+    rows = "".join(f"{user % 2},u{user},s0\n" for user in range(6000))
+    (lab.folder / "more").write_text("click,user,site\n" + rows)
+    # On the same day, no count fades.
+    shutil.copystat(lab.folder / "train", lab.folder / "more")
+    report = lab.train(**options, data="more", init="model").finish()
+    assert report["ids"] == ids_seen_twice(lab, "train", "more")
+    assert report["model"]["version"] == 5  # Release 0.4.0 would take its state for damaged.
+
+
+def test_an_interrupted_deep_job_keeps_its_counts_of_ids(lab):
+    options = unpack(lab, "0.4.0", "jobs/deep")
+    done = lab.run("train", *flags(**options, json=True))
+    assert "Resuming" in done.stderr
+    report = json.loads(done.stdout)
+    assert (report["rows_trained"], report["ids"]) == (6000, ids_seen_twice(lab, "train"))

@@ -4,8 +4,9 @@
         python3 tests/released/make_fixtures.py tests/released/0.1.0.tar.xz
 
 Commit 692b20d wrote 0.1.0.tar.xz, and 71d9c1c wrote 0.2.0.tar.xz, the first with `fm`. b86985e
-wrote 0.3.0.tar.xz, the first with jobs/fm and clusters/. Add an archive for each release, and never
-remake one. 0.2.0-relays.tar.xz has only jobs/count, which make_job wrote at 71d9c1c with
+wrote 0.3.0.tar.xz, the first with jobs/fm and clusters/, and 3b752781 wrote 0.4.0.tar.xz, the first
+with `deep`. Add an archive for each release, and never remake one.
+0.2.0-relays.tar.xz has only jobs/count, which make_job wrote at 71d9c1c with
 `relay_group` set to 2.
 All data is generated. Each folder holds a case.json, with the command that made it:
 
@@ -42,6 +43,8 @@ def make_line(kind: str, draw: random.Random) -> str:
         return f"{click} 1:{price * 100:.0f} 2:{-b / 8} {3 + a}:1"
     if kind == "ratings":
         return f"{a},{b},{1 + (a + b) % 4 + click}"
+    if kind == "visits":
+        return f"{click},u{int(6000 * draw.random() ** 2)},s{b}"
     if kind == "typed":
         time = f"2027-01-{1 + a % 9:02}T{draw.randrange(24):02}:30:00Z"
         tags = "|".join(f"t{draw.randrange(7)}" for _ in range(b % 4))
@@ -54,6 +57,7 @@ def make_line(kind: str, draw: random.Random) -> str:
 def write_rows(file: Path, kind: str, rows: int) -> None:
     draw = random.Random(file.name)
     headers = {"csv": "click,user,site,price,score", "typed": "click,user,site,price,ts,tags,new"}
+    headers["visits"] = "click,user,site"
     header = [headers[kind]] if kind in headers else []
     file.write_text("\n".join(header + [make_line(kind, draw) for _ in range(rows)]) + "\n")
     os.utime(file, (MODIFIED, MODIFIED))
@@ -61,7 +65,7 @@ def write_rows(file: Path, kind: str, rows: int) -> None:
 
 def prepare(folder: Path, options: dict[str, object], rows: int) -> Lab:
     folder.mkdir(parents=True)
-    kind = "typed" if folder.name == "fm" else str(options["format"])
+    kind = {"fm": "typed", "deep": "visits"}.get(folder.name, str(options["format"]))
     write_rows(folder / "train", kind, rows)
     write_rows(folder / "test", kind, 100)
     (folder / "case.json").write_text(json.dumps(options))
@@ -75,7 +79,7 @@ def record_results(lab: Lab, model: str, options: dict[str, object]) -> None:
 
 
 def make_model(folder: Path, options: dict[str, object]) -> None:
-    lab = prepare(folder, options, 600)
+    lab = prepare(folder, options, 6000 if folder.name == "deep" else 600)
     if folder.name == "custom":
         shutil.copy(Path(__file__).parents[2] / "examples/cpp_worker/count_clicks.toml", folder)
         words = ["count_clicks.toml", "--", BUILD / "count_clicks"]
@@ -142,6 +146,8 @@ def strip(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
 def main() -> None:
     csv: dict[str, object] = {"format": "csv", "label": "click", "numeric": "price,score"}
     fm = {"format": "csv", "label": "click", "model": "fm", "list": "tags:|", "cross": "site:new"}
+    deep = {"format": "csv", "label": "click", "model": "deep", "width": 2, "layers": 4}
+    deep |= {"categorical": "user,site", "min_count": 2, "accept": "all"}
     with tempfile.TemporaryDirectory() as name:
         root = Path(name)
         make_model(root / "models/criteo", {"format": "criteo", "matrices": 4, "weights": 50_000})
@@ -151,6 +157,8 @@ def main() -> None:
         make_model(root / "models/count", csv | {"model": "count"})
         make_model(root / "models/custom", {"format": "criteo"})
         make_model(root / "models/fm", fm | {"rank": 3})
+        make_model(root / "models/deep", deep)
+        make_job(root / "jobs/deep", deep)
         make_job(root / "jobs/count", csv | {"model": "count", "matrices": 2})
         make_job(root / "jobs/lr", csv | {"weights": 5000, "init": HERE + "model", "l1": 0.5})
         make_job(root / "jobs/mf", {"format": "ratings", "rank": 3, "epochs": 1})

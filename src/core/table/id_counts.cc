@@ -59,15 +59,7 @@ template <bool kMatch>
   }
 }
 
-// An export leaves out two of an entry's bits. So an import loses none, and can still leave two
-// splits undone, which lets the table shrink.
-constexpr int kExportedEntryBits = kMostEntryBits - 2;
-
-// How often a slot's counts have faded by this age. The slots take turns, so that the table has the
-// same size every night.
-constexpr uint32_t FadesOf(uint64_t order, uint32_t age) {
-  return static_cast<uint32_t>((order >> (64 - kSlotBits)) + age) / IdCounts::kDaysToFade;
-}
+static_assert(IdCounts::kExportedEntryBits == kMostEntryBits - 2);
 
 // By their three highest bytes.
 void SortEntries(std::vector<uint32_t>& entries, std::vector<uint32_t>& scratch) {

@@ -17,6 +17,15 @@ class IdCounts {
  public:
   // Every count falls by one each time that the matrix has aged by this many days.
   static constexpr uint32_t kDaysToFade = 3;
+  // An export leaves out two of an entry's bits. So an import loses none, and can still leave two
+  // splits undone, which lets the table shrink.
+  static constexpr int kExportedEntryBits = 22;
+
+  // How often a slot's counts have faded by this age. The slots take turns, so that the table has
+  // the same size every night.
+  static constexpr uint32_t FadesOf(uint64_t order, uint32_t age) {
+    return static_cast<uint32_t>((order >> (64 - kSlotBits)) + age) / kDaysToFade;
+  }
 
   explicit IdCounts(const Slice& slice);
 

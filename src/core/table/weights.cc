@@ -241,13 +241,13 @@ class ShardWeights final : public Weights {
     }
     for (std::vector<Key> keys; !reader.done();) {
       NJ_ASSIGN_OR_RETURN(const RowBlock block, TakeRowBlock(reader, keys));
-      // Lines of counts have numbers in the place of keys.
-      NJ_RETURN_IF_ERROR(
-          CheckStoredKeys(block.content == kCountLines ? RowBatch{block.rows.matrix} : block.rows));
-      Table& table = *tables_[block.rows.matrix];
-      NJ_RETURN_IF_ERROR(
-          UpgradeSnapshotBlock(slices_[block.rows.matrix].spec, block,
-                               [&](const RowBlock& part) { return table.Restore(part); }));
+      NJ_RETURN_IF_ERROR(CheckStoredKeys({block.rows.matrix}));
+      const auto restore = [&](const RowBlock& part) -> absl::Status {
+        // Lines of counts have numbers in the place of keys.
+        if (part.content != kCountLines) NJ_RETURN_IF_ERROR(CheckStoredKeys(part.rows));
+        return tables_[part.rows.matrix]->Restore(part);
+      };
+      NJ_RETURN_IF_ERROR(UpgradeSnapshotBlock(slices_[block.rows.matrix].spec, block, restore));
     }
     return absl::OkStatus();
   }

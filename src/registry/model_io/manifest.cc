@@ -25,11 +25,13 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr uint32_t kLatestModelVersion = 4;  // Of the manifest. Version 1 had no schema.
+constexpr uint32_t kLatestModelVersion = 5;  // Of the manifest. Version 1 had no schema.
 
 // Readers ignore fields that they do not know. So a model has version 4 if a reader of version 3
 // would score it wrongly.
 uint32_t ModelVersionFor(const pb::JobSpec& job) {
+  // A reader of version 4 takes the packed keys of an embedding table's state for damage.
+  if (std::ranges::any_of(job.matrices(), IsEmbedding)) return 5;
   const auto has_levels = [](const pb::ColumnAverage& own) { return !own.day_levels().empty(); };
   // That reader takes a scored 4.10 for 4.1. Any CSV column may hold such a value, even if no
   // trained row did. The categories of the other formats are ids.
@@ -281,7 +283,7 @@ Json TableToJson(const pb::ModelIndex& index) {
 std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
                            const Report& report, const Manifest* parent) {
   pb::ModelIndex index;
-  // A reader of version 3 would take a delta for the whole model.
+  // A reader of version 4 would take a delta for the whole model.
   index.set_version(parent != nullptr ? kLatestModelVersion : ModelVersionFor(job));
   if (parent != nullptr) {
     pb::BaseVersion& base = *index.add_bases();

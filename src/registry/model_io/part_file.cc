@@ -8,6 +8,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "core/table/snapshot_upgrade.h"
 #include "registry/model_io/manifest.h"
 
 namespace nightjar {
@@ -60,8 +61,11 @@ class BlockReader {
 
   NextBlock Parse(ByteView bytes) {
     ByteReader reader(bytes);
-    NJ_ASSIGN_OR_RETURN(const RowBlock block, TakeRowBlock(reader, keys_));
+    NJ_ASSIGN_OR_RETURN(RowBlock block, TakeRowBlock(reader, keys_));
     if (job_ == nullptr) return block;
+    if (Plane{block.content} == Plane::kCounts) {
+      block.rows = UpgradeExportedCounts(block.rows, keys_, upgraded_values_);
+    }
     NJ_RETURN_IF_ERROR(CheckBlock(*job_, shard_, block, is_delta_));
     if (Plane{block.content} == Plane::kValues && !IsInOrder(block.rows)) {
       return absl::DataLossError("its rows are out of order");
@@ -99,6 +103,7 @@ class BlockReader {
   const bool is_delta_;
   Bytes buffer_;
   std::vector<Key> keys_;
+  Bytes upgraded_values_;
   std::map<MatrixId, std::optional<uint64_t>> last_positions_;
 };
 

@@ -21,7 +21,8 @@ set(sources
   job/series.cc job/shape.cc core/protocol/shard_map.cc
   serving/library/c_interface.cc serving/library/no_remote_storage.cc
   core/table/arithmetic.cc core/table/noise.cc
-  core/table/key_index.cc core/table/matrix_spec.cc core/table/row_block.cc core/table/zeroed_memory.cc)
+  core/table/key_index.cc core/table/matrix_spec.cc core/table/row_block.cc
+  core/table/snapshot_upgrade.cc core/table/zeroed_memory.cc)
 list(TRANSFORM sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
 file(GLOB formulas CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/learn/models/*/*_formula.cc)
 list(APPEND sources ${formulas})
