@@ -37,7 +37,7 @@ Now each entry is a row whose position spells its fingerprint, and whose value i
 
 A version lists its bases' parts itself, so their own version files may go.
 
-**What we had missed.** After seven deltas, all that `--keep 7` kept shared one base, and one flipped bit left nothing to roll back to. The last version before the chain now stays too.
+**What we had missed.** After seven deltas, all that `--keep 7` kept shared one base, and one flipped bit left nothing to roll back to. The last version before the chain now stays too, and [a chain needs one](bugs/damaged-base-leaves-no-rollback.md).
 
 ## Figures
 

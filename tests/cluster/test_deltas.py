@@ -48,9 +48,9 @@ def part_names(report):
     return [part["name"] for layer in layers for part in layer["parts"]]
 
 
-def assert_holds_only(folder, report):
+def assert_holds_only(folder, *reports):
     names = {f"parts/{file.stem}" for file in (folder / "parts").iterdir()}
-    assert names == set(part_names(report))
+    assert names == {name for report in reports for name in part_names(report)}
 
 
 @pytest.mark.parametrize(
@@ -67,7 +67,7 @@ def test_every_reader_scores_a_chain_as_the_servers_did(lab, model):
     write_visits(lab.folder / "day", range(20_000))
     rows = write_visits(lab.folder / "test", range(19_000, 21_000), times=1)
     write_visits(lab.folder / "first", range(30_000, 30_200))
-    train(lab, data="day", **model)
+    spare = train(lab, data="day", **model)
     # For lr and fm, a day's first warm start changes every weight's mark of idleness.
     whole = train(lab, data="first", no_delta=True, **model)
     printed = {}
@@ -77,7 +77,7 @@ def test_every_reader_scores_a_chain_as_the_servers_did(lab, model):
         printed[report["version"]] = lab.run("predict", "model", "--data", "test").stdout
         assert written(report) < written(whole) / 10
     assert report["builds_on"] == [4, 3, 2]
-    assert_holds_only(lab.folder / "model", report)
+    assert_holds_only(lab.folder / "model", report, spare)
     scores = json.loads(lab.run("eval", "model", "--data", "test", "--json").stdout)
     assert scores["logloss" if "logloss" in scores else "rmse"] == pytest.approx(
         report["eval"].get("logloss") or report["eval"]["rmse"], rel=1e-6
@@ -158,7 +158,7 @@ def test_a_delta_is_exact_when_servers_die_in_training_and_in_the_export(lab):
 
     with Proxy(start_nginx(lab, folder.parent), hold_one_file) as proxy:
         place = {"init": proxy.url + "/model", "out": proxy.url + "/model", "state": "state"}
-        train(lab, data="day", **counting, **place)
+        train(lab, data="day", keep=0, **counting, **place)
         shutil.copytree(folder, lab.folder / "calm")
         calm = train(lab, data="hour", init="calm", out="calm", no_delta=True, **counting)
         armed.set()
@@ -190,7 +190,7 @@ def test_a_whole_second_version_lets_the_first_outlive_a_damaged_base(lab):
         write_visits(lab.folder / f"hour{hour}/visits.csv", users)
     train(lab, **DEEP, data="hour0")
     scores = lab.run("predict", "model", "--data", "hour1").stdout
-    base = train(lab, **DEEP, data="hour1", no_delta=True)
+    base = train(lab, **DEEP, data="hour1")
     assert train(lab, **DEEP, data="hour2")["builds_on"] == [2]
 
     (lab.folder / "model" / f"{part_names(base)[0]}.weights").write_bytes(b"damage")

@@ -58,7 +58,7 @@ def test_a_chain_of_deltas_leaves_as_one_whole_model(lab):
     for day, servers in enumerate([2, 3, 2]):
         data = write_night(lab, day, 300 if day else 20_000, ads=50_000)
         options = NIGHT | DEEP | {"servers": servers, "init": "model", "accept": "all"}
-        report = lab.train(**options, data=data).finish()
+        report = lab.train(**options, data=data, keep=0).finish()
     assert report["builds_on"] == [2, 1]
     check_network(lab, write_night(lab, 2, 1000, ads=50_000))
     assert exported_rows(lab, "tables") == dumped_rows(lab)

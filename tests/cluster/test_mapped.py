@@ -28,6 +28,7 @@ class Series:
     def __init__(self, lab):
         self.lab, self.folder, self.versions = lab, lab.folder / "model", 0
         self.train(30_000)
+        self.train()  # A series' second version is whole too.
         rows = self.write("test", 3000, 0)
         self.values = {name: [row[name] for row in rows] for name in ("user", "site")}
 
@@ -106,7 +107,7 @@ def test_scorers_keep_their_scores_when_the_files_are_overwritten_or_removed(ser
 def test_a_delta_is_taken_up_without_its_open_base_and_refused_if_it_is_damaged(series):
     model, base, first = nightjar.load(series.folder), series.files(), series.printed()
     before = first
-    for version in (2, 3):
+    for version in (3, 4):
         series.train()
         expected = series.printed()
         assert not np.array_equal(expected, before)

@@ -338,7 +338,7 @@ def test_it_follows_the_folder_with_no_failed_request(lab, options):
 
     def night(number, *words):
         log = write_log(lab.folder / f"night{number}", 2000, number, best_ad=number)
-        if number == 1:  # Sites that do not come again make the next version a delta.
+        if number == 1:  # Sites that do not come again make the third version a delta.
             more = [row | {"site": f"once {i % 1000}"} for i, row in enumerate(log * 4)]
             write_rows(lab.folder / "night1", log + more)
         train(lab, *words, data=f"night{number}", **PLAIN, **options)
@@ -350,35 +350,37 @@ def test_it_follows_the_folder_with_no_failed_request(lab, options):
         wait_until(lambda: (number, expected[number]) in answers, "its answers")
 
     night(1)
-    service, pinned = serve(lab), serve(lab, "model/versions/1.json")
+    del expected[1]  # It only lets a chain begin after it.
+    night(2, "--init", "model")
+    service, pinned = serve(lab), serve(lab, "model/versions/2.json")
     with traffic(service, texts(rows)) as answers:
-        await_version(1)
-        night(2, "--init", "model")
+        await_version(2)
+        night(3, "--init", "model")
         is_delta = "bases" in json.loads((lab.folder / "model/report.json").read_text())["model"]
         assert is_delta or not options
-        await_version(2)
-        assert (pinned.path, pinned.infer(texts(rows))[0]) == (service.path, 1)
+        await_version(3)
+        assert (pinned.path, pinned.infer(texts(rows))[0]) == (service.path, 2)
         lab.run("rollback", "model")
-        await_version(1)
+        await_version(2)
 
         earlier = set(lab.folder.glob("model/parts/*.weights"))
-        night(3, "--no-publish")
+        night(4, "--no-publish")
         part = min(set(lab.folder.glob("model/parts/*.weights")) - earlier)
         whole = part.read_bytes()
         damaged = bytearray(whole)
         damaged[len(whole) // 2] ^= 1
         part.write_bytes(damaged)
         # As when a version is copied to a serving machine.
-        (lab.folder / "copy").write_bytes((lab.folder / "model/versions/3.json").read_bytes())
+        (lab.folder / "copy").write_bytes((lab.folder / "model/versions/4.json").read_bytes())
         (lab.folder / "copy").rename(lab.folder / "model/report.json")
-        refusal = "cannot take up version 3, so version 1 stays in use"
+        refusal = "cannot take up version 4, so version 2 stays in use"
         wait_until(lambda: refusal in service.process.output, "the refusal")
-        assert service.infer(texts(rows)) == (1, list(expected[1]))
+        assert service.infer(texts(rows)) == (2, list(expected[2]))
         assert service.call("/v2/health/ready")[0] == 200
         assert "NightjarServiceIsBehind" in firing(lab, service.call("/metrics")[1])
 
         part.write_bytes(whole)
-        await_version(3)
+        await_version(4)
         wait_until(lambda: service.metrics()["behind"] == 0, "the alert's end")
     assert answers == set(expected.items()) and len(set(expected.values())) == 3
 

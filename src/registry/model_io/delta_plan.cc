@@ -6,6 +6,7 @@
 #include "io/blob/parallel.h"
 #include "registry/model_io/heirs.h"
 #include "registry/model_io/parent.h"
+#include "registry/model_io/read_back.h"
 
 namespace nightjar {
 namespace {
@@ -157,6 +158,21 @@ DeltaPlan ChooseDeltas(const pb::JobSpec& job, ComparedFile compared, pb::ModelP
   return plan;
 }
 
+// The comparison reads only the rows that are still in use, but damage anywhere in a base's file
+// makes a version count as damaged.
+absl::Status VerifyFilesUnder(const pb::ModelPart& part, const pb::ModelIndex& parent,
+                              const ShardRows& shard) {
+  const SlotRange own = SlotRange::Of(part.shard(), shard.job.servers() * shard.parts);
+  const std::vector<LayeredPart> all = PartsOfAllLayers(parent);
+  return ForEachInParallel(2 * all.size(), [&](size_t i) {
+    const auto& [layer, base] = all[i / 2];
+    const SlotRange slots = SlotRange::Of(
+        base.shard(), layer == 0 ? parent.parts_size() : parent.bases(layer - 1).parts_size());
+    if (slots.end <= own.first || own.end <= slots.first) return absl::OkStatus();
+    return VerifyPart(shard.job.out(), base, kPartKinds[i % 2]);
+  });
+}
+
 absl::Status CompareWithParent(const ShardRows& shard, std::span<pb::ModelPart> parts,
                                std::span<DeltaPlan> plans) {
   NJ_ASSIGN_OR_RETURN(const Manifest parent, ReadParentManifest(shard.job));
@@ -171,7 +187,12 @@ absl::Status CompareWithParent(const ShardRows& shard, std::span<pb::ModelPart> 
   }));
   for (size_t i = 0; i < parts.size(); ++i) {
     files[0][i].merge(files[1][i]);
-    plans[i] = ChooseDeltas(shard.job, std::move(files[0][i]), parts[i]);
+    pb::ModelPart part = parts[i];
+    DeltaPlan plan = ChooseDeltas(shard.job, std::move(files[0][i]), part);
+    if (plan.empty()) continue;
+    NJ_RETURN_IF_ERROR(VerifyFilesUnder(part, parent.index, shard));
+    parts[i] = std::move(part);
+    plans[i] = std::move(plan);
   }
   return absl::OkStatus();
 }

@@ -175,7 +175,7 @@ class DeltasTest : public testing::Test {
   std::string deltas_;
   std::string wholes_;
   pb::JobShape shape_ = MixedJob(1, 40'000);
-  uint32_t keep_ = 7;
+  uint32_t keep_ = 0;  // So the second version may be a delta already.
   int hours_ = 0;
   Exported last_;
 };
@@ -197,7 +197,7 @@ TEST_F(DeltasTest, EveryKindOfMatrixIsWrittenInPartAndReadWhole) {
 TEST_F(DeltasTest, OnlyADeltaNeedsANewReader) {
   shape_.mutable_matrices()->DeleteSubrange(1, 6);
   EXPECT_EQ(Publish({.keys = 2000}).version(), 3);
-  EXPECT_EQ(Publish({}).version(), 4);
+  EXPECT_EQ(Publish({}).version(), 5);
   const pb::ModelIndex mostly_new = Publish({.keys = 8000});
   EXPECT_EQ(mostly_new.version(), 3);
   EXPECT_EQ(mostly_new.bases_size(), 0);
@@ -222,7 +222,8 @@ TEST_F(DeltasTest, ABiasThatOnlyTheLevelSetsIsKept) {
   EXPECT_THAT(deltas_with(0.5F), testing::ElementsAre(1, 2, 3, 4));
   EXPECT_THAT(deltas_with(0.25F), testing::ElementsAre(0, 1, 2, 3, 4));
   deltas_with(0);
-  EXPECT_EQ(ReadRows<float>(shape_, *Train(last_.job, 0, 0), 0, {0})[0], 0.75F);
+  ++hours_;
+  EXPECT_EQ(ReadRows<float>(shape_, *Train(Submit(deltas_, deltas_, 1), 0, 0), 0, {0})[0], 0.75F);
 }
 
 TEST_F(DeltasTest, EmbeddingsStayDeltasOnAnyNumberOfServers) {
@@ -262,7 +263,6 @@ TEST_F(DeltasTest, RowsExpireAndCountsFadeAndBothComeBack) {
 }
 
 TEST_F(DeltasTest, AChainEndsAndOnlyThenLosesItsFiles) {
-  keep_ = 0;
   Publish({.servers = 1, .keys = 1000});
   for (int bases = 1; bases <= kMostBases; ++bases) {
     EXPECT_EQ(Publish({.servers = 1, .keys = 4}).bases_size(), bases);
@@ -281,7 +281,6 @@ TEST_F(DeltasTest, AChainEndsAtTwiceTheModelsSize) {
 }
 
 TEST_F(DeltasTest, ALateMasterNeitherFailsItsJobNorRemovesABase) {
-  keep_ = 0;
   Publish({.keys = 2000});
   const Exported first = last_;
   Publish({});
@@ -298,14 +297,15 @@ TEST_F(DeltasTest, AVersionThatCannotBeReadKeepsItsBases) {
   keep_ = 2;
   Publish({.keys = 1000});
   Publish({});
-  const auto second = Contents(deltas_);
+  ASSERT_EQ(Publish({}).bases_size(), 1);
+  const auto third = Contents(deltas_);
   Publish({.keys = 4000});
-  const std::string text = ReadBlob(VersionUrl(deltas_, 2)).value();
-  ASSERT_EQ(WriteBlob(VersionUrl(deltas_, 2), "{"), absl::OkStatus());
-  ASSERT_EQ(RemoveBlob(VersionUrl(deltas_, 1)), absl::OkStatus());
+  const std::string text = ReadBlob(VersionUrl(deltas_, 3)).value();
+  ASSERT_EQ(WriteBlob(VersionUrl(deltas_, 3), "{"), absl::OkStatus());
+  ASSERT_EQ(RemoveBlob(VersionUrl(deltas_, 2)), absl::OkStatus());
   Publish({});
-  ASSERT_EQ(WriteBlob(VersionUrl(deltas_, 2), text), absl::OkStatus());
-  EXPECT_TRUE(Contents(VersionUrl(deltas_, 2)) == second);
+  ASSERT_EQ(WriteBlob(VersionUrl(deltas_, 3), text), absl::OkStatus());
+  EXPECT_TRUE(Contents(VersionUrl(deltas_, 3)) == third);
 }
 
 TEST_F(DeltasTest, AChainGoesOnFromARollback) {
@@ -313,16 +313,62 @@ TEST_F(DeltasTest, AChainGoesOnFromARollback) {
   keep_ = 1;
   Publish({.keys = 1000});
   Publish({});
-  const auto second = Contents(deltas_);
   Publish({});
-  for (const std::string& out : {deltas_, wholes_}) EXPECT_EQ(RollBack(out, std::nullopt)->to, 2);
-  EXPECT_TRUE(Contents(deltas_) == second);
+  const auto third = Contents(deltas_);
+  Publish({});
+  for (const std::string& out : {deltas_, wholes_}) EXPECT_EQ(RollBack(out, std::nullopt)->to, 3);
+  EXPECT_TRUE(Contents(deltas_) == third);
   const pb::ModelIndex index = Publish({});
   ASSERT_EQ(index.bases_size(), 2);
-  EXPECT_EQ(index.bases(0).version(), 2);
+  EXPECT_EQ(index.bases(0).version(), 3);
+}
+
+TEST_F(DeltasTest, EveryKeptChainHasAVersionBeforeIt) {
+  keep_ = 2;
+  const auto earlier_after = [&](size_t keys, int bases) {
+    EXPECT_EQ(Publish({.servers = 1, .keys = keys}).bases_size(), bases);
+    return ReadManifest(deltas_)->history.value_or(History()).earlier;
+  };
+  earlier_after(200, 0);
+  earlier_after(4, 0);
+  earlier_after(4, 1);
+  EXPECT_THAT(earlier_after(4, 2), testing::ElementsAre(3, 2, 1));
+  EXPECT_THAT(earlier_after(1000, 0), testing::ElementsAre(4, 3, 1));
+  EXPECT_THAT(earlier_after(4, 1), testing::ElementsAre(5, 4));
+  // A chain that has lost its spare ends.
+  const pb::ModelPart spare = ReadManifest(VersionUrl(deltas_, 4))->index.parts(0);
+  ASSERT_EQ(RemoveBlob(FileOf(deltas_, spare, PartKind::kState).url), absl::OkStatus());
+  earlier_after(4, 0);
+}
+
+TEST_F(DeltasTest, DamageUnderOnePartMakesTheWholeVersionWhole) {
+  AddNetwork(2);
+  Publish({.servers = 3, .keys = 3000});
+  for (const uint32_t servers : {3, 5}) {
+    const pb::ModelPart base = ReadManifest(deltas_)->index.parts(0);
+    Publish({.servers = 3});
+    ++hours_;
+    const Exported calm = Export(wholes_, {.servers = servers});
+    ASSERT_EQ(PublishModel(calm.job, calm.parts, {}), absl::OkStatus());
+    Exported struck{Submit(deltas_, deltas_, servers)};
+    std::map<uint32_t, std::unique_ptr<Weights>> shards;
+    for (uint32_t shard = 0; shard < servers; ++shard)
+      shards[shard] = Train(struck.job, shard, Hour().keys);
+    FlipBit(FileOf(deltas_, base, PartKind::kWeights).url, 100);
+    for (const auto& [shard, weights] : shards) {
+      struck.parts.push_back(ExportPart(struck.job, shard, 0, 1, *weights).value());
+    }
+    ASSERT_TRUE(!IsDelta(struck.parts.front()) && IsDelta(struck.parts.back()));
+    for (int master = 0; master < 2; ++master) {
+      EXPECT_EQ(PublishModel(struck.job, struck.parts, {}), absl::OkStatus());
+    }
+    EXPECT_EQ(PartFiles(), 2 * servers);
+    EXPECT_TRUE(Contents(deltas_) == Contents(wholes_));
+  }
 }
 
 TEST_F(DeltasTest, ARollbackOutlivesTheBaseOfALongChain) {
+  keep_ = 7;
   Publish({.servers = 1, .keys = 200});
   const pb::ModelPart base = Publish({.servers = 1, .keys = 1000}).parts(0);
   for (int hour = 0; hour < 10; ++hour) Publish({.servers = 1, .keys = 4});

@@ -9,6 +9,7 @@
 #include "base/storage_progress.h"
 #include "io/os/process.h"
 #include "job/shape.h"
+#include "registry/model_io/chains.h"
 #include "registry/model_io/checked_file.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/features.h"
@@ -73,6 +74,8 @@ absl::Status PrepareModelFolders(pb::JobSpec& job) {
     job.set_expected_job(folder.current() != nullptr ? folder.current()->job().id() : "");
   }
   job.set_generation(std::max(job.generation(), folder.HighestGeneration() + 1));
+  NJ_ASSIGN_OR_RETURN(const bool may_be_delta, MayExtendChain(folder, job));
+  if (!may_be_delta) job.set_whole_version(true);
   // Now rather than at publication, so that the copy is on disk by then even on a web server.
   NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
   return folder.SaveHistory();

@@ -9,11 +9,13 @@
 
 #include "io/blob/blob.h"
 #include "io/os/process.h"
+#include "registry/model_io/chains.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/input_history.h"
 #include "registry/model_io/part_file.h"
 #include "registry/model_io/swap_file.h"
 #include "registry/model_io/upgrade/upgrade.h"
+#include "registry/model_io/write_parts.h"
 
 namespace nightjar {
 namespace {
@@ -84,17 +86,27 @@ History HistoryWith(const ModelFolder& folder, const Manifest& next) {
 }
 
 // A damaged version does not count towards `keep`, or it could push out the last good one.
-// The versions of the jobs in `held` stay too.
-absl::Status DropOldVersions(const ModelFolder& folder, std::set<std::string> held,
-                             History& history) {
+// The versions of the jobs in `held` stay too, and so does a spare for the oldest chain.
+absl::Status DropOldVersions(const ModelFolder& folder, const Manifest& next,
+                             std::set<std::string> held, History& history) {
   size_t length = 0;
   uint32_t whole = 0;
+  const Manifest* last_whole = &next;
+  bool ends_within_chain = false;
   while (whole < history.keep && length < history.earlier.size()) {
     const Manifest* version = folder.Find(history.earlier[length++]);
     if (version == nullptr) continue;
     const absl::Status status = CheckWhole(folder.url(), *version);
     if (!absl::IsDataLoss(status)) NJ_RETURN_IF_ERROR(status);
-    whole += status.ok() ? 1 : 0;
+    if (!status.ok()) continue;
+    ++whole;
+    ends_within_chain = AreOfOneChain(*std::exchange(last_whole, version), *version);
+  }
+  if (ends_within_chain) {
+    NJ_ASSIGN_OR_RETURN(
+        const Manifest* const spare,
+        FindSpareVersion(folder, std::span(history.earlier).subspan(length), *last_whole));
+    if (spare != nullptr) held.insert(spare->job().id());
   }
   held.merge(HeldJobs(folder, history.generation));
   const auto refusal = std::ranges::find_if(history.set_aside, [&](uint32_t number) {
@@ -149,24 +161,6 @@ uint32_t KeepWith(const ModelFolder& folder, const Manifest& next) {
   return keep;
 }
 
-// Damage to one base spoils its whole chain, which may be all that --keep keeps. So the job of the
-// newest version outside `next`'s chain is added to `held`.
-void HoldVersionOfOtherChain(const ModelFolder& folder, const Manifest& next,
-                             const History& history, std::set<std::string>& held) {
-  // Two chains take the room of up to five models, which a lower --keep does not allow for.
-  constexpr uint32_t kKeepForTwoChains = 4;
-  if (history.keep < kKeepForTwoChains) return;
-  const auto first_job = [](const pb::ModelIndex& index) {
-    return index.bases().empty() ? index.job().id() : index.bases().rbegin()->job();
-  };
-  for (const uint32_t number : history.earlier) {
-    const Manifest* version = folder.Find(number);
-    if (version == nullptr || first_job(version->index) == first_job(next.index)) continue;
-    held.insert(version->job().id());
-    return;
-  }
-}
-
 // The history once `next` has become current for the first time, by its job or by a promotion.
 absl::StatusOr<History> HistoryAfterPublishing(const ModelFolder& folder, const Manifest& next) {
   History history = HistoryWith(folder, next);
@@ -181,8 +175,7 @@ absl::StatusOr<History> HistoryAfterPublishing(const ModelFolder& folder, const 
       rivals.insert(version.job().id());
     }
   }
-  HoldVersionOfOtherChain(folder, next, history, rivals);
-  NJ_RETURN_IF_ERROR(DropOldVersions(folder, std::move(rivals), history));
+  NJ_RETURN_IF_ERROR(DropOldVersions(folder, next, std::move(rivals), history));
   return history;
 }
 
@@ -603,6 +596,13 @@ absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPar
   for (const pb::ModelPart& first : parts) {
     keep_read_back(first);
     std::ranges::for_each(first.others(), keep_read_back);
+  }
+  NJ_ASSIGN_OR_RETURN(const bool stands, parent.ok() ? MayPublishDelta(job, fresh, *parent) : true);
+  if (!stands) {
+    // Another master may have published the job, and removed these parts.
+    const auto whole = RewriteWhole(job.out(), fresh.index);
+    return whole.ok() ? PublishModel(job, *whole, report, run)
+                      : SettledOutcome(job).value_or(whole.status());
   }
   return Publisher(job, fresh, [&] { return CheckNotWithdrawn(job, run); }).Run();
 }

@@ -5,8 +5,10 @@
 
 #include "base/storage_progress.h"
 #include "io/blob/parallel.h"
+#include "io/os/process.h"
 #include "registry/model_io/part_file.h"
 #include "registry/model_io/table_size.h"
+#include "registry/model_io/version_rows.h"
 
 namespace nightjar {
 namespace {
@@ -119,6 +121,29 @@ absl::StatusOr<std::vector<WrittenFile>> WriteFiles(const ShardRows& shard,
   return files;
 }
 
+void NoteFilesOfPart(const PartFile& weights, const PartFile& state, pb::ModelPart& part) {
+  part.set_bytes(weights.bytes);
+  part.set_checksum(weights.checksum);
+  part.set_state_bytes(state.bytes);
+  part.set_state_checksum(state.checksum);
+  if (weights.layout) *part.mutable_layout() = *weights.layout;
+  if (state.layout) *part.mutable_state_layout() = *state.layout;
+}
+
+absl::StatusOr<PartFile> WriteMergedFile(const std::string& folder, const pb::ModelIndex& index,
+                                         const pb::ModelPart& part, PartKind kind) {
+  NJ_ASSIGN_OR_RETURN(const std::unique_ptr<PartWriter> writer,
+                      PartWriter::Create(FileOf(folder, part, kind).url, part.shard()));
+  const auto add = std::bind_front(&PartWriter::Add, writer.get());
+  VersionRows rows(index, kind, InModelFolder(folder));
+  NJ_RETURN_IF_ERROR(rows.VisitHead(part.shard(), add));
+  if (part.has_layout()) {
+    NJ_RETURN_IF_ERROR(writer->EndHead());
+    NJ_RETURN_IF_ERROR(rows.VisitSlots(SlotRange::Of(part.shard(), index.parts_size()), add));
+  }
+  return writer->Commit();
+}
+
 }  // namespace
 
 absl::Status WriteParts(const ShardRows& shard, std::span<const DeltaPlan> plans,
@@ -133,15 +158,31 @@ absl::Status WriteParts(const ShardRows& shard, std::span<const DeltaPlan> plans
     for (const double in_matrix : states[i].used) part.add_used_by_matrix(std::llround(in_matrix));
     part.set_rows(std::max(values[i].rows, states[i].rows));
     part.set_nonzero_rows(values[i].rows);
-    part.set_bytes(values[i].file.bytes);
-    part.set_checksum(values[i].file.checksum);
-    part.set_state_bytes(states[i].file.bytes);
-    part.set_state_checksum(states[i].file.checksum);
-    if (const auto& layout = values[i].file.layout) *part.mutable_layout() = *layout;
-    if (const auto& layout = states[i].file.layout) *part.mutable_state_layout() = *layout;
+    NoteFilesOfPart(values[i].file, states[i].file, part);
     if (part.has_layout()) part.set_ids(values[i].ids);
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<pb::ModelPart>> RewriteWhole(const std::string& folder,
+                                                        const pb::ModelIndex& index) {
+  std::vector<pb::ModelPart> parts(index.parts().begin(), index.parts().end());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(parts.size(), [&](size_t i) -> absl::Status {
+    pb::ModelPart& part = parts[i];
+    if (!IsDelta(part)) return absl::OkStatus();
+    part.set_name(part.name().substr(0, part.name().rfind('-') + 1) + RandomHex(8));
+    part.clear_delta_matrices();
+    part.clear_spared_bytes();
+    part.clear_spared_state_bytes();
+    part.clear_read_back();
+    NJ_ASSIGN_OR_RETURN(const PartFile weights,
+                        WriteMergedFile(folder, index, part, PartKind::kWeights));
+    NJ_ASSIGN_OR_RETURN(const PartFile state,
+                        WriteMergedFile(folder, index, part, PartKind::kState));
+    NoteFilesOfPart(weights, state, part);
+    return absl::OkStatus();
+  }));
+  return parts;
 }
 
 }  // namespace nightjar

@@ -10,4 +10,8 @@ namespace nightjar {
 absl::Status WriteParts(const ShardRows& shard, std::span<const DeltaPlan> plans,
                         std::span<pb::ModelPart> parts);
 
+// Merges each delta part of the version with its bases, into new files. Returns all of its parts.
+absl::StatusOr<std::vector<pb::ModelPart>> RewriteWhole(const std::string& folder,
+                                                        const pb::ModelIndex& index);
+
 }  // namespace nightjar

@@ -32,6 +32,7 @@ class MappedWeightsTest : public testing::Test {
     job.set_model(pb::JobSpec::LR);
     job.set_id(std::to_string(++jobs_));
     job.set_out(folder_);
+    job.set_keep(0);  // So the second version may be a delta already.
     if (jobs_ > 1) job.set_init(folder_);
     EXPECT_EQ(PrepareModelFolders(job), absl::OkStatus());
     for (float& weight : std::span(expected_).subspan(1)) {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A series publishes deltas, and one bit changes in the oldest file that the current version needs.
 `rollback` must find a version that scores as it did: in the series' first chain, and under --keep 1.
 --control gives --no-delta."""

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """While a warm start trains, one bit changes in one of its parent's parts, or that part is removed. The
 servers hold every row, so the job must publish a sound version. --control damages nothing."""
 

@@ -1,0 +1,25 @@
+// A chain is a whole version and the deltas that build on it. One damaged file can spoil all of
+// them, so a folder also keeps a spare: an earlier version from outside the chain.
+#pragma once
+
+#include "registry/model_io/model_folder.h"
+
+namespace nightjar {
+
+bool AreOfOneChain(const Manifest& a, const Manifest& b);
+
+// The first of `numbers` that has all of its files, and shares none with `version`. Null if there
+// is none.
+absl::StatusOr<const Manifest*> FindSpareVersion(const ModelFolder& folder,
+                                                 std::span<const uint32_t> numbers,
+                                                 const Manifest& version);
+
+// Whether the job's parent is in the folder and has a spare, or --keep is 0, which needs none.
+absl::StatusOr<bool> MayExtendChain(const ModelFolder& folder, const pb::JobSpec& job);
+
+// Whether a job's exported `delta` may be published as it is: the chain may still be extended, and
+// its files are sound.
+absl::StatusOr<bool> MayPublishDelta(const pb::JobSpec& job, const Manifest& delta,
+                                     const Manifest& parent);
+
+}  // namespace nightjar
