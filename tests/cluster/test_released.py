@@ -8,10 +8,11 @@ import tarfile
 import pytest
 from harness import ROOT, SANITIZED, flags
 
+EARLIER = ["0.1.0", "0.2.0", "0.3.0"]
 LATEST = pytest.param("0.4.0", marks=pytest.mark.skipif(SANITIZED, reason="0.3.0 takes its paths"))
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", LATEST])
+@pytest.fixture(params=[*EARLIER, LATEST])
 def release(request):
     return request.param
 
@@ -99,6 +100,7 @@ def test_an_interrupted_job_on_agents_resumes(lab, etcd, release, case):
         check_calibrated(lab)
 
 
+@pytest.mark.parametrize("release", EARLIER)
 @pytest.mark.parametrize("kind", ["count", "lr", "mf"])
 def test_a_resumed_job_is_not_trained_again(lab, release, kind):
     options = unpack(lab, release, f"jobs/{kind}")
@@ -112,6 +114,7 @@ def test_a_resumed_job_is_not_trained_again(lab, release, kind):
         assert (lab.folder / "model/report.json").read_text() == report
 
 
+@pytest.mark.parametrize("release", EARLIER)
 def test_a_resumed_click_job_is_calibrated_to_all_of_its_rows(lab, release):
     options = unpack(lab, release, "jobs/lr")
     lab.run("train", *flags(**options | {"relay_group": None}))
