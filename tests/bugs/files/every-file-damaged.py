@@ -138,14 +138,15 @@ def case():
         ("wed", 1000),
         ("thu", 20_000),
         ("held", 3000),
+        ("late", 1000),
     ):
         write_log(f"{name}.csv", rows)
     rig.write("mon.gz", gzip.compress(Path("mon.csv").read_bytes()))
     counts = ["--model=count", "--init=OUT"]
-    for day in "mon", "tue":
+    for day in "mon", "late", "tue":
         rig.must(*train(f"{web.url}/models/counts", *counts, f"--data={day}.csv"))
-    if rig.report(f"{web.files}/models/counts").get("builds_on") != [1]:
-        raise rig.CannotJudge("the second night is no delta")
+    if rig.report(f"{web.files}/models/counts").get("builds_on") != [2]:
+        raise rig.CannotJudge("the third night is no delta")
     rig.must(*train(f"{web.url}/models/clicks", "--data=mon.csv"))
     proxy.hook = watch
     worse = ["--data=thu.csv", "--eval=held.csv", "--ignore=site"]

@@ -17,7 +17,7 @@ import rig
 def case():
     web = rig.Nginx()
     proxy, folder = rig.Proxy(web.port), f"{web.files}/models/m"
-    rig.must(*rig.counted(1, f"{proxy.url}/models/m", rows=20_000))
+    rig.must(*rig.counted(1, f"{proxy.url}/models/m", "--keep=0", rows=20_000))
     base = max(glob.glob(f"{folder}/parts/*.weights"), key=os.path.getsize)
     backup = Path(base).read_bytes()
     publishing, killed = threading.Event(), threading.Event()
