@@ -185,17 +185,16 @@ absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
   if (parent_ && train_->estimated_rows > 0 && !AcceptsOverlap(options)) {
     const bool may_read = std::ranges::count(options.accept, kUncomparedCheck) == 0;
     NJ_ASSIGN_OR_RETURN(const AcrossColumns across,
-                        CompareAcrossColumns(*train_, may_read, history_));
+                        CompareAcrossColumns(*train_, options.init, may_read, history_));
     if (across.known.any()) {
       return absl::InvalidArgumentError(DescribeOverlap(options.init, train_->files, across.known));
     }
     // That check's objection to a lost column says that rows would not be recognized.
     const bool was_told = std::ranges::count(plan.accepted(), "columns", &pb::Finding::check) > 0;
-    if (across.obstacle.empty()) {
-      findings.Complete({Check::kUncompared});
-    } else if (!was_told) {
+    if (across.complete) findings.Complete({Check::kUncompared});
+    if (!across.obstacle.empty() && !was_told) {
       findings.Add(Check::kUncompared,
-                   "rows that the model already holds would be trained twice, since these files "
+                   "rows that the model already holds would go unnoticed, since these files "
                    "cannot be read as its earlier nights were: " +
                        across.obstacle);
     }

@@ -258,6 +258,17 @@ void CheckHeldOutSample(const InputSurvey& eval, Findings& findings) {
       absl::StrFormat("%.0f of %.0f sampled held-out lines are damaged", damaged, lines));
 }
 
+bool IsLeftOutByName(const pb::InputSpec& before, int column, const pb::InputSpec& tonight) {
+  // Options name a column of the input, in any spelling, and it may give several features.
+  const std::string source = FoldName(before.encodings(column).source());
+  const auto names_it = [&](const auto& names) {
+    return std::ranges::count(names, before.columns(column)) > 0 ||
+           std::ranges::count(names, source, FoldName) > 0;
+  };
+  return names_it(tonight.ignore()) ||
+         !(tonight.features().empty() || names_it(tonight.features()));
+}
+
 void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonight,
                         const pb::SampleProfile& parent, Findings& findings) {
   const auto among = [](const auto& names, const std::string& name) {
@@ -270,13 +281,7 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
     const std::string& name = before.columns(column);
     const pb::ColumnProfile* profile = FindColumn(parent, name);
     const bool was_empty = profile != nullptr && profile->empty() == 1;
-    // Options name a column of the input, in any spelling, and it may give several features.
-    const std::string& source = before.encodings(column).source();
-    const auto names_it = [&](const auto& names) {
-      return among(names, name) || std::ranges::count(names, FoldName(source), FoldName) > 0;
-    };
-    const bool left_out =
-        names_it(tonight.ignore()) || !(tonight.features().empty() || names_it(tonight.features()));
+    const bool left_out = IsLeftOutByName(before, column, tonight);
     if (!among(tonight.columns(), name) && !left_out && !was_empty) gone.push_back(name);
     const pb::ColumnEncoding now = EncodingOf(tonight, name);
     if (now.optional() && !now.dropout() && !EncodingOf(before, name).optional() && !was_empty) {

@@ -25,4 +25,7 @@ void CheckHeldOutSample(const InputSurvey& eval, Findings& findings);
 void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonight,
                         const pb::SampleProfile& parent, Findings& findings);
 
+// Whether tonight's --ignore or --features leaves out this column of an earlier spec.
+bool IsLeftOutByName(const pb::InputSpec& before, int column, const pb::InputSpec& tonight);
+
 }  // namespace nightjar

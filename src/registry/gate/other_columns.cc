@@ -5,14 +5,17 @@
 #include "data/input/plan/planner.h"
 #include "data/input/read/tallying_reader.h"
 #include "io/blob/parallel.h"
+#include "registry/gate/input_checks.h"
 #include "registry/gate/profile.h"
 #include "registry/model_io/fingerprint.h"
+#include "registry/model_io/versions.h"
 
 namespace nightjar {
 namespace {
 
 // A larger input is read again only for the kFullySampledNights after a change.
 constexpr uint64_t kBytesSoonRead = 256 << 20;
+constexpr char kGivenUp[] = "-";  // In place of TrainedNight.input.
 
 // An error that is not transient means that the files do not suit `spec`.
 absl::StatusOr<InputPrints> PrintsUnder(pb::InputSpec spec, const InputSurvey& input) {
@@ -42,6 +45,61 @@ absl::StatusOr<InputPrints> PrintsUnder(pb::InputSpec spec, const InputSurvey& i
   return absl::InvalidArgumentError("most rows are written in another way");
 }
 
+// No hash depends on what the label and the weight are called, so they may have new names.
+absl::StatusOr<InputPrints> PrintsAsBefore(pb::InputSpec spec, const InputSurvey& input) {
+  absl::StatusOr<InputPrints> prints = PrintsUnder(spec, input);
+  if (prints.ok() || IsTransient(prints.status())) return prints;
+  spec.set_label(input.spec.label());
+  *spec.mutable_positive() = input.spec.positive();
+  if (!spec.weight().empty() && !input.spec.weight().empty()) spec.set_weight(input.spec.weight());
+  if (!spec.trials().empty() && !input.spec.trials().empty()) spec.set_trials(input.spec.trials());
+  return PrintsUnder(std::move(spec), input);
+}
+
+bool KeepsHashes(pb::InputSpec before, const pb::InputSpec& tonight) {
+  // A column that gets its first type keeps its rows' hashes: see RowHasher.
+  for (int column = 0; column < before.encodings_size(); ++column) {
+    if (!before.encodings(column).untyped()) continue;
+    before.mutable_encodings(column)->set_retypings(
+        EncodingOf(tonight, before.columns(column)).retypings());
+  }
+  return IsHashedAlike(EmptyPrint(before), EmptyPrint(tonight)) &&
+         before.label() == tonight.label() && before.weight() == tonight.weight() &&
+         before.trials() == tonight.trials();
+}
+
+// To name a lost column in --ignore is the user's word, as it is for the check `columns`.
+bool DropsAbsentColumn(const pb::InputSpec& before, const pb::InputSpec& tonight) {
+  for (int column = 0; column < before.encodings_size(); ++column) {
+    const std::string source = FoldName(before.encodings(column).source());
+    if (IsLeftOutByName(before, column, tonight) &&
+        std::ranges::count(tonight.unused_columns(), source, FoldName) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// The spec of a night after which the hashes changed. Releases up to 0.4.0 stored none, but the
+// folder may still keep that night's version.
+absl::StatusOr<std::optional<pb::InputSpec>> SpecBeforeChange(const std::string& model,
+                                                              const pb::InputHistory& history,
+                                                              int index) {
+  const pb::TrainedNight& night = history.nights(index);
+  if (!night.input().empty()) {
+    pb::InputSpec spec;
+    if (night.input() == kGivenUp || !spec.ParseFromString(night.input())) return std::nullopt;
+    return spec;
+  }
+  if (night.rows().digest() == 0 || index + 1 == history.nights_size() ||
+      IsHashedAlike(night.rows(), history.nights(index + 1).rows())) {
+    return std::nullopt;
+  }
+  const absl::StatusOr<Manifest> version = ReadVersionOfJob(model, night.job());
+  if (IsTransient(version.status())) return version.status();
+  return version.ok() ? std::optional(version->job().input()) : std::nullopt;
+}
+
 }  // namespace
 
 void AdaptToFiles(const InputSurvey& input, pb::InputSpec& spec) {
@@ -61,39 +119,31 @@ void AdaptToFiles(const InputSurvey& input, pb::Split& split) {
 
 void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonight,
                          pb::InputHistory& history) {
-  // A column that gets its first type keeps its rows' hashes: see RowHasher.
-  pb::InputSpec typed = parent;
-  for (int column = 0; column < parent.encodings_size(); ++column) {
-    if (!parent.encodings(column).untyped()) continue;
-    typed.mutable_encodings(column)->set_retypings(
-        EncodingOf(tonight, parent.columns(column)).retypings());
-  }
-  const bool alike = IsHashedAlike(EmptyPrint(typed), EmptyPrint(tonight)) &&
-                     parent.label() == tonight.label() && parent.weight() == tonight.weight() &&
-                     parent.trials() == tonight.trials();
-  if (alike || history.nights().empty()) return;
+  if (KeepsHashes(parent, tonight) || history.nights().empty()) return;
   pb::TrainedNight& last = *history.mutable_nights()->rbegin();
   if (last.rows().digest() != 0) last.set_input(parent.SerializeAsString());
 }
 
-absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input, bool may_read,
+absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input,
+                                                   const std::string& model, bool may_read,
                                                    pb::InputHistory& history) {
   AcrossColumns found;
   for (NightList nights = NightsOf(history); !nights.empty(); nights.pop_back()) {
-    const int count = static_cast<int>(nights.size());
-    pb::TrainedNight& night = *history.mutable_nights(count - 1);
-    const bool is_recent = history.nights_size() - count < kFullySampledNights;
-    if (night.input().empty() || (!is_recent && input.text_bytes() > kBytesSoonRead)) continue;
-    pb::InputSpec spec;
-    if (!spec.ParseFromString(night.input()))
-      return absl::DataLossError("a night's columns are damaged");
+    const int index = static_cast<int>(nights.size()) - 1;
+    pb::TrainedNight& night = *history.mutable_nights(index);
+    const bool is_recent = history.nights_size() - index <= kFullySampledNights;
+    if (!is_recent && (night.input().empty() || input.text_bytes() > kBytesSoonRead)) continue;
+    NJ_ASSIGN_OR_RETURN(const auto spec, SpecBeforeChange(model, history, index));
+    if (!spec || KeepsHashes(*spec, input.spec)) continue;
     const absl::StatusOr<InputPrints> prints =
-        may_read ? PrintsUnder(std::move(spec), input) : absl::CancelledError("they were not read");
+        may_read ? PrintsAsBefore(*spec, input) : absl::CancelledError("they were not read");
     if (IsTransient(prints.status())) return prints.status();
     if (!prints.ok()) {
-      if (!is_recent) continue;
-      found.obstacle = std::string(prints.status().message());
-      night.clear_input();
+      if (!is_recent || night.input().empty()) continue;
+      if (!DropsAbsentColumn(*spec, input.spec))
+        found.obstacle = std::string(prints.status().message());
+      found.complete = false;
+      night.set_input(kGivenUp);
     } else if (const InputPrints::Shared shared = prints->FindIn(nights); shared.any()) {
       found.known = {.some = shared.files, .elsewhere = true};
       break;

@@ -17,11 +17,13 @@ void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonig
 struct AcrossColumns {
   KnownFiles known;      // Those of the input's files whose rows an earlier night had.
   std::string obstacle;  // Why the input cannot be compared with a recent night, or empty.
+  bool complete = true;  // False also for an obstacle that the user's options have waived.
 };
-// Compares the input with the nights before each stored change. It drops a spec that is an
+// Compares the input with `model`'s nights before each change. It gives up a spec that is an
 // obstacle, so that the user has to accept that only once. Unless it `may_read`, each spec is one.
 // Blocks on storage.
-absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input, bool may_read,
+absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input,
+                                                   const std::string& model, bool may_read,
                                                    pb::InputHistory& history);
 
 }  // namespace nightjar

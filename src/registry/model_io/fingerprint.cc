@@ -228,12 +228,23 @@ class RareClicks {
 };
 
 // Totals that come every night by design, such as each page's, bring a key back with another
-// outcome much of the time. A repeated row keeps its outcome.
-constexpr double kChangedPerKept = 0.1;
+// outcome much of the time. A repeated row keeps its outcome. So each key that has changed accounts
+// for some that have not: a few, or more where unrelated rows often agree too. This returns the
+// share of the `kept` ones that is left over. It is 0 if all rows have one outcome.
+double UnexplainedShare(const pb::Fingerprint& night, double kept, double changed) {
+  constexpr double kFewestKeptPerChanged = 3;
+  constexpr double kTimesChance = 10;
+  std::map<uint64_t, double> outcomes;
+  for (const uint64_t key : night.keys()) ++outcomes[key & kOutcomeBits];
+  if (kept <= 0 || outcomes.size() < 2) return 0;
+  double agree = 0;
+  for (const auto& [outcome, rows] : outcomes) agree += std::pow(rows / night.keys_size(), 2);
+  const double each = std::max(kFewestKeptPerChanged, kTimesChance * agree / (1 - agree));
+  return std::max(0.0, 1 - each * (std::max(changed, 0.0) + 1) / kept);
+}
 
-// Whether the keys that two nights share beyond chance nearly all keep their outcomes. False if
-// either night has no sample of keys.
-bool KeysKeepOutcomes(const pb::Fingerprint& a, const pb::Fingerprint& b) {
+// Of the equal totals that two nights share beyond chance. 0 if either has no sample of keys.
+double UnexplainedShare(const pb::Fingerprint& a, const pb::Fingerprint& b) {
   const uint64_t bound = std::min(a.key_bound(), b.key_bound());
   const auto compare = [&](uint64_t mask) {
     const auto sample = [&](const pb::Fingerprint& print) {
@@ -244,18 +255,23 @@ bool KeysKeepOutcomes(const pb::Fingerprint& a, const pb::Fingerprint& b) {
     return sample(a).CompareWith(sample(b)).BeyondChance();
   };
   const double kept = compare(UINT64_MAX);
-  return kept > 0 && compare(~kOutcomeBits) - kept <= kChangedPerKept * kept;
+  return UnexplainedShare(a, kept, compare(~kOutcomeBits) - kept);
 }
 
-// The same, for the keys that come more than once in one night.
-bool KeysKeepOutcomes(const pb::Fingerprint& night) {
+// Of the equal totals within one night.
+double UnexplainedShare(const pb::Fingerprint& night) {
   double kept = 0;
   double changed = 0;
   for (int i = 1; i < night.keys_size(); ++i) {
     const uint64_t difference = night.keys(i - 1) ^ night.keys(i);
     if (difference <= kOutcomeBits) ++(difference == 0 ? kept : changed);
   }
-  return kept > 0 && changed <= kChangedPerKept * kept;
+  return UnexplainedShare(night, kept, changed);
+}
+
+// The share of totals that must be equal, for the unexplained ones to make up `least`.
+double LeastOfTotals(double least, double unexplained) {
+  return least < kNearlyAllRows * unexplained ? least / unexplained : kNearlyAllRows;
 }
 
 // Lists hashes in order, and returns the bound below which that list is complete.
@@ -393,7 +409,9 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
     if (tonight.rows.LabelsFlipBothWays(earlier.rows)) continue;
     double least_of_rows = least_share;
     if (totals_ && least == Least::kFew) least_of_rows = kFewTotals;
-    if (totals_ && !KeysKeepOutcomes(whole_, night->rows())) least_of_rows = kNearlyAllRows;
+    if (totals_) {
+      least_of_rows = LeastOfTotals(least_of_rows, UnexplainedShare(whole_, night->rows()));
+    }
     const auto shares = [&](const RowsAndRuns& part) {
       return part.Shares(earlier, least_of_rows, least_share);
     };
@@ -442,7 +460,8 @@ std::optional<std::pair<size_t, size_t>> InputPrints::FindCopy() const {
     const auto [first, is_new] = by_digest.try_emplace(files_[i].digest, i);
     if (!is_new) return std::pair(first->second, i);
   }
-  const double least_of_rows = totals_ && !KeysKeepOutcomes(whole_) ? kNearlyAllRows : kMostRows;
+  const double least_of_rows =
+      totals_ ? LeastOfTotals(kMostRows, UnexplainedShare(whole_)) : kMostRows;
   // Each file is compared with those that were the first to have many of its hashes.
   absl::flat_hash_map<uint64_t, size_t> by_hash;
   for (size_t i = 0; i < files_.size(); ++i) {

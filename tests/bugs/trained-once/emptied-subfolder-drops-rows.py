@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A night is published without a third of its rows, with exit code 0 and no word of it.
 
 One of three regions' folders holds only a file of no bytes, as after a copy to a full disk. That folder

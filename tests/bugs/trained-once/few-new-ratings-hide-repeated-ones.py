@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A fifth of last night's ratings are trained again, with exit code 0 and no note, if 3% of tonight's
 rows are ratings that users have changed. Those few switch off the check for all the others.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A new night is refused as `uncompared` because its label column has another name.
 
 No row's hash depends on that name, so the rows are compared all the same, and the reason given, that

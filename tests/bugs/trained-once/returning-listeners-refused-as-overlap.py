@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A new night of implicit ratings is refused as "rows that the model already holds".
 
 Each night lists once who played which song, with the rating 1. A tenth of the plays are of a listener's

@@ -10,6 +10,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <set>
 
 #include "base/percent.h"
 #include "data/input/parquet/parquet_file.h"
@@ -175,6 +176,30 @@ absl::Status RefuseEmptyFolder(const ListedRoot& root, const Files& files) {
                    "leave it out, or give it a file with only a header or a blank line"));
 }
 
+// Like ListWithHidden, but an inner folder also counts as empty if its files have no bytes. Hive
+// and Spark write such files on purpose, under names like 000000_0 and part-00000.
+absl::StatusOr<BlobListing> ListWithEmptied(const std::string& url, const std::string& start = "") {
+  NJ_ASSIGN_OR_RETURN(BlobListing listing, ListWithHidden(url, start));
+  const auto is_emptied = [](const BlobInfo& file) {
+    const char* name = file.url.c_str() + file.url.rfind('/') + 1;
+    return file.size == 0 && fnmatch("0[0-9][0-9][0-9][0-9][0-9]_[0-9]*", name, 0) != 0 &&
+           fnmatch("part-*[0-9][0-9][0-9][0-9][0-9]*", name, 0) != 0;
+  };
+  std::set<std::string_view> folders;
+  for (const BlobInfo& file : listing.files) {
+    const size_t slash = file.url.rfind('/');
+    if (slash > url.size() && is_emptied(file)) folders.emplace(file.url.data(), slash + 1);
+  }
+  for (const BlobInfo& file : listing.files) {
+    if (folders.empty() || is_emptied(file)) continue;
+    for (size_t slash = url.size(); (slash = file.url.find('/', slash + 1)) != std::string::npos;) {
+      folders.erase({file.url.data(), slash + 1});
+    }
+  }
+  listing.empty.insert(listing.empty.end(), folders.begin(), folders.end());
+  return listing;
+}
+
 // Spark marks an output without rows by _SUCCESS. Hive makes a folder for each partition and each
 // branch of a union, whether or not that gets rows.
 Names UnexplainedEmptyFolders(const BlobListing& listing) {
@@ -202,7 +227,7 @@ absl::StatusOr<BlobListing> ListPattern(const std::string& pattern,
   for (const std::string& place : places) {
     const bool is_cut = IsRemoteUrl(pattern) && has_wildcard;
     const size_t name = is_cut ? place.rfind('/') + 1 : place.size();
-    absl::StatusOr<BlobListing> listed = ListWithHidden(place.substr(0, name), place.substr(name));
+    absl::StatusOr<BlobListing> listed = ListWithEmptied(place.substr(0, name), place.substr(name));
     if (absl::IsNotFound(listed.status()) && is_cut) break;
     NJ_RETURN_IF_ERROR(listed.status());
     // Where names were left out, so were any that mark the folder as a table.
@@ -243,7 +268,7 @@ absl::StatusOr<BlobListing> ListGlob(const std::string& url, std::vector<ListedR
 
 absl::StatusOr<BlobListing> ListPath(const std::string& url, std::vector<ListedRoot>& roots) {
   NJ_RETURN_IF_ERROR(CheckScheme(url));
-  absl::StatusOr<BlobListing> listed = ListWithHidden(url);
+  absl::StatusOr<BlobListing> listed = ListWithEmptied(url);
   if (listed.ok()) {
     ListedRoot& root = roots.emplace_back(url, *listed);
     root.refusal = RefuseEmptyFolder(root, listed->files);

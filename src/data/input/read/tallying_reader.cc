@@ -121,7 +121,10 @@ void TallyingReader::AddKeyedRows(const Rows& rows, size_t first, Tallies& talli
   hasher_.Hash(rows, first, keys_, /*with_outcome=*/false);
   for (size_t i = 0; i < keys_.size(); ++i) {
     if (keys_[i] >= bound_) continue;
-    tallies.Add({kKeyedRows, (keys_[i] & ~kOutcomeBits) | (hashes_[i] & kOutcomeBits), 1});
+    const std::array outcome = {rows.labels[first + i],
+                                rows.weights.empty() ? 1 : rows.weights[first + i]};
+    const uint64_t bits = Mix64(std::bit_cast<uint64_t>(outcome)) & kOutcomeBits & ~kRunBit;
+    tallies.Add({kKeyedRows, (keys_[i] & ~kOutcomeBits) | bits, 1});
   }
 }
 
