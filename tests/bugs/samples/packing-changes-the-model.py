@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The same rows give the same types and calibration, however they are packed into files.
 
-A night and a week are each trained as one plain file, one archive, archives for each host, parts that
+A night and two weeks are each trained as one plain file, one archive, archives for each host, parts that
 are sorted by a number, and Parquet. Every model must be calibrated by the hour, by the day and by that
 number, and must have the plain file's types.
 
@@ -33,7 +33,7 @@ def draw(rows, days):
     seconds = np.sort(rng.integers(0, days * 86400, rows))
     site, north = rng.integers(0, 20, rows), rng.normal(size=rows)
     margins = site / 20 - 1.5 + 0.4 * np.sin(2 * np.pi * seconds / 86400) - 0.5 * north
-    margins += 0.4 * (seconds // 86400 >= 5)
+    margins += 0.4 * (seconds // 86400 % 7 >= 5)
     columns = dict(
         click=rig.clicks(rng, margins),
         time=(np.datetime64("2026-09-07T00:00:00") + seconds).astype(str),
@@ -42,7 +42,9 @@ def draw(rows, days):
         agent=pa.repeat("Browser/1.0 " * 36, rows),  # Even 70 archives are then large.
     )
     groups = dict(
-        hour=seconds // 10800 % 8, day=seconds // 86400, latitude=np.digitize(north, [-0.7, 0, 0.7])
+        hour=seconds // 10800 % 8,
+        day=seconds // 86400 % 7,
+        latitude=np.digitize(north, [-0.7, 0, 0.7]),
     )
     return pa.table(columns), rig.sigmoid(margins), groups
 
@@ -63,7 +65,7 @@ PACKINGS = {
 }
 
 wrong, worst = [], 0
-for days, models in (1, ["lr", "deep"]), (7, ["fm", "deep"]):
+for days, models in (1, ["lr", "deep"]), (14, ["fm", "deep"]):
     table, _, _ = draw(ROWS, days)
     new, chances, groups = draw(NEW_ROWS, days)
     pa.csv.write_csv(new.drop_columns("agent"), "new.csv")
