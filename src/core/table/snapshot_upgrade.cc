@@ -76,11 +76,12 @@ RowBatch UpgradeExportedCounts(const RowBatch& stored, std::vector<Key>& keys, B
   }
   // Of entries that now look alike, the highest stays.
   std::ranges::sort(all, {}, [](Counted each) { return std::pair(each.position, ~each.value); });
-  all.erase(std::ranges::unique(all, {}, &Counted::position).begin(), all.end());
   keys.clear();
   values.Resize(0);
   for (const auto& [position, value] : all) {
-    keys.push_back(KeyAtPosition(position));
+    const Key key = KeyAtPosition(position);
+    if (!keys.empty() && keys.back() == key) continue;
+    keys.push_back(key);
     *values.Extend(1) = static_cast<char>(value);
   }
   return {stored.matrix, keys, values.view()};
