@@ -125,6 +125,7 @@ class AgentShell : public Node, public AgentHost {
     spdlog::info("joining job {}", job.job());
     ChildSetup setup = setup_;
     setup.common.set_logins(job.logins());
+    ImportLogins(setup.common.secret(), job.logins());  // To hide them in what its workers print.
     if (!machine_.whole_cluster()) setup.earlier_cpu_seconds = OwnCpuSeconds();
     setup.on_master_listens = [this] { agent_.OnMasterListens(); };
     setup.before_work = [this] { warmer_ = {}; };

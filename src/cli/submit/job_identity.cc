@@ -103,9 +103,13 @@ std::string FirstDifference(const pb::CurrentJob& job, const pb::JobRecord& stor
   const auto is_same = [&](const std::string& name) {
     if (!before.contains(name) || !request.given.contains(name)) return false;
     const std::string& given = request.given.at(name);
-    // Up to 0.4.0, a param was stored with the logins of all but its first URL.
-    if (name.starts_with("param "))
-      return before.at(name) == given || HideLogins(before.at(name)) == given;
+    if (constexpr std::string_view kParam = "param "; name.starts_with(kParam)) {
+      // Up to 0.4.0, a param was stored with the logins of all but its first URL.
+      const std::string& whole = request.job.params.at(name.substr(kParam.size()));
+      return before.at(name) == (stored.params_signature().empty() ? WithoutLogin(whole) : given);
+    }
+    // A module follows from the code, which CheckCodeIsSame compares.
+    if (name == "module" && request.code.sha256() != stored.spec().code().sha256()) return true;
     return name == "code" || IsSameValue(before.at(name), given);
   };
   for (const auto* options : {&before, &request.given}) {

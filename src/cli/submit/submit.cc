@@ -488,6 +488,7 @@ class Submitter {
 
   absl::Status MakeCurrent(pb::CurrentJob next) const {
     next.set_logins(ExportLogins(store_.secret(), request_.job.params));
+    next.set_unreported(true);
     next.set_owner(request_.owner);
     next.set_out(request_.job.out);
     next.set_since_unix_ms(UnixMillis());

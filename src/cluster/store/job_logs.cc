@@ -22,7 +22,7 @@ void ReadTail(const std::filesystem::path& path, uint64_t size, uint64_t most,
     text.erase(0, end + 1);
   }
   log.set_bytes_left_out(size - text.size());
-  log.set_text(HideLogins(text));
+  log.set_text(HidePasswords(text));
 }
 
 }  // namespace

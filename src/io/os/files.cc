@@ -118,7 +118,7 @@ std::string LastWords(const fs::path& log, std::streamoff most_bytes) {
   for (char& letter : words) {
     if (!absl::ascii_isprint(letter) && letter != '\n') letter = '?';
   }
-  return HideLogins(words);
+  return HidePasswords(words);
 }
 
 }  // namespace nightjar

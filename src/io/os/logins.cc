@@ -12,6 +12,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/percent.h"
 #include "io/os/secret.h"
 
 namespace nightjar {
@@ -63,7 +64,17 @@ std::string EscapeLogin(const std::string& login) {
   return escaped + '@';
 }
 
-// Lets `change` edit each URL in `text`. A URL reaches to the end of its line, or to the next URL.
+// A password may hold almost anything unescaped, so only a line's end or a closing quote ends a
+// URL.
+size_t EndOfUrl(std::string_view text) {
+  for (size_t at = 0; at + 1 < text.size(); ++at) {
+    const bool is_quote = text[at] == '"' || text[at] == '\'';
+    if (text[at] == '\n' || (is_quote && absl::StrContains(" ,]}", text[at + 1]))) return at;
+  }
+  return text.size();
+}
+
+// Lets `change` edit each URL in `text`. The next URL also ends one.
 std::string ChangeUrls(std::string_view text, const std::function<void(UrlParts&)>& change) {
   const auto next_url = [&](size_t from) {
     size_t at = text.find("://", from);
@@ -75,7 +86,7 @@ std::string ChangeUrls(std::string_view text, const std::function<void(UrlParts&
   while (begin < text.size()) {
     const size_t end = next_url(text.find("://", begin) + 3);
     const std::string_view stretch = text.substr(begin, end - begin);
-    const std::string_view line = stretch.substr(0, stretch.find('\n'));
+    const std::string_view line = stretch.substr(0, EndOfUrl(stretch));
     UrlParts url = SplitUrl(line);
     change(url);
     absl::StrAppend(&changed, url.scheme, url.login, url.host, url.path);
@@ -140,8 +151,22 @@ std::string HideLogins(std::string_view text) {
   });
 }
 
+std::string HidePasswords(std::string_view output) {
+  std::map<std::string, std::string> cuts;
+  const std::lock_guard lock(Known().mutex);
+  const auto add = [&](const UrlParts& url) {
+    const std::string password = url.login.substr(url.login.find(':') + 1);
+    if (password.size() > 1) cuts[password] = cuts[PercentDecoded(password)] = "@";
+  };
+  for (const auto& [ignored, url] : Known().by_url) add(url);
+  for (const auto& [ignored, value] : Known().params) ChangeUrls(value, add);
+  return absl::StrReplaceAll(HideLogins(output), cuts);
+}
+
 std::string WithoutCredentials(std::string_view text) {
   return ChangeUrls(text, [](UrlParts& url) {
+    // With one of these, it may as well be the text between a URL and a later mail address.
+    if (url.login.find_first_of(" \t\"',;&|") != kNowhere) return;
     if (absl::StrContains(url.login, ':') || url.scheme.starts_with("http")) url.login.clear();
   });
 }

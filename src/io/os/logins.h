@@ -24,9 +24,12 @@ inline constexpr char kUnclearLogin[] =
 // whose path is most like this one's.
 std::string WithLogin(const std::string& url);
 
-// For free text that is stored or shown, such as a command or a traceback: the text without
+// For free text that is stored or shown, such as a command or a param: the text without
 // anything that may be the login of any URL in it.
 std::string HideLogins(std::string_view text);
+// For what a process printed, which may quote only the middle of a URL: also leaves out each taken
+// or imported password that stands before an "@".
+std::string HidePasswords(std::string_view output);
 // Leaves out only what may be rotated: a user with a password, or a web server's token. Another
 // name before an "@" stays, since it may say which data is meant, as Azure's containers do.
 std::string WithoutCredentials(std::string_view text);

@@ -101,14 +101,14 @@ bool Worker::Await(const Condition& condition, Time deadline) {
 }
 
 void Worker::Fail(const std::string& message) {
-  Use([&](Session& session) { session.Fail(HideLogins(message)); });
+  Use([&](Session& session) { session.Fail(HidePasswords(message)); });
   Flush();
   Await([](const Session&) { return false; });
   throw Error(message);
 }
 
 void Worker::FailAttempt(const std::string& message) {
-  Use([&](Session& session) { session.FailAttempt(HideLogins(message)); });
+  Use([&](Session& session) { session.FailAttempt(HidePasswords(message)); });
   Fail(message);
 }
 

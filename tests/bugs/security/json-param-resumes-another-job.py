@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A command with another param resumes the failed job, and publishes a mix of both with exit code 0.
 
 The param is JSON with a URL and, further on, a mail address. All between "://" and "@" is taken for a

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The password of --data is published in report.json, if a worker opens its piece with urllib.
 
 A piece's URL has the login in it, which urllib takes for a port. Its error quotes "PASSWORD@HOST"

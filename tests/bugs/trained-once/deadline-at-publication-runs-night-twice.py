@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A custom job with --init m --out m and no --data goes into its model twice, with exit code 0.
 
 No command follows the job. Its agents die just as its model is published, and return after its deadline.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`run --keep-code` throws an interrupted PyTorch job away, with no word of it.
 
 The job is stopped by Ctrl-C after some saved steps. Then one constant in the module's file is changed.
