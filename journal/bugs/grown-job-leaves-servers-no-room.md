@@ -9,6 +9,6 @@
 **Fix.** `Seats` reserves room for each server that is lost, set aside or on a draining machine, where that displaces the fewest tasks. Those leave, down to the job's least. If the shard cannot commit, they could never finish their splits, so they are moved at once.
 Keeping room on every machine beforehand was set aside: with large shards, few workers would be left.
 
-**Cost.** The server waits for the displaced tasks' splits. Tasks that are moved at once can overfill another machine, as in `leaving-tasks-overfill-memory`.
+**Cost.** While its shards can commit, the server waits until the displaced tasks have finished all splits that they hold. That was about 50 s for a worker that took half a minute over each. Tasks that are moved at once can overfill another machine, as in `leaving-tasks-overfill-memory`.
 
 **Test.** `tests/bugs/placement/grown-job-leaves-servers-no-room.py`, which fails at 5fde0656, and `Seats.TasksBeyondTheLeastMakeRoomForServersThatAreLostOrDrained`.

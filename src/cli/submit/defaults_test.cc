@@ -137,11 +137,11 @@ TEST(CompleteJob, OnlyARangeIsPlannedLikeAFixedOneOnThreeTimesTheMachines) {
     JobOptions range{.model = model};
     EXPECT_EQ(Complete(range, 100'000'000, ClusterOf(3, 4))->least_workers(), 0);
     range.least_workers = 1;
-    range.workers = model == pb::JobSpec::DEEP ? 9 : 30;
+    range.workers = model == pb::JobSpec::DEEP ? 9 : 33;
     const pb::JobSpec elastic = *Complete(range, 100'000'000, ClusterOf(3, 4));
     const pb::JobSpec fixed =
-        *Complete({.model = model, .workers = elastic.workers()}, 100'000'000, ClusterOf(9, 4));
-    EXPECT_EQ(elastic.workers(), range.workers);
+        *Complete({.model = model, .workers = range.workers}, 100'000'000, ClusterOf(9, 4));
+    EXPECT_EQ(elastic.workers(), model == pb::JobSpec::DEEP ? 9 : 32);  // Turns keep no more busy.
     EXPECT_EQ(elastic.least_workers(), 1);
     EXPECT_EQ(fixed.least_workers(), 0);
     const auto plan = [](const pb::JobSpec& job) {
@@ -174,6 +174,7 @@ TEST(CompleteJob, RoomToGrowEndsWithThePortsTheCoresAllowedAndTheTurns) {
   EXPECT_EQ(Complete(options, 100'000'000, cluster)->servers(), 6);
   cluster.most_cores = 12;
   EXPECT_EQ(Complete(options, 100'000'000, cluster)->servers(), 3);
+  EXPECT_EQ(Complete(options, 100'000'000, cluster)->workers(), 9);  // The scheduler limits these.
   options.workers = 1000;
   EXPECT_LT(Complete(options, 4'000'000, ClusterOf(3, 4))->workers(), 10);
   options.model = pb::JobSpec::LR;
