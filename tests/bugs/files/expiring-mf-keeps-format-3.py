@@ -27,8 +27,8 @@ def case():
         rig.write_csv(name, dict(user=user, item=item, rating=stars))
     words = ["train", "--format", "ratings", "--init", "m", "--out", "m"]
     rig.must(*words, "--data", "mon.csv", program=OLD if has_old else None)
-    if rig.report("m")["model"]["version"] != 3:
-        raise rig.CannotJudge("the first night does not have format 3")
+    if rig.report("m")["model"]["version"] > 3:
+        raise rig.CannotJudge("the first night has a later format than 3")
     rig.must(*words, "--data", "tue.csv", *([] if rig.CONTROL else ["--expire-after", 30]))
     version = rig.report("m")["model"]["version"]
     if not has_old:
