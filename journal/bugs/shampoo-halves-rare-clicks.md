@@ -17,4 +17,4 @@
 
 **What remains.** With `--level latest` such nights are still a tenth low, under Adam too. We believe that is because Adam and AdaGrad count a click's own gradient in the divisor of its step.
 
-**Tests.** `Shampoo.GradientsThatCancelStillCancel`, and `tests/bugs/learning/shampoo-halves-rare-clicks.py`. The script gives `--level latest`, so that no calibration can hide the rule.
+**Tests.** `Shampoo.GradientsThatCancelStillCancel`, and `tests/bugs/learning/shampoo-halves-rare-clicks.py`. The script also gives `--level latest`, so that no calibration can hide the rule.

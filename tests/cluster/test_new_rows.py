@@ -69,7 +69,7 @@ def test_new_rows_get_the_nights_click_rate(lab, kind, job):
 def test_a_deep_job_that_loses_workers_and_a_server_trains_each_row_once_and_keeps_its_level(lab):
     options, rate = write_night(lab, "sampled")
     job = lab.train(model="deep", layers="32,16", step_rows=16, span_steps=4, **options)
-    status = job.wait_for_rows(500)
+    status = job.wait_for_rows(5000)
     for process in *status["tasks"], status["servers"][0]:
         os.kill(process["pid"], signal.SIGKILL)
     assert job.finish()["rows_trained"] == ROWS

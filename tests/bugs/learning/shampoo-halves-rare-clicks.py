@@ -26,14 +26,16 @@ for seed in range(1, 5):
     write_csv("night.csv", {name: values[:ROWS] for name, values in columns.items()})
     write_csv("new.csv", {name: values[ROWS:] for name, values in columns.items()})
     options = ["--format", "csv", "--label", "click", "--model", "deep"]
-    options += ["--level", "latest"]  # A final calibration would hide what training has left.
     options += ["--optimizer", "adam"] * CONTROL
-    result = run("train", "--data", "night.csv", "--out", f"m{seed}", *options)
-    if result.code not in (0, 3):
-        give_up(f"exit {result.code}: {said(result)}")
-    codes.append(result.code)
-    ratios.append(predict(f"m{seed}/versions/1.json", "new.csv").mean() / labels[:ROWS].mean())
+    # The default's final calibration would hide what training has left.
+    for out, level in (f"m{seed}", []), (f"latest{seed}", ["--level", "latest"]):
+        result = run("train", "--data", "night.csv", "--out", out, *options, *level)
+        if result.code not in (0, 3):
+            give_up(f"exit {result.code}: {said(result)}")
+        codes.append(result.code)
+        ratios.append(predict(f"{out}/versions/1.json", "new.csv").mean() / labels[:ROWS].mean())
+default, latest = np.round(ratios[::2], 3), np.round(ratios[1::2], 3)
 end(
-    np.mean(ratios) < 0.75,
-    f"predicted over true clicks on four nights: {np.round(ratios, 2)}, exits {codes}",
+    min(default.mean(), latest.mean()) < 0.75,
+    f"predicted over true clicks on four nights: {default}; uncalibrated {latest}; exits {codes}",
 )

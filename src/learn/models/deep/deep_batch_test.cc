@@ -246,9 +246,10 @@ TEST_P(DeepBatchTest, ASampledRowIsScoredWithoutItsOwnStep) {
   Pull();
   std::vector<float> scores(sample.size());
   std::ranges::copy(batch_.Score(), scores.begin());
+  constexpr float kNoOtherRows = 1e-30F;  // Theirs would wear the step away.
   const auto squares = std::get<std::span<float>>(parts_[0].values);
   batch_.Unlearn(
-      sample, [&] { std::ranges::fill(squares, 1000); }, scores);
+      sample, [&] { std::ranges::fill(squares, kNoOtherRows); }, scores);
 
   const size_t last = rows_.size() - 1;
   std::fill_n(rows_.weights.begin(), last, 0.0F);
