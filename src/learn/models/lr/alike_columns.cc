@@ -67,10 +67,11 @@ float CrowdingOf(float alike_squared, float features) {
 }
 
 float GradientScale(const pb::JobSpec& job, const pb::MatrixSpec& matrix, float crowding) {
-  // A penalty is weighed against the gradients, so scaling them would change its meaning.
-  if (matrix.l1() > 0 || matrix.l2() > 0) return 1;
-  const float beta = kClickBeta * job.series().weight_unit() * crowding;
-  return beta > matrix.beta() ? matrix.beta() / beta : 1;
+  const float usual_beta = kClickBeta * job.series().weight_unit();
+  // A penalty is weighed against the scaled gradients, so alike columns pay about what one would
+  // alone. A strong L1 would then wipe them out, and holds back their first steps anyway.
+  const float l1 = matrix.l1() / usual_beta;
+  return std::min(1.0F, std::max(matrix.beta() / (usual_beta * crowding), l1 * l1));
 }
 
 }  // namespace

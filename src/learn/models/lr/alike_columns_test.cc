@@ -37,7 +37,7 @@ TEST(Crowding, IsNotFoundInIndependentColumnsOrInIdsThatOccurOnce) {
   EXPECT_TRUE(MeasureCrowding({}, 25).empty());
 }
 
-TEST(Crowding, ScalesGradientsUpToTheBetaThatItNeedsUnlessTheyHaveAPenalty) {
+TEST(Crowding, ScalesGradientsUpToTheBetaThatItNeedsUnlessAStrongL1HoldsThem) {
   pb::JobSpec job;
   job.mutable_series()->set_weight_unit(1);
   pb::MatrixSpec& matrix = *job.add_matrices();
@@ -47,7 +47,10 @@ TEST(Crowding, ScalesGradientsUpToTheBetaThatItNeedsUnlessTheyHaveAPenalty) {
     job.add_crowding(crowding);
   }
   EXPECT_THAT(GradientScales(job), testing::ElementsAre(1, 0.25));
+  matrix.set_l1(1);
   matrix.set_l2(1);
+  EXPECT_THAT(GradientScales(job), testing::ElementsAre(1, 0.25));
+  matrix.set_l1(10);
   EXPECT_TRUE(GradientScales(job).empty());
 }
 
