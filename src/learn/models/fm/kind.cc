@@ -50,6 +50,8 @@ class Machine : public ModelKind {
   }
 
   absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
+    // A sample cannot show that no row repeats an index, and one that did would pair with itself.
+    job.mutable_input()->set_sums_repeats(job.input().format() == pb::InputSpec::LIBSVM);
     NJ_RETURN_IF_ERROR(LogisticKind().Configure(request, job));
     // Pair weights and factors are learnt for one kind of field, whatever columns come and go.
     if (RankOfFm(request.previous)) {

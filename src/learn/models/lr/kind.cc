@@ -57,8 +57,8 @@ class Logistic : public ModelKind {
 
 }  // namespace
 
-// Repeats that were scaled one by one would count as many features, and pair with each other. Only
-// a series whose first night shows any pays for the search for them.
+// Repeats that were scaled one by one would count as many features. Outside `fm`, only a series
+// whose first night shows any pays for the search for them.
 absl::Status ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
   ValueScaler merger(input);
   const auto merged = [&](Rows rows) {
@@ -69,9 +69,11 @@ absl::Status ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
     return rows;
   };
   const Rows& given = request.input.sample;
-  input.set_sums_repeats(request.previous != nullptr
-                             ? request.previous->input().sums_repeats()
-                             : merged(given).features.size() < given.features.size());
+  if (!input.sums_repeats()) {
+    input.set_sums_repeats(request.previous != nullptr
+                               ? request.previous->input().sums_repeats()
+                               : merged(given).features.size() < given.features.size());
+  }
   const Rows sample = input.sums_repeats() ? merged(given) : given;
   if (request.previous != nullptr) {
     ExtendValueScales(sample, request.previous->input(), input);
