@@ -20,3 +20,5 @@ Measuring the lag against the mean direction frees spare factors at high ranks: 
 The script's series now ends 1.7% above one job.
 
 **Test.** `tests/bugs/learning/mf-nights-lose-weak-tastes.py`.
+
+**What remains.** A month of small nights ends 8.8% above one job, where its script wants 4%. No rule above brought the copy's month under 8%. Ten nights of equal tastes end at 1.45%, too close to their script's 1.5% to hold in every run.

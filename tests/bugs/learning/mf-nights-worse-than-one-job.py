@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""mf with defaults: ten nights in turn end at most 2% above the RMSE of one job on the same rows.
-A limit: see docs/reference/limits.md.
+# Open in some runs: the series ends close to the limit, and timing cuts its first steps.
+"""mf with defaults: ten nights should end at most 1.5% above the RMSE of one job on the same rows.
+Over 2% is a new fault, which this script must not pass off as the known one.
 
 --control compares two single jobs, with different seeds.
 """
@@ -44,8 +45,9 @@ with scratch():
                 2,
             )
         found[nights] = report(model)["eval"]["rmse"]
+    worst = max(found.values())
     end(
-        1 if max(found.values()) > 1.02 * whole else 0,
+        2 if worst > 1.02 * whole else int(worst > 1.015 * whole),
         f"RMSE {whole:.4f} from one job; "
         + "; ".join(
             f"{rmse:.4f} ({rmse / whole - 1:+.1%}) from {nights} in turn"
