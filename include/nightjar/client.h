@@ -141,8 +141,9 @@ struct Grant {
 struct Scores {
   std::vector<double> totals;
   std::vector<double> histogram;
-  std::vector<double> columns = {};  // Only the built-in trainers have these two.
+  std::vector<double> columns = {};  // Only the built-in trainers have these three.
   std::vector<std::pair<uint64_t, float>> covariances = {};
+  std::vector<double> course = {};
 };
 
 // Replaces `rows` with up to `max_rows` more of a held-out split. False, and no rows, at its end.

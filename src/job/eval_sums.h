@@ -30,6 +30,7 @@ inline void MergeSums(const pb::EvalSums& from, pb::EvalSums& into) {
   add_each(from.totals(), *into.mutable_totals());
   add_each(from.histogram(), *into.mutable_histogram());
   add_each(from.columns(), *into.mutable_columns());
+  add_each(from.course(), *into.mutable_course());
   // The sums are saved with the master's state. Every scorer finds the pairs that matter.
   constexpr size_t kMostPairs = 1 << 15;
   for (const auto& [pair, sum] : from.covariances()) {

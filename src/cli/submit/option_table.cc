@@ -254,7 +254,7 @@ std::vector<OptionInfo> MakeTable() {
       {"Learning", "epochs", "N", "Passes over the data", kValue, Whole(&O::epochs, 1, 100'000)},
       {"Learning", "level", "NAME",
        "Calibrate to the whole night, or to its latest rows: night or latest (night; for deep, "
-       "only if the rows have a time of day)",
+       "only if the rows have a time of day or a steady level)",
        kValue, SetLevel},
       {"Learning", "optimizer", "NAME", "deep: the network's rule, shampoo (the default) or adam",
        kValue, SetOptimizer},

@@ -122,6 +122,7 @@ void AddSums(const Scores& scores, pb::EvalSums& sums) {
   sums.mutable_totals()->Add(scores.totals.begin(), scores.totals.end());
   sums.mutable_histogram()->Add(scores.histogram.begin(), scores.histogram.end());
   sums.mutable_columns()->Add(scores.columns.begin(), scores.columns.end());
+  sums.mutable_course()->Add(scores.course.begin(), scores.course.end());
   for (const auto& [pair, sum] : scores.covariances) (*sums.mutable_covariances())[pair] = sum;
 }
 

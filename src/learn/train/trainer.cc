@@ -14,6 +14,7 @@
 #include "io/os/process.h"
 #include "job/series.h"
 #include "learn/calibration/day_levels.h"
+#include "learn/calibration/late_change.h"
 #include "learn/client/label_sums.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/model_kind.h"
@@ -105,7 +106,8 @@ class Trainer {
     return {{sums.totals().begin(), sums.totals().end()},
             {sums.histogram().begin(), sums.histogram().end()},
             {sums.columns().begin(), sums.columns().end()},
-            {sums.covariances().begin(), sums.covariances().end()}};
+            {sums.covariances().begin(), sums.covariances().end()},
+            {sums.course().begin(), sums.course().end()}};
   }
 
   std::string ScoreEarlierModel(int purpose) {
@@ -164,6 +166,7 @@ class Trainer {
       AddColumnSums(job_.input(), *now_.batch, rows, scores_, sums);
       now_.batch->Unlearn(
           rows, [&] { PullSquares(all); }, scores_);
+      AddCourseSums(job_, rows, scores_, sums);
     } else if (has_found) {
       ApplyAverages(job_.input(), found, *now_.batch, rows, scores_);
     }

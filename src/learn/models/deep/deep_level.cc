@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "learn/calibration/day_levels.h"
+#include "learn/calibration/late_change.h"
 #include "learn/calibration/level.h"
 
 namespace nightjar {
@@ -14,6 +15,28 @@ double MissOfParent(const pb::ParentFit& parent, double rate) {
   const auto log_odds = [](double chance) { return std::log(chance / (1 - chance)); };
   return (log_odds(rate) - log_odds(parent.rate())) * parent.rate() * (1 - parent.rate()) /
          parent.slope();
+}
+
+// The result's bias is a shift.
+pb::Level PublishedLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
+                         const pb::TrainedTotals& totals, double impressions) {
+  constexpr float kVarianceOfLastRows = 0.05F * 0.05F;  // See journal/deep-quality.md.
+  pb::Level level;
+  level.set_bias(BiasShift(sample, totals));
+  if (const std::optional<double> change = LateChange(sample)) {
+    // Training has followed the change, so only a shift that goes the same way is made.
+    if (*change * level.bias() < 0) level.set_bias(0);
+    level.set_variance(kVarianceOfLastRows);
+    return level;
+  }
+  float variance = job.averages().level().variance();
+  if (variance == 0 && !job.shifts_level()) variance = kVarianceOfLastRows;
+  if (variance > 0 && sample.parent_fit().slope() > 0) {
+    return WeighAgainstRate(sample.parent_fit().rate(), variance, sample, totals, impressions);
+  }
+  const double rate = totals.labels().labels() / totals.labels().weight();
+  level.set_variance(static_cast<float>(1 / (impressions * rate * (1 - rate))));
+  return level;
 }
 
 }  // namespace
@@ -28,7 +51,16 @@ pb::Calibration CalibrateNetwork(const pb::JobSpec& job, const pb::EvalSums& sam
   const double rate = counted.labels() / counted.weight();
   const double epochs = std::max(job.epochs(), 1U);
   const bool is_tiny = !job.init().empty() && counted.rows() / epochs < kFewestRowsForLevel;
-  if (is_tiny || !(rate > 0 && rate < 1)) return found;
+  if (is_tiny) return found;
+  const double impressions = counted.weight() / job.series().weight_unit() / epochs;
+  const bool shifts = job.shifts_level() || job.level_sample().course_rows() > 0;
+  if (!(rate > 0 && rate < 1)) {
+    // A small night may have no click by chance, and its training has still lowered every score.
+    if (shifts && rate == 0 && averages.level().variance() > 0 && sample.parent_fit().slope() > 0) {
+      averages.set_bias(averages.bias() + PublishedLevel(job, sample, totals, impressions).bias());
+    }
+    return found;
+  }
 
   const auto day_level = [&] { return MeanDayLevel(job.input(), averages, job.day_columns()); };
   const double trained_with = day_level();
@@ -37,19 +69,12 @@ pb::Calibration CalibrateNetwork(const pb::JobSpec& job, const pb::EvalSums& sam
   pb::Stretch night;
   *night.mutable_columns() = job.day_columns();
   night.set_level(static_cast<float>(level));
-  const double impressions = counted.weight() / job.series().weight_unit() / epochs;
   night.set_information(static_cast<float>(impressions * rate * (1 - rate)));
   LearnDayLevels(job.input(), night, averages);
 
   const double to_night = BiasShift(sample, totals);
-  pb::Level published;  // Its bias is a shift. The last rows' level has no known variance.
-  if (job.shifts_level() && averages.level().variance() > 0 && sample.parent_fit().slope() > 0) {
-    published = WeighAgainstRate(sample.parent_fit().rate(), averages.level().variance(), sample,
-                                 totals, impressions);
-  } else if (job.shifts_level()) {
-    published.set_bias(static_cast<float>(to_night));
-    published.set_variance(1 / night.information());
-  }
+  const pb::Level published =
+      shifts ? PublishedLevel(job, sample, totals, impressions) : pb::Level();
   averages.mutable_level()->set_variance(published.variance());
 
   // Tonight's rows keep their scores: what their day's level gains, the bias gives up.

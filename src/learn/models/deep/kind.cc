@@ -168,7 +168,7 @@ void AddCrossLayer(const pb::JobSpec* previous, pb::JobSpec& job) {
 }
 
 // Where rows have no time of day, a daily cycle cannot be told from a drift, which the last rows
-// follow best.
+// follow best. Such rows get the whole night's level only if it proves steady.
 absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   const InputSurvey& input = request.input;
   InheritAverages(request.previous, job);
@@ -177,13 +177,15 @@ absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   NJ_ASSIGN_OR_RETURN(const bool has_hours, HasTimeOfDay(input));
   job.set_shifts_level(has_hours || request.options.latest_level.has_value());
   NoteDayColumns(input.sample, job);
-  if (!job.shifts_level() && job.day_columns().empty()) return absl::OkStatus();
   // In one epoch over rows of one weight, what clicks and other rows teach their own ids cancels.
   const bool keeps_slopes = !input.sample.weights.empty() || job.epochs() > 1;
   *job.mutable_level_sample() =
       PlanLevelSample(input.sample, input.estimated_rows, job.epochs(), job.servers(),
                       keeps_slopes ? 1 : 0, keeps_slopes ? KeptSlopes(job).OfUse(0) : 0);
   job.mutable_level_sample()->set_keeps_slopes(keeps_slopes);
+  if (!job.shifts_level()) {
+    job.mutable_level_sample()->set_course_rows(static_cast<double>(input.estimated_rows));
+  }
   return absl::OkStatus();
 }
 
