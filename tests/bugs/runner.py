@@ -1,7 +1,8 @@
 """Finds the scripts that show one bug each, and runs one in namespaces of its own.
 
-A script exits 0 when the system does right, 1 while its bug shows, and 2 if it cannot judge. With
---control it leaves the trigger out. Its second line says whether the bug is still open:
+A script exits 0 when the system does right, 1 while its bug shows, 2 if it cannot judge, and 3 if
+the machine is too small for it. With --control it leaves the trigger out.
+Its second line says whether the bug is still open:
 
     # Open: see docs/known-issues.md.
     # Open in some runs: WHAT THE BUG NEEDS FROM TIMING.
@@ -17,7 +18,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 SCRIPTS = {path.stem: path for path in sorted(HERE.glob("*/*.py")) if path.parent.name != "rig"}
 LIMIT_SECONDS = 600
-HOLDS, SHOWS_BUG = "holds", "shows its bug"
+HOLDS, SHOWS_BUG, TOO_LARGE = "holds", "shows its bug", "needs a larger machine"
 # Its own processes and ports, so that all that a script starts ends with it.
 ALONE = ["unshare", "--pid", "--net", "--mount", "--mount-proc", "--fork", "--kill-child"]
 ALONE += ["bash", "-c", 'ip link set lo up; "$@"; exit $?', "init"]
@@ -32,7 +33,9 @@ def verdict_of(done):
     # Python also exits 1 after a syntax error, and after sys.exit() with a message.
     if done.returncode == 1:
         return SHOWS_BUG if re.search("^BUG: ", done.stdout, re.MULTILINE) else "crashed"
-    return {0: HOLDS, 2: "cannot judge"}.get(done.returncode, f"exited {done.returncode}")
+    return {0: HOLDS, 2: "cannot judge", 3: TOO_LARGE}.get(
+        done.returncode, f"exited {done.returncode}"
+    )
 
 
 def environment(folder):

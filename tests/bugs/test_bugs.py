@@ -11,6 +11,8 @@ import runner
 def test_bug(name):
     script = runner.SCRIPTS[name]
     verdict, said = runner.run(script)
+    if verdict == runner.TOO_LARGE:
+        pytest.skip(f"{verdict}: {said}")
     expected = runner.expected_verdicts(script)
     if verdict not in expected:
         pytest.fail(f"{verdict}, but is marked as one that {min(expected)}: {said}", pytrace=False)

@@ -40,7 +40,8 @@ def test_a_week_with_reruns_and_a_rollback(lab, storage):
     for day in "mon", "tue", "wed":
         write_night(lab, day)
         night(lab, day, out=out, more=["--keep", 1] if day == "mon" else [])
-    assert states(lab, out) == {3: "current", 2: "earlier"}
+    # Version 3 is a delta on the files of 2, so 1 stays in case those are damaged.
+    assert states(lab, out) == {3: "current", 2: "earlier", 1: "earlier"}
     for day in "mon", "wed":
         assert "already holds" in night(lab, day, out=out)
     assert (rows_in(lab, out), rows_in(lab, out + "/versions/2.json")) == (300, 200)
@@ -49,10 +50,15 @@ def test_a_week_with_reruns_and_a_rollback(lab, storage):
     assert latest["inputs"]["data"] == [str(lab.folder / "wed")] and latest["inputs"]["files"] == 2
 
     assert "Version 2 is now current" in lab.run("rollback", out).stdout
-    assert states(lab, out) == {3: "rolled-back", 2: "current"} and rows_in(lab, out) == 200
+    assert states(lab, out) == {3: "rolled-back", 2: "current", 1: "earlier"}
+    assert rows_in(lab, out) == 200
     assert "already holds" in night(lab, "tue", out=out)
     assert "already holds" not in night(lab, "wed", out=out)
     assert rows_in(lab, out) == 300
+    write_night(lab, "thu")
+    night(lab, "thu", out=out, more=["--no-delta"])
+    assert states(lab, out) == {5: "current", 4: "earlier", 3: "rolled-back"}
+    assert (rows_in(lab, out), rows_in(lab, out + "/versions/4.json")) == (400, 300)
 
 
 def test_files_are_known_by_their_contents(lab):

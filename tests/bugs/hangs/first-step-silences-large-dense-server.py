@@ -18,6 +18,8 @@ Seen: 2 of 3 runs on memory that had lain idle, with steps of 17 to 26 s; contro
 --control: as many bytes in a matrix of width 1.
 """
 
+import re
+import shutil
 import time
 
 import rig
@@ -35,18 +37,23 @@ while True:
     time.sleep(0.2)
 """
 
-folder = rig.begin(200)
+folder = rig.begin(300)
 time.sleep(35)  # Memory that was freed just now has not yet gone back to the host.
+memory = int(re.search(r"MemAvailable: +(\d+)", open("/proc/meminfo").read())[1]) << 10
+if memory < 30e9 or shutil.disk_usage(folder).free < 55e9:
+    rig.end(3, "beside other tests, this needs 30 GB of memory and 55 GB of free disk")
 width, size = (1, 825_000_000) if rig.CONTROL else (16, 50_000_000)
 table = f"[[matrix]]\nname = 'a'\nrule = 'adagrad'\nwidth = {width}\nsize = {size}\n"
 state, times = rig.path("state"), folder / "times"
 times.write_text("")
 options = ["--servers", 2, "--workers", 1, "--state", state, "--out", "model"]
 job = rig.start_worker(table, WORKER, *options, "--param", f"times={times}")
-rig.until(lambda: job.code is not None or len(times.read_text().split()) > 10, 150, "steps", 0.2)
+stepped = rig.wait_for(
+    lambda: job.code is not None or len(times.read_text().split()) > 10, 150, 0.2
+)
 if job.code is not None:
     rig.give_up(job.last)
-longest = max(map(float, times.read_text().split()))
+longest = max(map(float, times.read_text().split())) if stepped else 150
 replaced = rig.replacements(rig.status("--state", state))
 rig.conclude(
     replaced or longest > 30, f"the longest step took {longest:.1f} s; replaced: {replaced}"
