@@ -48,6 +48,33 @@ void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
   });
 }
 
+// One row of very many trials takes its weights over in the first epoch, so the replay can only
+// guess what they would be without it, and its weight passes that guess on to the level. But its
+// label is a good measure of its rate. So it is scored as far from that as the other rows are.
+void ScoreHugeRowsByLabel(const Rows& sample, std::span<float> margins) {
+  constexpr double kHugeShare = 0.02;
+  const double all = std::reduce(sample.weights.begin(), sample.weights.end(), 0.0);
+  std::vector<size_t> huge;
+  double weight = 0;
+  double clicks = 0;
+  double predicted = 0;
+  for (size_t row = 0; row < sample.size(); ++row) {
+    const double own = sample.weights[row];
+    if (own > kHugeShare * all && sample.labels[row] > 0 && sample.labels[row] < 1) {
+      huge.push_back(row);
+      continue;
+    }
+    weight += own;
+    clicks += own * sample.labels[row];
+    predicted += own / (1 + std::exp(-double{margins[row]}));
+  }
+  const auto log_odds = [](double rate) { return std::log(rate / (1 - rate)); };
+  const double miss = log_odds(predicted / weight) - log_odds(clicks / weight);
+  if (weight < all / 2 || !std::isfinite(miss)) return;
+  for (const size_t row : huge)
+    margins[row] = static_cast<float>(log_odds(sample.labels[row]) + miss);
+}
+
 // A row's margin went from `untrained` in its first epoch to `trained` after its last. Each step
 // shifted its margins until its residuals summed to 0, and so does this.
 void EstimateResiduals(uint32_t epochs, std::span<const float> untrained,
@@ -79,7 +106,11 @@ void EstimateResiduals(uint32_t epochs, std::span<const float> untrained,
 void LeaveOneOut(const pb::JobSpec& job, const DesignMatrix& design,
                  std::span<const LearntWeight> weights, const Rows& sample,
                  std::span<float> margins) {
-  if (!sample.residuals.empty()) return TakeOutRows(job, design, weights, sample, margins);
+  if (!sample.residuals.empty()) {
+    TakeOutRows(job, design, weights, sample, margins);
+    if (job.epochs() > 1) ScoreHugeRowsByLabel(sample, margins);
+    return;
+  }
   // The residuals follow from the margins that are sought, and a few rounds settle both.
   constexpr int kRounds = 4;
   const std::vector<float> trained(margins.begin(), margins.end());

@@ -49,5 +49,33 @@ TEST(LeaveOneOut, ARowWhoseFeaturesNeverRecurScoresAsBeforeItWasTrained) {
   EXPECT_NEAR(margins[1], 0, 1e-6);
 }
 
+TEST(LeaveOneOut, OverSeveralEpochsARowOfVeryManyTrialsDoesNotMoveTheLevel) {
+  pb::JobSpec job;
+  job.mutable_input()->set_format(pb::InputSpec::LIBSVM);
+  job.set_epochs(2);
+  job.add_matrices()->set_width(1);
+  job.mutable_matrices(0)->set_learning_rate(0.2F);
+  Rows sample;
+  sample.labels.assign(100, 0.5F);
+  sample.weights.assign(100, 2);
+  sample.chances.assign(100, 1);
+  sample.residuals.assign(200, 0);
+  sample.row_ends.assign(100, 1);
+  sample.features = {Mix64(1)};
+  sample.values = {1};
+  sample.labels[0] = 0.2F;
+  sample.weights[0] = 50;
+  const auto design = DesignMatrix::Create(job);
+  design->Add(sample);
+  std::vector<float> values;
+  float bias = 0;
+  design->Seal(Precision::kFloat32, values, bias);
+  std::vector<float> margins(100, 0.3F);
+  margins[0] = 2;
+  LeaveOneOut(job, *design, std::vector<LearntWeight>(1), sample, margins);
+  EXPECT_NEAR(margins[0], std::log(0.25) + 0.3, 1e-5);
+  EXPECT_EQ(margins[1], 0.3F);
+}
+
 }  // namespace
 }  // namespace nightjar
