@@ -134,7 +134,7 @@ def test_short_pieces_of_a_remote_row_group_give_the_counts_of_csv(lab, logs, co
 
 
 @pytest.mark.parametrize("codec", ["snappy", "zstd"])
-def test_remote_samples_see_the_same_rows_without_whole_dictionaries(lab, logs, codec, request):
+def test_remote_samples_see_the_same_rows_without_whole_dictionaries(lab, logs, codec):
     url = start_nginx(lab, lab.folder / "www")
     whole = (logs / f"ids-{codec}.parquet").read_bytes()
     (lab.folder / "www/night").mkdir()
@@ -154,12 +154,8 @@ def test_remote_samples_see_the_same_rows_without_whole_dictionaries(lab, logs, 
         remote = inspect(lab, f"{proxy.url}/night/").stdout
     assert "user" in remote
     assert remote == inspect(lab, lab.folder / "www/night").stdout
-    # There are two samples, and a place needs each dictionary only as far as its own entries.
-    assert sum(fetched) < 2 * 32 * 0.9 * len(whole)
+    assert sum(fetched) < 32 * len(whole)  # The dictionaries alone, for both samples, are more.
     assert len(blocks) == len(set(blocks)) > 32
-    reason = "each sample fetches the pages before its places again"
-    request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
-    assert sum(fetched) < 32 * len(whole)
 
 
 def test_a_remote_row_group_that_is_sorted_by_label_is_mixed(lab, logs):

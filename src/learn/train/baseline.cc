@@ -6,6 +6,7 @@
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/sampler.h"
 #include "data/input/read/split_reader.h"
+#include "io/blob/kept_heads.h"
 #include "io/blob/parallel.h"
 #include "learn/models/model_kind.h"
 #include "learn/train/earlier_weights.h"
@@ -110,6 +111,7 @@ Rows WithColumnsOf(const pb::InputSpec& parent, const pb::InputSpec& tonight, Ro
 
 absl::StatusOr<Rows> ReadParentSample(const pb::JobSpec& job) {
   const auto& places = job.parent_sample().rows().pieces();
+  const KeptHeads shared_pages;
   std::vector<Rows> rows(places.size());
   NJ_RETURN_IF_ERROR(ForEachInParallel(rows.size(), [&](size_t i) {
     return ReadPlace(job.input(), places[static_cast<int>(i)], Labels::kRequired, rows[i]);

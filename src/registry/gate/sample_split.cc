@@ -132,7 +132,7 @@ absl::StatusOr<pb::Split> SampleSplit(const InputSurvey& input, uint64_t rows) {
     return WholeFiles(input.files);
   }
   const double share = static_cast<double>(rows) / static_cast<double>(input.estimated_rows);
-  Sampling sampling;
+  Sampling sampling{.meets_many_files = true};
   sampling.bytes =
       1 + static_cast<uint64_t>(share * static_cast<double>(input.text_bytes())) / sampling.places;
   NJ_ASSIGN_OR_RETURN(const std::vector<pb::Piece> places, ChoosePlaces(input, sampling));

@@ -15,12 +15,13 @@ absl::Status ShorterThanListed(const BlobInfo& blob) {
   return absl::FailedPreconditionError(blob.url + " is shorter than when it was listed");
 }
 
+// The places of a sample peek at the same pages, so those are kept whatever their size.
 absl::Status AppendRange(const BlobInfo& blob, const OpenFile* local, uint64_t offset,
-                         uint64_t size, Bytes& to) {
+                         uint64_t size, Bytes& to, bool peeks = false) {
   if (size == 0) return absl::OkStatus();
   const std::span<char> out(to.Extend(size), size);
   size_t filled = 0;
-  if (local == nullptr && size <= kSmallBlockBytes) {
+  if (local == nullptr && (peeks || size <= kSmallBlockBytes)) {
     NJ_ASSIGN_OR_RETURN(const std::string block, KeptHeads::ReadBlock(blob, offset, offset + size));
     filled = block.copy(out.data(), size);
   } else if (local == nullptr) {
@@ -73,7 +74,8 @@ absl::StatusOr<ByteView> ChunkBytes::Read(uint64_t offset, uint64_t size) {
     shared.Resize(0);
     const OpenFile* const local = source_->local ? &*source_->local : nullptr;
     if (local != nullptr) source_->unchecked = true;
-    NJ_RETURN_IF_ERROR(AppendRange(source_->blob, local, offset, size, shared));
+    NJ_RETURN_IF_ERROR(
+        AppendRange(source_->blob, local, offset, size, shared, block_bytes_ == kSmallBlockBytes));
     return shared.view();
   }
   if (offset + size > held_end()) NJ_RETURN_IF_ERROR(Hold(offset, size));
@@ -112,7 +114,8 @@ absl::Status ChunkBytes::Hold(uint64_t offset, uint64_t size) {
   held_begin_ = offset;
   if (held_.size() >= size) return absl::OkStatus();
   return AppendRange(source_->blob, nullptr, held_end(),
-                     std::max(size - held_.size(), BlockAt(held_end())), held_);
+                     std::max(size - held_.size(), BlockAt(held_end())), held_,
+                     block_bytes_ == kSmallBlockBytes);
 }
 
 }  // namespace nightjar

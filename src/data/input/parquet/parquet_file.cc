@@ -11,7 +11,7 @@ namespace {
 
 // Requests are slow, so a remote row group is fetched in blocks of this much for all its columns.
 constexpr uint64_t kBlocksBytes = 48 << 20;
-// A sample at the start of a large row group needs only the first page of each column, and the
+// A sample of a large row group needs only one page of each column, the headers before it, and the
 // start of its dictionary. It fetches them as it meets them, for several columns at once.
 constexpr uint64_t kMostPeekedRows = 16'384;
 constexpr uint64_t kLeastPeekedGroupRows = 65'536;
@@ -92,7 +92,7 @@ absl::Status ParquetFile::OpenGroup(uint64_t first, uint64_t end, std::span<cons
   const auto chunk_of = [&](size_t i) -> auto& {
     return footer_->chunks[group_ * names().size() + fields[i]];
   };
-  peeks_ = !source_->local && end - begin <= kMostPeekedRows && rows >= kLeastPeekedGroupRows;
+  peeks_ = !source_->local && end - first <= kMostPeekedRows && rows >= kLeastPeekedGroupRows;
   const double share = static_cast<double>(end - begin) / static_cast<double>(rows);
   std::vector<ChunkBytes::Range> ranges;
   for (size_t i = 0; i < fields.size(); ++i) {

@@ -42,7 +42,7 @@ class ParquetFile {
   std::unique_ptr<PageSource> source_;
   std::shared_ptr<const ParquetFooter> footer_;
   size_t group_ = 0;
-  bool peeks_ = false;  // At the first rows of a remote group.
+  bool peeks_ = false;  // At a few rows of a remote group.
   std::vector<ChunkDecoder> decoders_;
   std::optional<uint64_t> next_row_;  // Of the decoders, unless their group has ended.
 };
