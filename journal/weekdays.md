@@ -44,3 +44,18 @@ The last week's loss fell from 0.39566 to 0.39471. A lasting rise of 0.5 in the 
 
 **Left:** the second Sunday scores 0.87, since Saturday has a level by then and Sunday none. A history's weights are not exact, and one Monday scored 1.09 before the levels had mended them.
 Names in nights across midnight are never held, so their weights can take a part of a holiday.
+
+## Jobs of several days
+
+Training, the fit and scoring each chose the day's column anew, from tonight's values alone. A job of three days had none, and a month's column hid the date. `PlanDays` (`day_columns.cc`) now settles in the job's record which columns are held, and how the job divides into days.
+
+| Question | Answer | What we dropped |
+| --- | --- | --- |
+| Which column is the date? | All candidates are stored. One displaces the others once its dates go on from job to job. | Storing all for good: an hourly series with a column of numbered hours would no longer join into days. |
+| What is held in a job of several days? | A column that has taken turns, and all that change only with it. | Holding on a first job: a single job of Friday to Sunday would learn no weekend. A series whose jobs all have three days or more keeps its gradients. |
+| What tells the days apart? | The level sample's sums by day give offsets from the job's counted level. | One stretch for the job, which cannot tell Friday from Saturday. |
+| Is a job of two values divided? | Only if most stretches have one value. | Always: nights from noon to noon would learn evening against morning. |
+
+`tests/bugs/days/jobs-and-columns-change-the-levels.py` cuts four weeks into jobs at random, beside a month and two campaign dates. Each day of the next week is within 5%. A first version held names only in a series of mostly single days, and scored Sunday at 1.14.
+
+**Left:** a series whose jobs all have three days or more, and whose days have only names, records no stretches. Nights of `deep` learn no interaction with the weekday; no fix was built. A free embedding also lets the first layer learn a bias for that weekday, and so a holiday.

@@ -150,7 +150,7 @@ void UpdateCovariances(const pb::JobSpec& job, const pb::EvalSums& sample, doubl
   const int columns = job.input().columns_size();
   const std::span sums(sample.columns().data(), sample.columns_size());
   const auto common = sums.subspan(columns * kColumnSums);
-  if (common.size() != kBiasSums + PairsOf(columns) || !(common[kInfluence] > 0)) return;
+  if (sums.size() < SumsOfAverages(columns) || !(common[kInfluence] > 0)) return;
   const auto applies = [&](int column) {
     return averages.columns(column).for_new() || averages.columns(column).for_empty();
   };

@@ -50,6 +50,11 @@ constexpr size_t PairsOf(size_t columns) {
   return columns > kMostPairedColumns ? 0 : columns * (columns - 1) / 2;
 }
 
+// How many sums those are in all. Those of day_levels.h may follow.
+constexpr size_t SumsOfAverages(size_t columns) {
+  return columns * kColumnSums + kBiasSums + PairsOf(columns);
+}
+
 // The key of EvalSums.covariances.
 constexpr uint64_t KeyOfPair(uint64_t first, uint64_t second) { return first << 32 | second; }
 

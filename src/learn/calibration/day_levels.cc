@@ -3,77 +3,18 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <optional>
 #include <set>
 #include <utility>
 
+#include "learn/calibration/column_averages.h"
 #include "learn/calibration/level.h"
+#include "learn/calibration/stretches.h"
 
 namespace nightjar {
 namespace {
 
-// As for the weekdays of a timestamp, the other rows are strays.
-constexpr double kDayRows = 0.95;
-
-using Stretches = google::protobuf::RepeatedPtrField<pb::Stretch>;
-
-// Nothing if the column has more than two values, apart from strays such as late rows.
-std::optional<pb::ColumnShares> FindShares(std::span<const Feature> features, Feature empty) {
-  std::map<Feature, size_t> counts;
-  for (const Feature feature : features) ++counts[feature];
-  const size_t present = features.size() - std::exchange(counts[empty], 0);
-  std::map<Feature, size_t> commonest;
-  for (size_t covered = 0; static_cast<double>(covered) < kDayRows * present;) {
-    if (commonest.size() == 2) return std::nullopt;
-    auto& [feature, count] =
-        *std::ranges::max_element(counts, {}, [](auto& e) { return e.second; });
-    covered += commonest[feature] = std::exchange(count, 0);
-  }
-  if (commonest.empty()) return std::nullopt;
-  pb::ColumnShares found;
-  for (const auto& [feature, count] : commonest) {
-    found.add_features(feature);
-    found.add_shares(static_cast<float>(count) / static_cast<float>(features.size()));
-  }
-  return found;
-}
-
-int PlaceOfColumn(const pb::InputSpec& input, const std::string& name) {
-  return static_cast<int>(std::ranges::find(input.columns(), name) - input.columns().begin());
-}
-
-const pb::ColumnShares* SharesIn(const pb::Stretch& stretch, const std::string& column) {
-  const auto found = std::ranges::find(stretch.columns(), column, &pb::ColumnShares::column);
-  return found == stretch.columns().end() ? nullptr : &*found;
-}
-
-double ShareOf(const pb::ColumnShares& column, Feature feature) {
-  const auto place = std::ranges::find(column.features(), feature) - column.features().begin();
-  return place < column.shares_size() ? column.shares(static_cast<int>(place)) : 0;
-}
-
-// For each value of a column that takes turns: in how many separate runs of stretches it has come.
-// A column with a value that is always there, such as a rare flag, is left to the gradients.
-std::map<Feature, int> CountTurns(const Stretches& stretches, const std::string& column) {
-  std::map<Feature, int> turns;
-  std::set<Feature> missed;
-  const pb::ColumnShares* before = nullptr;
-  for (const pb::Stretch& stretch : stretches) {
-    const pb::ColumnShares* now = SharesIn(stretch, column);
-    if (now == nullptr) continue;
-    for (const Feature feature : now->features()) {
-      if (before != nullptr && ShareOf(*before, feature) > 0) continue;
-      ++turns[feature];
-      if (before != nullptr) missed.insert(feature);
-    }
-    for (int i = 0; before != nullptr && i < before->features_size(); ++i) {
-      if (ShareOf(*now, before->features(i)) == 0) missed.insert(before->features(i));
-    }
-    before = now;
-  }
-  if (missed.size() < turns.size()) turns.clear();
-  return turns;
-}
+// For each of a job's days, these follow the other sums of EvalSums.columns. Rows count by weight.
+enum DaySum : size_t { kDayWeight, kDayClicks, kDayPredicted, kDaySlope, kDaySquares, kDaySums };
 
 // The jobs of an hourly series join into days, so that a day's level is that of all its hours.
 void AppendNight(const pb::Stretch& night, Stretches& stretches) {
@@ -90,10 +31,84 @@ void AppendNight(const pb::Stretch& night, Stretches& stretches) {
   const float part = night.information() / last.information();
   last.set_level(std::lerp(last.level(), night.level(), part));
   for (int column = 0; column < night.columns_size(); ++column) {
+    last.mutable_columns(column)->set_last_date(night.columns(column).last_date());
     for (int i = 0; float& share : *last.mutable_columns(column)->mutable_shares()) {
       share = std::lerp(share, night.columns(column).shares(i++), part);
     }
   }
+}
+
+// The job's level is known from counted clicks, and the level sample tells how far each day lies
+// from it. If the sample cannot, as when a day has no click there, the job stays one stretch.
+std::vector<pb::Stretch> DaysOfNight(const pb::JobSpec& job, const pb::EvalSums& sample,
+                                     const pb::Stretch& night) {
+  const size_t first = SumsOfAverages(job.input().columns_size());
+  const std::span sums(sample.columns().data(), sample.columns_size());
+  if (job.days().empty() || sums.size() != first + job.days_size() * kDaySums) return {night};
+  const auto log_odds = [](double chance) { return std::log(chance / (1 - chance)); };
+  std::vector<pb::Stretch> days(job.days().begin(), job.days().end());
+  double weight = 0;
+  double levels = 0;
+  for (size_t at = first; pb::Stretch & day : days) {
+    const auto own = sums.subspan(std::exchange(at, at + kDaySums));
+    const double rate = own[kDayClicks] / own[kDayWeight];
+    const double predicted = own[kDayPredicted] / own[kDayWeight];
+    if (!(rate > 0 && rate < 1 && own[kDaySlope] > 0 && own[kDaySquares] > 0)) return {night};
+    const double miss = (log_odds(rate) - log_odds(predicted)) * own[kDayPredicted] *
+                        (1 - predicted) / own[kDaySlope];
+    day.set_level(
+        static_cast<float>(miss + MeanDayLevel(job.input(), job.averages(), day.columns())));
+    const auto sampled = static_cast<float>(own[kDaySlope] * own[kDaySlope] / own[kDaySquares]);
+    day.set_information(std::min(sampled, night.information()));
+    weight += own[kDayWeight];
+    levels += own[kDayWeight] * day.level();
+  }
+  for (pb::Stretch& day : days) {
+    day.set_level(static_cast<float>(night.level() + day.level() - levels / weight));
+  }
+  return days;
+}
+
+// Once a date has proved to be the rows' own, it leaves nothing for another column to say, and no
+// other may keep an hourly series from joining into days. Levels that are already learnt stay.
+void KeepOwnDate(const pb::InputSpec& input, pb::ColumnAverages& averages) {
+  Stretches& stretches = *averages.mutable_stretches();
+  const auto& tonight = stretches.rbegin()->columns();
+  const auto own = std::ranges::find_if(tonight, [&](const pb::ColumnShares& column) {
+    return DatesGoOn(stretches, column.column()) &&
+           !input.encodings(PlaceOfColumn(input, column.column())).dropout();
+  });
+  if (own == tonight.end()) return;
+  const auto is_spare = [&, date = own->column()](const pb::ColumnShares& column) {
+    const int place = PlaceOfColumn(input, column.column());
+    return column.column() != date && place < averages.columns_size() &&
+           averages.columns(place).day_levels().empty();
+  };
+  for (pb::Stretch& stretch : std::exchange(stretches, {})) {
+    auto& columns = *stretch.mutable_columns();
+    columns.erase(std::remove_if(columns.begin(), columns.end(), is_spare), columns.end());
+    if (!columns.empty()) AppendNight(stretch, stretches);
+  }
+}
+
+// The places of all columns that the stretches know, whichever are day columns tonight. The longest
+// known come first, and of those the dates. Scored rows may lack a folder's column, so it is last.
+std::vector<int> FittedColumns(const pb::InputSpec& input, const pb::ColumnAverages& averages) {
+  std::vector<int> places;
+  for (const pb::Stretch& stretch : averages.stretches()) {
+    const auto known = std::ssize(places);
+    for (const pb::ColumnShares& column : stretch.columns()) {
+      const int place = PlaceOfColumn(input, column.column());
+      if (place < averages.columns_size() && std::ranges::count(places, place) == 0) {
+        places.push_back(place);
+      }
+    }
+    std::ranges::stable_sort(places.begin() + known, places.end(), {}, [&](int place) {
+      const pb::ColumnEncoding& encoding = input.encodings(place);
+      return std::pair(encoding.dropout(), encoding.type() != pb::ColumnEncoding::WEEKDAY);
+    });
+  }
+  return places;
 }
 
 // Each value keeps its last turns, so a weekly pattern that changes is followed within half of
@@ -203,46 +218,6 @@ class LevelFit {
 
 }  // namespace
 
-std::vector<pb::ColumnShares> FindDayColumns(const pb::InputSpec& input, const Rows& sample,
-                                             std::span<const Feature> empties) {
-  using pb::ColumnEncoding;
-  std::vector<pb::ColumnShares> found;
-  std::vector<pb::ColumnShares> of_folders;  // Scored rows may lack these, so they are fitted last.
-  for (int column = 0; column < input.encodings_size() && sample.size() > 0; ++column) {
-    const ColumnEncoding& encoding = input.encodings(column);
-    const ColumnEncoding::Type type = encoding.type();
-    const bool is_weekday = type == ColumnEncoding::WEEKDAY;
-    if (!is_weekday && type != ColumnEncoding::CATEGORY && type != ColumnEncoding::FLAG) continue;
-    std::optional<pb::ColumnShares> shares = FindShares(sample.columns[column], empties[column]);
-    if (!shares) continue;
-    shares->set_column(input.columns(column));
-    // The rows' own weekday leaves nothing for another column to say.
-    if (is_weekday && !encoding.dropout()) return {*shares};
-    (encoding.dropout() ? of_folders : found).push_back(*std::move(shares));
-  }
-  found.insert(found.end(), of_folders.begin(), of_folders.end());
-  return found;
-}
-
-std::vector<std::pair<int, Feature>> HeldDays(const pb::JobSpec& job) {
-  std::vector<std::pair<int, Feature>> held;
-  if (job.latest_level()) return held;
-  Stretches stretches = job.averages().stretches();
-  *stretches.Add()->mutable_columns() = job.day_columns();
-  for (const pb::ColumnShares& tonight : job.day_columns()) {
-    const int place = PlaceOfColumn(job.input(), tonight.column());
-    const bool is_weekday = job.input().encodings(place).type() == pb::ColumnEncoding::WEEKDAY;
-    std::map<Feature, int> turns = CountTurns(stretches, tonight.column());
-    if (is_weekday) {
-      for (const Feature feature : tonight.features()) turns.try_emplace(feature);
-    } else if (tonight.features_size() > 1 || turns[tonight.features(0)] < 2) {
-      continue;  // Two campaigns side by side, or a new version, are best learnt by gradients.
-    }
-    for (const auto& [feature, count] : turns) held.emplace_back(place, feature);
-  }
-  return held;
-}
-
 void AddDayLevels(const pb::ColumnAverage& column, std::span<const Feature> features,
                   std::span<float> margins) {
   if (column.day_levels().empty()) return;
@@ -284,11 +259,42 @@ void LearnDayLevels(const pb::InputSpec& input, const pb::Stretch& night,
                     pb::ColumnAverages& averages) {
   if (night.columns().empty()) return;
   AppendNight(night, *averages.mutable_stretches());
+  KeepOwnDate(input, averages);
   ForgetOldStretches(*averages.mutable_stretches());
   LevelFit fit(averages.stretches());
-  for (const pb::ColumnShares& column : night.columns()) {
-    const int place = PlaceOfColumn(input, column.column());
-    if (place < averages.columns_size()) fit.Fit(column.column(), *averages.mutable_columns(place));
+  for (const int place : FittedColumns(input, averages)) {
+    fit.Fit(input.columns(place), *averages.mutable_columns(place));
+  }
+}
+
+void LearnDayLevels(const pb::JobSpec& job, const pb::EvalSums& sample, const pb::Stretch& night,
+                    pb::ColumnAverages& averages) {
+  if (night.columns().empty()) return;
+  for (const pb::Stretch& day : DaysOfNight(job, sample, night)) {
+    LearnDayLevels(job.input(), day, averages);
+  }
+}
+
+void AddDaySums(const pb::JobSpec& job, const Rows& rows, std::span<const float> margins,
+                pb::EvalSums& sums) {
+  if (job.days().empty()) return;
+  const auto place = static_cast<int>(job.column_of_days());
+  const size_t first = SumsOfAverages(job.input().columns_size());
+  sums.mutable_columns()->Resize(static_cast<int>(first + job.days_size() * kDaySums), 0);
+  double* own = sums.mutable_columns()->mutable_data() + first;
+  for (const pb::Stretch& day : job.days()) {
+    const Feature value = SharesIn(day, job.input().columns(place))->features(0);
+    for (size_t row = 0; row < rows.size(); ++row) {
+      if (rows.columns[place][row] != value) continue;
+      const double weight = rows.weights[row];
+      const double chance = 1 / (1 + std::exp(-double{margins[row]}));
+      own[kDayWeight] += weight;
+      own[kDayClicks] += weight * rows.labels[row];
+      own[kDayPredicted] += weight * chance;
+      own[kDaySlope] += weight * chance * (1 - chance);
+      own[kDaySquares] += std::pow(weight * (rows.labels[row] - chance), 2);
+    }
+    own += kDaySums;
   }
 }
 

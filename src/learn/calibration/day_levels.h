@@ -1,8 +1,8 @@
 // Keeps each weekday's level over a series of nights.
 //
 // Within one night a weekday cannot be told from the bias, so gradients cannot learn it. Instead
-// the model remembers the level that each night needed, beside the values of its *day columns*:
-// those that had only one or two values all night. A change of the level that comes back with a
+// the model remembers the level that each night needed, beside the values of its day columns
+// (day_columns.h). A change of the level that comes back with a
 // value belongs to that value. Any other change is the bias's. See journal/weekdays.md.
 #pragma once
 
@@ -12,15 +12,6 @@
 #include "nightjar/rows.h"
 
 namespace nightjar {
-
-// The day columns of a night, of which `sample` is typical. `empties` has each column's empty
-// value.
-std::vector<pb::ColumnShares> FindDayColumns(const pb::InputSpec& input, const Rows& sample,
-                                             std::span<const Feature> empties);
-
-// The values whose hashed weights tonight must leave alone, each with its column's place. Those
-// weights would learn evening against morning, or the noise of a few late rows.
-std::vector<std::pair<int, Feature>> HeldDays(const pb::JobSpec& job);
 
 // Adds to each margin the level of the row's feature in this column, if it has one.
 void AddDayLevels(const pb::ColumnAverage& column, std::span<const Feature> features,
@@ -32,8 +23,15 @@ void AddDayLevels(const pb::ColumnAverages& averages, const Rows& rows, std::spa
 double MeanDayLevel(const pb::InputSpec& input, const pb::ColumnAverages& averages,
                     const google::protobuf::RepeatedPtrField<pb::ColumnShares>& day_columns);
 
-// Adds `night` to the stretches of `averages`, and fits the levels of its day columns again.
+// Adds `night` to the stretches of `averages`, and fits all levels again.
 void LearnDayLevels(const pb::InputSpec& input, const pb::Stretch& night,
                     pb::ColumnAverages& averages);
+// The same for a job, each of whose days gets a stretch. `sample` has the sums of AddDaySums.
+void LearnDayLevels(const pb::JobSpec& job, const pb::EvalSums& sample, const pb::Stretch& night,
+                    pb::ColumnAverages& averages);
+
+// For scored rows of the level sample, in a job of several days.
+void AddDaySums(const pb::JobSpec& job, const Rows& rows, std::span<const float> margins,
+                pb::EvalSums& sums);
 
 }  // namespace nightjar

@@ -5,6 +5,8 @@
 #include <functional>
 #include <map>
 
+#include "learn/calibration/day_columns.h"
+
 namespace nightjar {
 namespace {
 

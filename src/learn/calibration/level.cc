@@ -192,7 +192,7 @@ FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
   FinalLevel found{shift, AverageColumns(job, sample, night)};
   if (level) {
     // Tonight's rows keep their scores: what their day's level gains, the bias gives up.
-    LearnDayLevels(job.input(), stretch, found.averages);
+    LearnDayLevels(job, sample, stretch, found.averages);
     const auto gained =
         static_cast<float>(MeanDayLevel(job.input(), found.averages, job.day_columns()) -
                            MeanDayLevel(job.input(), parent, job.day_columns()));

@@ -152,13 +152,6 @@ void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job) {
   }
 }
 
-void NoteDayColumns(const Rows& sample, pb::JobSpec& job) {
-  std::vector<Feature> empties(job.input().columns_size());
-  for (uint32_t i = 0; i < empties.size(); ++i) empties[i] = EmptyValueOf(job.input(), i);
-  const std::vector<pb::ColumnShares> found = FindDayColumns(job.input(), sample, empties);
-  job.mutable_day_columns()->Assign(found.begin(), found.end());
-}
-
 void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& rows,
                    std::span<const float> margins, pb::EvalSums& sums) {
   // With labels of 0, the gradient is the number of predicted clicks.
@@ -169,7 +162,7 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
   const std::vector<float> predicted = residuals;
   const size_t columns = input.columns_size();
   sums.mutable_columns()->Resize(
-      static_cast<int>(columns * kColumnSums + kBiasSums + PairsOf(columns)), 0);
+      std::max(sums.columns_size(), static_cast<int>(SumsOfAverages(columns))), 0);
   double* const common = sums.mutable_columns()->mutable_data() + columns * kColumnSums;
   common[kBiasReadings] += 1;
   common[kBiasTotal] += batch.bias();

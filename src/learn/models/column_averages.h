@@ -41,8 +41,6 @@ class ColumnAverage {
 // Gives a job that has its matrices the averages that it starts with. `previous` is the model of a
 // warm start, or null. Absent columns keep theirs in the job's input.
 void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job);
-// Sets the job's day columns from a sample of its rows.
-void NoteDayColumns(const Rows& sample, pb::JobSpec& job);
 
 // In these two, `batch` holds `rows` and has given their `margins`.
 void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& rows,

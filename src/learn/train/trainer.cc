@@ -167,6 +167,7 @@ class Trainer {
       now_.batch->Unlearn(
           rows, [&] { PullSquares(all); }, scores_);
       AddCourseSums(job_, rows, scores_, sums);
+      AddDaySums(job_, rows, scores_, sums);
     } else if (has_found) {
       ApplyAverages(job_.input(), found, *now_.batch, rows, scores_);
     }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """After missed nights are trained in one job, a holiday among them comes back every week.
 
 A series of `lr` has trained 16 nights, and scores each weekday within 3%. Two nights are missed,
@@ -9,16 +8,6 @@ clicks, which is the whole holiday again. In a longer run the three next Fridays
 scored 0.68, 0.68 and 0.73, and two Saturdays 1.19 and 1.16. `deep` gave 0.78, 0.85 and 0.94.
 
 Kind: wrong answer.
-Cause: src/learn/calibration/day_levels.cc. FindShares gives no day column to a job of over two
-  days. So HeldDays holds nothing (nor does DeepBatch::FindConstantFeatures), and LearnDayLevels
-  skips the job. The weekdays' weights have been held on every night so far, so AdaGrad has no sums
-  for them, and they take that one Friday's level at the full rate. Later nights hold them again, so
-  no gradient can undo it, and the levels' fit needs three or more weeks to outvote the stretches
-  that were measured against the old weights.
-Fix: once a series has day levels, hold the weekdays' weights in every job, however many days it
-  spans, and give each of its days a stretch. A lasting change of level within such a job is taken
-  for a weekly one in the same way. `fm` and `deep` share the code.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: trains the same three days as three nights.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A column that holds two dates, such as the start of each of two campaigns, teaches nothing.
 
 Half of the rows have `campaign_start` 2026-08-03, and the others 2026-08-27. The first are 0.8 higher
@@ -7,13 +6,6 @@ in log odds. After three nights that exit 0, both get the same score: 0.77 and 1
 `deep` does the same. Release 0.3.0 learnt the difference from the same files. Nothing says so.
 
 Kind: wrong answer.
-Cause: src/learn/calibration/day_levels.cc. A date's only feature is its weekday. FindDayColumns takes
-  any weekday column with one or two values for the rows' own day, and HeldDays then keeps all gradients
-  from both values, although the two lie side by side all night and are weeks apart. They get no day
-  level either, since they do not take turns. DeepBatch::FindConstantFeatures holds them too.
-Fix: hold a date's values only if they can be the days of this night: they are consecutive, and move on
-  from night to night. Categories already have such a rule ("two campaigns side by side").
-Seen: 2 of 2 runs, control 1 of 1.
 --control: declares the column --categorical.
 """
 

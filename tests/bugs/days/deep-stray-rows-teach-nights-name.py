@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Twenty late rows of yesterday make `deep` miscalibrated on all of tomorrow's rows.
 
 The night has hours, and three columns that name the night, such as an export's id. Its first 20
@@ -8,12 +7,6 @@ rows have new values in those columns, and are otherwise like tonight's. They sc
 Without the 20 rows they are within 1%.
 
 Kind: wrong answer.
-Cause: src/learn/models/deep/deep_batch.cc, DeepBatch::FindConstantFeatures. One row with another
-value, or an empty one, ends the hold on a column for good. Tonight's value then takes a share of
-the level, which an unseen value lacks. The final calibration cannot see that.
-Fix: hold each value that nearly all of tonight's rows have. The job's `day_columns` already name
-those, with a tolerance, and would also hold alike in every worker and attempt.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: those 20 rows have tonight's values.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A second date column, such as the first day of the month, keeps a series from learning weekdays.
 
 The log has each row's `time`, and a column `month` with the value 2026-09-01, as SQL's date_trunc
@@ -8,15 +7,6 @@ predicts 0.8 of Saturday's clicks, and two nights later 1.2 of Monday's. That is
 fault, and it never heals. Nothing says so. The order of the columns does not matter.
 
 Kind: wrong answer.
-Cause: src/learn/calibration/day_levels.cc, FindDayColumns, returns the first WEEKDAY feature with
-  one or two values as the only day column, taking it for "the rows' own weekday". Any date that is
-  the same all night has such a feature, and it always precedes `time.weekday`, which
-  ChooseEncodings puts after all first features. So the real weekday is neither fitted nor held.
-Fix: do not take a date for the rows' own because it is a date. Keep every weekday column, and the
-  other candidates, as day columns: CountTurns already ignores those that do not take turns. The same
-  early return hides a column of weekdays' names, and a folder's date. DeepBatch::FindConstantFeatures
-  (`day_columns_size() == 1`) and WouldForgetHours in planner.cc make the same assumption.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: writes the month as a word.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With dates such as 09/30/2026, a series loses its weekdays' levels on the first of each month.
 
 Each night's rows have one date, written month first. From 14 to 30 September the series learns that
@@ -10,14 +9,6 @@ The column is a date again from the 13th, but in a longer run the weekend was ri
 1 October exits 2 instead: "'10/01/2026' is not a time".
 
 Kind: wrong answer (learnt levels are silently lost).
-Cause: src/data/input/schema/schema.cc. A column with one value all night is `untyped`, so each night
-  NewEncodings infers it afresh. FindTimeForm (column_types.cc) cannot tell day from month in
-  10/01/2026, though 17 nights have settled that. KeepSeenWeekdays carries neither the type nor
-  `digits`. LearnDayLevels then fits the same column's stretches with the category's features.
-Fix: a column that a night has read as dates stays so, in that order of day and month, as long as
-  its values fit. Dates with the day first have the same fault. And if a first night's times are
-  such as `09/07/2026 13:00:00`, add the weekday once a later night settles the order.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: writes the dates as 2026-09-30.
 """
 

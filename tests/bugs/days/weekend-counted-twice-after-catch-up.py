@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With a weekday's name and a weekend flag, a job of three days adds the weekend's level twice.
 
 The logs have `weekday` (Mon to Sun) and `weekend` (True or False). Weekends are 0.25 higher in log odds,
@@ -7,12 +6,6 @@ and after 16 nights every day scores within 4%. Two nights are missed, so Wednes
 one job. It exits 0, and its model predicts about 1.2 times Saturday's clicks. The next single night mends it.
 
 Kind: wrong answer.
-Cause: src/learn/calibration/day_levels.cc, LearnDayLevels, fits only tonight's day columns, and starts
-  from the whole changes of level. With three names, `weekday` is no day column, so `weekend` now gets the
-  whole effect. But `weekday` keeps its old levels, and AddDayLevels adds both.
-Fix: fit every column that has levels or stretches, in one fixed order, whichever are day columns tonight.
-  Over 5% of late rows from several days would do the same.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: trains the three days as three nights.
 """
 

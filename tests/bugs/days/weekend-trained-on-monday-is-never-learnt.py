@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A series that trains Friday to Sunday in one job each Monday never learns its weekdays' levels.
 
 Jobs run on working days only, so Monday's has three days of logs. Weekends are 0.25 higher in log
@@ -8,13 +7,6 @@ about 1.15 of Monday's clicks and 0.87 of those of Friday to Sunday. A longer ru
 gave 1.13, 1.22, 1.14 and 1.13 for the Mondays of weeks 3 to 6, so it does not heal.
 
 Kind: wrong answer.
-Cause: src/learn/calibration/day_levels.cc. FindShares gives up on a column with three values, so
-  LearnDayLevels records no stretch for such a job. Gradients tell its three days from each other,
-  and the fit tells the other four from each other, but nothing compares the two groups. That
-  difference goes to the bias, twice a week.
-Fix: every job with dates should add a stretch, with the shares of all its weekdays. `fm` and `deep`
-  share the code. A series that trains every third day, or twice a week, has the same gap.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: trains each day as a night of its own.
 """
 

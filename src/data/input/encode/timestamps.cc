@@ -34,7 +34,8 @@ Moment MomentOf(chrono::sys_seconds time) {
   const auto day = chrono::floor<chrono::days>(time);
   return {int{chrono::year_month_day(day).year()},
           static_cast<int>(chrono::weekday(day).c_encoding()),
-          static_cast<int>(chrono::floor<chrono::hours>(time - day).count())};
+          static_cast<int>(chrono::floor<chrono::hours>(time - day).count()),
+          static_cast<int>(day.time_since_epoch().count())};
 }
 
 std::optional<Moment> MomentOf(int year, int month, int day, std::optional<int> hour,

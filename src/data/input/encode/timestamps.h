@@ -13,6 +13,7 @@ struct Moment {
   std::optional<int> year;     // A time of day has none.
   std::optional<int> weekday;  // 0 is Sunday. None where day and month could be swapped.
   std::optional<int> hour;     // A date has none.
+  int date = 0;                // In days since 1970, if there is a weekday.
 };
 
 // Writers put other years, such as 1970 or 9999, in place of an absent time.

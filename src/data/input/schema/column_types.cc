@@ -352,6 +352,8 @@ std::optional<TimeForm> FindTimeForm(const ColumnSample& column) {
   const auto day_first = TryTimeForm(column, ColumnEncoding::DAY_FIRST);
   if (month_first.has_value() != day_first.has_value())
     return month_first ? month_first : day_first;
+  if (month_first && column.digits == ColumnEncoding::MONTH_FIRST) return month_first;
+  if (day_first && column.digits == ColumnEncoding::DAY_FIRST) return day_first;
   return form ? form : TryTimeForm(column, ColumnEncoding::SERIAL);
 }
 

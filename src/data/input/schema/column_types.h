@@ -22,6 +22,8 @@ struct ColumnSample {
   std::span<const float> labels;  // One for each value.
   double rows = 0;                // Estimated, in the whole input.
   pb::ColumnEncoding::Comma comma = pb::ColumnEncoding::UNCLEAR;
+  // How earlier nights read its times. That settles whether 10/01/2026 is in October.
+  pb::ColumnEncoding::Digits digits = pb::ColumnEncoding::EPOCH;
 };
 
 enum class ColumnKind {

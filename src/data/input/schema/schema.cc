@@ -13,6 +13,7 @@
 #include "data/input/encode/column_encoder.h"
 #include "data/input/encode/column_names.h"
 #include "data/input/encode/labels.h"
+#include "data/input/encode/timestamps.h"
 #include "data/input/encode/typed_values.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/absent_columns.h"
@@ -208,6 +209,16 @@ void KeepSeenWeekdays(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
   encoding.set_last_weekday(untyped.last_weekday());
 }
 
+std::vector<Feature> ReadDates(const Names& values, const ColumnEncoding& encoding) {
+  std::vector<Feature> dates;
+  if (encoding.type() != ColumnEncoding::WEEKDAY) return dates;
+  for (const std::string& text : values) {
+    const std::optional<Moment> moment = ParseTimestamp(text, encoding.digits());
+    if (moment && moment->weekday && IsPlausible(*moment)) dates.push_back(moment->date);
+  }
+  return dates;
+}
+
 // For a column's first feature. `given` is what tonight's options say of the column.
 absl::Status NoteTexts(const ColumnSample& column, const ColumnEncoding& given, bool is_csv,
                        ColumnEncoding& encoding) {
@@ -394,8 +405,14 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
     }
     values.comma =
         FindComma(values.values, is_new ? ColumnEncoding::UNCLEAR : encodings[0].encoding.comma());
+    const ColumnEncoding untyped = inheritance.Untyped(name);
+    values.digits = untyped.digits();
     if (is_new && tables.contains(column)) {
       NJ_ASSIGN_OR_RETURN(encodings, SharedEncodings(values, given, tables.at(column)));
+    } else if (is_new && untyped.type() == ColumnEncoding::WEEKDAY &&
+               given.declared() == untyped.declared() &&
+               std::ranges::all_of(values.values, IsMissingNumber)) {
+      encodings = {{name, untyped}};  // A night without dates must not cost the weekdays' levels.
     } else if (is_new) {
       encodings = NewEncodings(values, given, hints.infers_types && !given.declared());
       if (IsBucketed(encodings[0].encoding.type())) {
@@ -406,7 +423,7 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
         encodings[0].encoding.clear_pads_years();
       }
       if (hints.keeps_places) encodings[0].encoding.clear_untyped();
-      if (hints.infers_types) KeepRulesForNumbers(inheritance.Untyped(name), encodings[0].encoding);
+      if (hints.infers_types) KeepRulesForNumbers(untyped, encodings[0].encoding);
     } else if (given.declared()) {
       NJ_RETURN_IF_ERROR(CheckTypeIsKept(encodings[0], given));
       encodings[0].encoding.set_list_separator(given.list_separator());
@@ -541,6 +558,7 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
         first_of_source.try_emplace(encoding.source(), profiles.size()).first->second;
     if (column < profiles.size()) {
       profiles.push_back(profiles[column]);
+      profiles.back().dates = ReadDates(sample.columns[column], encoding);
       continue;
     }
     ColumnEncoding read = encoding;
@@ -548,6 +566,7 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
     const ColumnEncoder encoder(spec.columns(static_cast<int>(column)), read);
     const Feature empty = HashText(encoder.seed(), "");
     ColumnProfile& profile = profiles.emplace_back();
+    profile.dates = ReadDates(sample.columns[column], encoding);
     absl::flat_hash_set<Feature> distinct;
     Rows lists;
     for (const std::string& value : sample.columns[column]) {

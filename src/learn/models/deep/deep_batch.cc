@@ -268,7 +268,8 @@ void DeepBatch::AddUpIds(size_t slice, uint32_t first_id, uint32_t end_id) {
 }
 
 // A value that all of tonight's rows have, such as the date, would take a share of the level, which
-// tomorrow's rows would then lack. So would the two weekdays of a night that spans midnight.
+// tomorrow's rows would then lack. The job's record names such values, whatever strays there are,
+// and the days to hold. Only hours, numbers, crosses and empty values are found here.
 void DeepBatch::FindConstantFeatures() {
   held_ids_.clear();
   if (targets_.size() == 0) return;
@@ -282,10 +283,14 @@ void DeepBatch::FindConstantFeatures() {
     std::optional<Key>& constant = constants_[column];
     if (constant != first_key || features_.counts()[ids[0]] < ids.size()) constant.reset();
     if (constant) hold(ids[0]);
-    const bool is_weekday = job_.day_columns_size() == 1 &&
-                            job_.day_columns(0).column() == job_.input().columns(column) &&
-                            job_.input().encodings(column).type() == pb::ColumnEncoding::WEEKDAY;
-    if (is_weekday) std::ranges::for_each(ids, hold);
+  }
+  for (const auto& [column, feature] : held_days_) {
+    std::ranges::for_each(features_.DistinctIds(column), hold);
+  }
+  for (const auto& [column, feature] : values_of_all_rows_) {
+    for (const uint32_t id : features_.DistinctIds(column)) {
+      if (features_.keys()[id] == feature) hold(id);
+    }
   }
 }
 

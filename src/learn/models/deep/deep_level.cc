@@ -70,7 +70,7 @@ pb::Calibration CalibrateNetwork(const pb::JobSpec& job, const pb::EvalSums& sam
   *night.mutable_columns() = job.day_columns();
   night.set_level(static_cast<float>(level));
   night.set_information(static_cast<float>(impressions * rate * (1 - rate)));
-  LearnDayLevels(job.input(), night, averages);
+  LearnDayLevels(job, sample, night, averages);
 
   const double to_night = BiasShift(sample, totals);
   const pb::Level published =

@@ -9,6 +9,7 @@
 #include "data/input/plan/input_order.h"
 #include "data/input/read/level_sample.h"
 #include "job/shape.h"
+#include "learn/calibration/day_columns.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/deep/deep_batch.h"
 #include "learn/models/deep/deep_level.h"
@@ -176,7 +177,7 @@ absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   if (job.latest_level()) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(const bool has_hours, HasTimeOfDay(input));
   job.set_shifts_level(has_hours || request.options.latest_level.has_value());
-  NoteDayColumns(input.sample, job);
+  PlanDays(input.sample, input.columns, job);
   // In one epoch over rows of one weight, what clicks and other rows teach their own ids cancels.
   const bool keeps_slopes = !input.sample.weights.empty() || job.epochs() > 1;
   *job.mutable_level_sample() =

@@ -1,6 +1,7 @@
 // Logistic regression's gradients, centred so that the bias alone corrects the click rate.
 #pragma once
 
+#include "learn/calibration/day_columns.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/models/design_matrix.h"
 #include "learn/models/lr/alike_columns.h"

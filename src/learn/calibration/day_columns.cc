@@ -1,0 +1,275 @@
+#include "learn/calibration/day_columns.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <optional>
+#include <utility>
+
+#include "data/input/encode/column_encoder.h"
+#include "learn/calibration/stretches.h"
+
+namespace nightjar {
+namespace {
+
+// As for the weekdays of a timestamp, the other rows are strays.
+constexpr double kDayRows = 0.95;
+constexpr size_t kDaysOfWeek = 7;
+constexpr size_t kMostDayValues = 31;
+
+// Nothing if the column has more values than that, apart from strays.
+std::optional<pb::ColumnShares> FindShares(std::span<const Feature> features, Feature empty,
+                                           size_t most_values) {
+  std::map<Feature, size_t> counts;
+  for (const Feature feature : features) ++counts[feature];
+  const size_t present = features.size() - std::exchange(counts[empty], 0);
+  std::map<Feature, size_t> commonest;
+  for (size_t covered = 0; static_cast<double>(covered) < kDayRows * present;) {
+    if (commonest.size() == most_values) return std::nullopt;
+    auto& [feature, count] =
+        *std::ranges::max_element(counts, {}, [](auto& e) { return e.second; });
+    covered += commonest[feature] = std::exchange(count, 0);
+  }
+  if (commonest.empty()) return std::nullopt;
+  pb::ColumnShares found;
+  for (const auto& [feature, count] : commonest) {
+    found.add_features(feature);
+    found.add_shares(static_cast<float>(count) / static_cast<float>(features.size()));
+  }
+  return found;
+}
+
+class DayPlanner {
+ public:
+  DayPlanner(const Rows& sample, pb::JobSpec& job) : sample_(sample), job_(job) {
+    for (int column = 0; column < input_.columns_size(); ++column) {
+      empties_.push_back(EmptyFeatureOf(input_, column));
+    }
+  }
+
+  void Plan(std::span<const ColumnProfile> profiles) {
+    std::optional<int> of_days;  // The column that best tells tonight's days apart.
+    for (pb::ColumnShares& column : FindDayColumns(input_, sample_, empties_, kMostDayValues)) {
+      const int place = PlaceOfColumn(input_, column.column());
+      if (place < std::ssize(profiles)) NoteDates(profiles[place].dates, column);
+      const int values = column.features_size();
+      const bool is_known = HasTakenTurns(column);
+      const bool tells_days = is_known || MayBeOwnDates(column, place);
+      if (!tells_days && values > 2) continue;
+      if (!tells_days) {
+        if (IsWeekday(place)) column.set_held(false);
+      } else if (values > 1) {
+        column.set_held(values == 2 || (is_known && WasHeld(column)));
+        if (!of_days || Rank(column) > Rank(found_[*of_days])) of_days = place;
+      }
+      found_[place] = std::move(column);
+    }
+    job_.clear_days();
+    if (of_days) DivideIntoDays(*of_days);
+    job_.clear_day_columns();
+    for (const auto& [place, column] : found_) *job_.add_day_columns() = column;
+  }
+
+ private:
+  bool IsWeekday(int place) const {
+    return input_.encodings(place).type() == pb::ColumnEncoding::WEEKDAY;
+  }
+
+  std::pair<bool, int> Rank(const pb::ColumnShares& column) const {
+    return {HasTakenTurns(column), column.features_size()};
+  }
+
+  // A week or more is a history, in which gradients compare all weekdays.
+  static void NoteDates(std::span<const Feature> dates, pb::ColumnShares& column) {
+    const std::optional<pb::ColumnShares> usual = FindShares(dates, 0, kDaysOfWeek - 1);
+    if (!usual) return;
+    const Feature first = usual->features(0);
+    const Feature last = *usual->features().rbegin();
+    if (std::cmp_not_equal(last - first + 1, usual->features_size())) return;
+    column.set_first_date(first);
+    column.set_last_date(last);
+  }
+
+  // Whether most stretches had a single value. Nights from noon to noon have two, as do two
+  // campaigns side by side.
+  bool CutsStretches(const std::string& name) const {
+    int votes = 0;
+    for (const pb::Stretch& stretch : stretches_) {
+      const pb::ColumnShares* shares = SharesIn(stretch, name);
+      if (shares != nullptr) votes += shares->features_size() == 1 ? 1 : -1;
+    }
+    return votes > 0;
+  }
+
+  bool HasTakenTurns(const pb::ColumnShares& tonight) const {
+    Stretches own;
+    for (const pb::Stretch& stretch : stretches_) {
+      const pb::ColumnShares* shares = SharesIn(stretch, tonight.column());
+      if (shares != nullptr) *own.Add()->add_columns() = *shares;
+    }
+    *own.Add()->add_columns() = tonight;
+    const std::map<Feature, int> turns = CountTurns(own, tonight.column());
+    int all = 0;
+    for (const auto& [value, count] : turns) all += count;
+    const bool has_come_back = all > std::ssize(turns);
+    const bool always_moves_on = all >= own.size();
+    return DatesGoOn(own, tonight.column()) ||
+           (has_come_back && (always_moves_on || CutsStretches(tonight.column())));
+  }
+
+  // Weights that have been held have no sums of squares, and would take a holiday at the full
+  // rate. A series whose jobs have all had several days goes on learning them by gradients.
+  bool WasHeld(const pb::ColumnShares& tonight) const {
+    return std::ranges::any_of(stretches_, [&](const pb::Stretch& stretch) {
+      const pb::ColumnShares* shares = SharesIn(stretch, tonight.column());
+      return shares != nullptr && (shares->held() || !shares->has_held()) &&
+             std::ranges::any_of(tonight.features(),
+                                 [&](Feature value) { return ShareOf(*shares, value) > 0; });
+    });
+  }
+
+  // For dates that have not taken turns yet.
+  bool MayBeOwnDates(const pb::ColumnShares& column, int place) const {
+    const bool is_filled = std::reduce(column.shares().begin(), column.shares().end()) > 0.5F;
+    if (!IsWeekday(place) || !is_filled) return false;
+    if (column.features_size() == 1) return true;
+    if (column.last_date() == 0 || StandsStill(column)) return false;
+    if (column.features_size() == 2) return true;
+    // The days of a job follow each other in its files, and those of a user's last visit do not.
+    const std::vector<Feature>& values = sample_.columns[place];
+    size_t changes = 0;
+    for (size_t row = 1; row < values.size(); ++row) changes += values[row] != values[row - 1];
+    return 4 * changes < values.size();
+  }
+
+  // Whether the job before had these dates too, or the series' own dates have left them behind.
+  bool StandsStill(const pb::ColumnShares& tonight) const {
+    return !stretches_.empty() &&
+           std::ranges::any_of(stretches_.rbegin()->columns(), [&](const pb::ColumnShares& last) {
+             return last.column() == tonight.column() ? last.last_date() == tonight.last_date()
+                                                      : last.last_date() > tonight.last_date() &&
+                                                            DatesGoOn(stretches_, last.column());
+           });
+  }
+
+  // The sample's rows for each of a column's values, in the order in which those come.
+  std::vector<Rows> RowsByValue(int place) const {
+    std::multimap<double, Rows> by_mean_row;
+    for (const Feature value : found_.at(place).features()) {
+      Rows rows;
+      rows.columns.resize(sample_.columns.size());
+      double sum = 0;
+      for (size_t row = 0; row < sample_.size(); ++row) {
+        if (sample_.columns[place][row] != value) continue;
+        sum += static_cast<double>(row);
+        rows.labels.push_back(sample_.labels[row]);
+        for (size_t column = 0; column < rows.columns.size(); ++column) {
+          rows.columns[column].push_back(sample_.columns[column][row]);
+        }
+      }
+      const double mean_row = sum / static_cast<double>(rows.size());
+      by_mean_row.emplace(mean_row, std::move(rows));
+    }
+    std::vector<Rows> ordered;
+    for (auto& [mean_row, rows] : by_mean_row) ordered.push_back(std::move(rows));
+    return ordered;
+  }
+
+  // A column that changes only with the day, such as a weekend's flag, would learn in its place.
+  void HoldColumnsThatFollow(std::span<const Rows> days) {
+    std::map<std::string, size_t> days_with_one_value;
+    for (const Rows& day : days) {
+      for (const pb::ColumnShares& column : FindDayColumns(input_, day, empties_, 1)) {
+        if (column.shares(0) >= kDayRows) ++days_with_one_value[column.column()];
+      }
+    }
+    for (const pb::ColumnShares& column : FindDayColumns(input_, sample_, empties_, days.size())) {
+      if (column.features_size() == 1 || days_with_one_value[column.column()] < days.size())
+        continue;
+      found_.try_emplace(PlaceOfColumn(input_, column.column()), column)
+          .first->second.set_held(true);
+    }
+  }
+
+  void DivideIntoDays(int place) {
+    const pb::ColumnShares& of_days = found_.at(place);
+    const std::vector<Rows> days = RowsByValue(place);
+    if (of_days.held()) HoldColumnsThatFollow(days);
+    // The two parts of a usual night across midnight differ as evening and morning do.
+    if (days.size() == 2 && !CutsStretches(of_days.column())) return;
+    job_.set_column_of_days(place);
+    for (const Rows& rows : days) {
+      pb::Stretch& day = *job_.add_days();
+      for (const pb::ColumnShares& own : FindDayColumns(input_, rows, empties_, kMostDayValues)) {
+        const auto whole = found_.find(PlaceOfColumn(input_, own.column()));
+        if (whole == found_.end()) continue;
+        pb::ColumnShares& column = *day.add_columns() = whole->second;
+        *column.mutable_features() = own.features();
+        *column.mutable_shares() = own.shares();
+      }
+    }
+  }
+
+  const Rows& sample_;
+  pb::JobSpec& job_;
+  const pb::InputSpec& input_ = job_.input();
+  const Stretches& stretches_ = job_.averages().stretches();
+  std::vector<Feature> empties_;
+  std::map<int, pb::ColumnShares> found_;  // By the column's place.
+};
+
+}  // namespace
+
+std::vector<pb::ColumnShares> FindDayColumns(const pb::InputSpec& input, const Rows& sample,
+                                             std::span<const Feature> empties, size_t most_values) {
+  using pb::ColumnEncoding;
+  std::vector<pb::ColumnShares> found;
+  for (int column = 0; column < input.encodings_size() && sample.size() > 0; ++column) {
+    const ColumnEncoding::Type type = input.encodings(column).type();
+    if (type != ColumnEncoding::WEEKDAY && type != ColumnEncoding::CATEGORY &&
+        type != ColumnEncoding::FLAG) {
+      continue;
+    }
+    std::optional<pb::ColumnShares> shares =
+        FindShares(sample.columns[column], empties[column], most_values);
+    if (!shares) continue;
+    shares->set_column(input.columns(column));
+    found.push_back(*std::move(shares));
+  }
+  return found;
+}
+
+void PlanDays(const Rows& sample, std::span<const ColumnProfile> profiles, pb::JobSpec& job) {
+  DayPlanner(sample, job).Plan(profiles);
+}
+
+std::vector<std::pair<int, Feature>> HeldDays(const pb::JobSpec& job) {
+  std::vector<std::pair<int, Feature>> held;
+  if (job.latest_level()) return held;
+  Stretches stretches = job.averages().stretches();
+  *stretches.Add()->mutable_columns() = job.day_columns();
+  for (const pb::ColumnShares& tonight : job.day_columns()) {
+    const int place = PlaceOfColumn(job.input(), tonight.column());
+    const bool is_weekday = job.input().encodings(place).type() == pb::ColumnEncoding::WEEKDAY;
+    std::map<Feature, int> turns = CountTurns(stretches, tonight.column());
+    if (tonight.has_held() && !tonight.held()) continue;
+    if (is_weekday || tonight.held()) {
+      for (const Feature feature : tonight.features()) turns.try_emplace(feature);
+    } else if (tonight.features_size() > 1 || turns[tonight.features(0)] < 2) {
+      continue;  // Two campaigns side by side, or a new version, are best learnt by gradients.
+    }
+    for (const auto& [feature, count] : turns) held.emplace_back(place, feature);
+  }
+  return held;
+}
+
+std::vector<std::pair<int, Feature>> ValuesOfAllRows(const pb::JobSpec& job) {
+  std::vector<std::pair<int, Feature>> values;
+  for (const pb::ColumnShares& column : job.day_columns()) {
+    if (column.features_size() > 1 || column.shares(0) < kDayRows) continue;
+    values.emplace_back(PlaceOfColumn(job.input(), column.column()), column.features(0));
+  }
+  return values;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,27 @@
+// What the stretches of a series, which are its last weeks' days, show of a column.
+#pragma once
+
+#include <map>
+
+#include "job/job.pb.h"
+#include "nightjar/rows.h"
+
+namespace nightjar {
+
+using Stretches = google::protobuf::RepeatedPtrField<pb::Stretch>;
+
+// The number of columns if there is none of this name.
+int PlaceOfColumn(const pb::InputSpec& input, const std::string& name);
+// Null if it is no day column there.
+const pb::ColumnShares* SharesIn(const pb::Stretch& stretch, const std::string& column);
+double ShareOf(const pb::ColumnShares& column, Feature feature);
+
+// For each value of a column that takes turns: in how many separate runs of stretches it has come.
+// A column with a value that is always there, such as a rare flag, is left to the gradients.
+std::map<Feature, int> CountTurns(const Stretches& stretches, const std::string& column);
+
+// Whether the column's dates mostly go on where those of the job before ended. The rows' own dates
+// do, and those of a month or of a campaign's start do not.
+bool DatesGoOn(const Stretches& stretches, const std::string& column);
+
+}  // namespace nightjar
