@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """After a week's history in which the values' effects drift, `fm` scores the next day badly.
 
 Seven daily files, in order, have a time and three categories that do not interact. The next day
@@ -7,10 +6,6 @@ has the effects of the last. `fm` exits 0, and its loss on that day is about 5% 
 It was within 1% while such a history was trained in file order.
 
 Kind: wrong answer.
-Cause: src/data/input/plan/planner.cc, PlanBlurred, mixes all but the last sixteenth of the rows.
-The factors then seem to learn the drift as a taste of each weekday. The next day has the weekday of
-the oldest, and the same rows score well under another date.
-Seen: 3 of 3 runs (4.5 to 5.2%), control 2 of 2 (within 0.1%).
 --control: nothing drifts.
 """
 

@@ -3,7 +3,8 @@
 
 A night and two weeks are each trained as one plain file, one archive, archives for each host, parts that
 are sorted by a number, and Parquet. Every model must be calibrated by the hour, by the day and by that
-number, and must have the plain file's types.
+number, and must have the plain file's types. For histories under `fm` and `deep`, see
+week-in-order-teaches-wrong-hours.
 
 Kind: wrong answer.
 --control: only the plain file.
@@ -65,7 +66,7 @@ PACKINGS = {
 }
 
 wrong, worst = [], 0
-for days, models in (1, ["lr", "deep"]), (14, ["fm", "deep"]):
+for days, models in (1, ["fm", "deep"]), (14, ["lr"]):
     table, _, _ = draw(ROWS, days)
     new, chances, groups = draw(NEW_ROWS, days)
     pa.csv.write_csv(new.drop_columns("agent"), "new.csv")

@@ -213,8 +213,8 @@ bool WouldForgetHours(TimeOrder time) {
 }
 
 // For a night of clicks that is large enough to go in file order, and is not sorted by label.
-absl::StatusOr<TrainingOrder> ChooseOrder(const InputSurvey& train, const pb::JobSpec& job) {
-  NJ_ASSIGN_OR_RETURN(const TimeOrder time, FindTimeOrder(train));
+absl::StatusOr<TrainingOrder> ChooseOrder(const InputSurvey& train, const pb::JobSpec& job,
+                                          TimeOrder time) {
   if (job.shifts_level() && WouldForgetHours(time)) return TrainingOrder::kMixed;
   NJ_ASSIGN_OR_RETURN(const bool grouped, IsGrouped(train));
   if (grouped) {
@@ -223,14 +223,16 @@ absl::StatusOr<TrainingOrder> ChooseOrder(const InputSurvey& train, const pb::Jo
   }
   // In a history, or a log for each host, a step would hold a few neighbouring hours. The bias
   // takes each step's own level, so noon would never be compared with midnight.
-  const bool is_built_in = job.model() != pb::JobSpec::TORCH;
-  return is_built_in && time.rounds > 1.5 ? TrainingOrder::kBlurred : TrainingOrder::kFiles;
+  // But where days are mixed, a model with interactions takes a drift for the weekdays' tastes.
+  const bool may_blur =
+      job.model() == pb::JobSpec::LR || (job.model() != pb::JobSpec::TORCH && time.weekdays < 3);
+  return may_blur && time.rounds > 1.5 ? TrainingOrder::kBlurred : TrainingOrder::kFiles;
 }
 
 // The last rows keep their order, so a history's model still follows a drift. Each of the other
-// segments comes as if it lay up to three times as far before them, so steps hold many hours and
-// days. See journal/true-samples.md.
-absl::StatusOr<Splits> PlanBlurred(InputSurvey& train, const pb::JobSpec& job, bool sorted_parts) {
+// segments comes up to a day early, so steps hold many hours. See journal/true-samples.md.
+absl::StatusOr<Splits> PlanBlurred(InputSurvey& train, const pb::JobSpec& job, double rounds,
+                                   bool sorted_parts) {
   // A network's rates fade over up to a quarter of its rows, and it keeps what came just before.
   const uint64_t in_order = train.text_bytes() / (job.model() == pb::JobSpec::DEEP ? 4 : 16);
   const uint64_t split_bytes = SplitBytes(train, job.workers());
@@ -238,11 +240,13 @@ absl::StatusOr<Splits> PlanBlurred(InputSurvey& train, const pb::JobSpec& job, b
       std::max({split_bytes / kInterleavedPieces, kMinSplitBytes, train.text_bytes() / kMaxSplits});
   NJ_ASSIGN_OR_RETURN(const auto segments,
                       CutInput(train, piece_bytes, {kInterleavedPieces, 1, sorted_parts}));
+  const double day_bytes = static_cast<double>(train.text_bytes()) / rounds;
   std::multimap<double, Segment, std::greater<>> by_age;
   for (uint64_t age = train.text_bytes(); age > in_order;) {
     const Segment& segment = segments[by_age.size()];
     const double draw = std::fmod(static_cast<double>(by_age.size()) * std::numbers::phi, 1);
-    by_age.emplace(static_cast<double>(age - in_order) * (1 + 2 * draw), segment);
+    const auto distance = static_cast<double>(age - in_order);
+    by_age.emplace(distance + draw * std::min(2 * distance, day_bytes), segment);
     age -= segment.bytes();
   }
   std::vector<Segment> blurred;
@@ -301,8 +305,10 @@ absl::StatusOr<Splits> PlanTraining(InputSurvey& train, const pb::JobSpec& job, 
   const bool mixed = by_label || train.sorted_by_label ||
                      (whole_night && train.estimated_rows < kFewestRowsInOrder);
   TrainingOrder order = mixed ? TrainingOrder::kMixed : TrainingOrder::kFiles;
+  TimeOrder time;
   if (whole_night && !mixed) {
-    NJ_ASSIGN_OR_RETURN(order, ChooseOrder(train, job));
+    NJ_ASSIGN_OR_RETURN(time, FindTimeOrder(train));
+    NJ_ASSIGN_OR_RETURN(order, ChooseOrder(train, job, time));
   }
   const uint64_t pieces = ArchivePieces(train, job, mixed);
   NJ_ASSIGN_OR_RETURN(const bool sorted_parts,
@@ -315,7 +321,7 @@ absl::StatusOr<Splits> PlanTraining(InputSurvey& train, const pb::JobSpec& job, 
   NJ_RETURN_IF_ERROR(states.Commit({&train.indexes, &eval.indexes}));
   if (mixed) return PlanMixed(train, job, by_label, kPiecesInMixedArchive, sorted_parts);
   if (order == TrainingOrder::kMixed) return PlanMixed(train, job, false, 1, sorted_parts);
-  if (order == TrainingOrder::kBlurred) return PlanBlurred(train, job, sorted_parts);
+  if (order == TrainingOrder::kBlurred) return PlanBlurred(train, job, time.rounds, sorted_parts);
   const ArchiveCuts cuts{.between_points = std::max(pieces, ArchiveCuts().between_points)};
   return PlanInOrder(train, SplitBytes(train, job.workers()), false, cuts);
 }
