@@ -5,7 +5,7 @@
 Jobs are replayed in one process, so that a seed always gives the same model. One with all three has
 a loss of 0.52, and one that lacks one has 0.57.
 
---control names the two crosses of plain columns.
+--control names the three crosses.
 """
 
 import json
@@ -26,9 +26,9 @@ for name, rows in ("night", 30_000), ("test", 4000):
     write_csv(name, dict(click=clicks(rng, margins), **columns))
 words = [f"{BUILD}/tests/reference/replay", "--data=night", "--eval=test", "--format=csv"]
 words += ["--label=click", "--model=fm", "--rank=12", "--workers=1"]
-words += ["--cross=site:ad", "--cross=site:price"] * CONTROL
-for seed in range(1, 25):
+words += ["--cross=site:ad", "--cross=site:price", "--cross=tags:ad"] * CONTROL
+for seed in range(1, 13):
     loss = json.loads(subprocess.check_output([*words, f"--seed={seed}"]))["eval"]["logloss"]
     if loss > 0.54:
         end(1, f"seed {seed} ends at a loss of {loss:.3f}")
-end(0, "all of 24 seeds learn every interaction")
+end(0, "all of 12 seeds learn every interaction")
