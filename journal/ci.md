@@ -170,7 +170,7 @@ One run kept only `assert 1 == 0` from `test_an_open_page_follows_a_cancelled_jo
 With 24 copies at once on eight cores, 14 of 150 failed, all with `task 0 finished without redoing step N`.
 
 The cancel had left a step on only some shards. The test's worker found its flag on resuming and finished at once, although the manual has it ask `redo` first.
-So the product was right. With `redo` in its loop, 120 of 120 passed. Four bug scripts have such a loop, but none replaces its worker.
+So the product was right. With `redo` in its loop, 120 of 120 passed. Four bug scripts had such a loop, and now ask `redo` too.
 
 The summary of `.ci/run` now has `CLUE` lines for each failed test: the failing line, and the end of what its last two jobs and the test itself printed.
 
@@ -178,3 +178,62 @@ Reading the other tests showed two more races, neither of which we saw fail:
 
 - `test_watch.py` chose an agent's range of ports by its process id modulo 90, so two builds' runs could share one. The range is now claimed, as single ports were.
 - In `test_web_sync.py`, a job of 4,500 short steps could end before its cancel. Its server now refuses the parts until then.
+
+## Five of eight runs failed
+
+Each time one or two tests failed, and seldom the same. The figures below are from five cores of a machine with a load of 60 to 240.
+
+### Faults that race their job's end
+
+| Option | Result |
+| --- | --- |
+| More rows or smaller steps | Tried twice, above. It only moved the race. |
+| Hold back the export | The job cannot end, but a late fault would strike no training. |
+| Slow the replicas' syncs until the last fault | Chosen: `tests/brake.c`, in 20 files of `tests/cluster` and ten scripts. |
+
+A fault would then nearly always find the job asleep in a sync. So in `tests/cluster` the job gets 100 syncs at full speed whenever the test has seen the status that it waited for.
+Tests that strike at once took their last look within the first 10% of the rows. Those that aim at 40% took it at 42 to 46%, also under ASan.
+
+The tests of elastic and shared jobs already slow their input, and had seen at most 21% of it. Those of deltas hold back the export. Neither kind needed the brake.
+Some scripts still race their job, and say that they cannot judge if they lose: `git grep 'ended before' tests/bugs`.
+
+### The size of a shared etcd
+
+etcd's size in use includes pages that its next commit frees. With values of 1 MB, it read 72.1 MB after the 65th and 69.1 MB after the 66th.
+So the product's stop can lift again, but only on a reading that leaves the other programs their 64 MiB, and the product is unchanged.
+`SharedEtcdTest` expected a second store to refuse because the first had. It now fills etcd until the values alone are over the line.
+The old test passed 51 of 51 here, so that this was CI's cause is inferred from its log and those readings.
+
+### Sharing the cores
+
+Linux shares the cores by session first. Each agent and etcd of a test has a session, while all of pytest, ctest and the compilers had one between them.
+That probably explains the second that a look at `status` took. Now each worker of pytest has a session, and so has ctest, which also takes its cores from the pool.
+The sanitized tests start only when the optimized ones have ended, and their builds fill the idle time before.
+Beside other work, `test` then ended after 1,171 s and `bugs` after 1,196 s. The pool was full whenever we looked.
+
+A lab found its processes by a tag in their environment, which nginx's workers overwrite. It now also kills each process group that it started.
+
+### Every run
+
+| Test | Passed | Note |
+| --- | --: | --- |
+| An open page follows a cancelled job | 50 of 50 | |
+| Parquet's readers killed, over HTTP | 53 of 53 | One under ASan |
+| A crowd on a starved etcd | 50 of 50 | |
+| `SharedEtcdTest` | 51 of 51 | |
+| `wrong-login-shows-no-cause` | 50 of 50 | 16 to 44 s with its setup, against 40 s without. The slowest ran with three tests to a core. |
+| A suspended job resumes, under ASan | 13 of 16 | With three tests to a core, three had not ended after 240 s. Three more were interrupted. |
+| `drain-loses-cancelled-job` | 4 of 6 | With two or three tests to a core, it missed its deadline of 40 s. Two of the passes were without the brake. |
+| `suspended-job-loses-machine-after-machine` | 1 of 2 | With three tests to a core, it was still training at its limit. |
+| The other eight braked scripts, such as `cancel-without-out-is-forgotten` | 8 of 8 | |
+| `rolled-back-night-resumes-as-success` | 6 of 6 | |
+| Braked tests of `tests/cluster`, once or twice each | 88 of 89 | One lacked its release, and passed twice with it. |
+| 52 tests of elastic jobs, sharing, `serve`, deltas and their audits | 156 of 156 | |
+| 57 open scripts showed their bugs | 57 of 57 | |
+| 14 cases with bounds on loss or level, drift among them | 220 of 220 | Ten each, and 90 of the one below |
+
+`test_clicks_match_sequential_training[correlated]` has a margin of 0.10% of the loss, with a deviation of 0.03% and a least of 0.008%. It may fail about once in some hundreds of runs, and is unchanged.
+The other margins that we measured were at least 13 deviations.
+
+A healthy master was once deposed under ASan, after 4 s of silence. We did not reproduce that, also not with each of etcd's syncs delayed by 0.5 to 2.5 s, and the cause is unknown.
+With three tests to a core, a sanitized master took 2 s from its start until the agents knew its address.
