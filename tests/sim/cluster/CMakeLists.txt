@@ -21,6 +21,7 @@ else()
   add_test(NAME simulation_two_elastic_jobs COMMAND simulate --seeds 200 --two-jobs --elastic)
   add_test(NAME simulation_costs COMMAND simulate --seeds 500 --costs)
   add_test(NAME simulation_rollback COMMAND simulate --seeds 1000 --weather rollback)
+  add_test(NAME simulation_one_loss COMMAND simulate --seeds 1500 --weather one-loss)
   add_test(NAME simulation_beside_peer COMMAND simulate --seed 6035912 --steps 200)
   add_test(NAME simulation_large COMMAND simulate --seeds 4 --workers 120 --servers 16 --matrices 20
                                          --steps 10 --weather storm)

@@ -89,7 +89,7 @@ bool Audit::MayBeReplaced(const pb::ProcessId& slot, AttemptNumber attempt,
 void Audit::Started(const pb::ProcessId& process, const Process& host) {
   auto& attempts = started_[{process.role(), process.id()}];
   const auto [entry, is_new] =
-      attempts.try_emplace(process.attempt(), Place{host.name(), host.machine()});
+      attempts.try_emplace(process.attempt(), Place{host.name(), host.machine(), &host});
   Require(is_new || !history_holds_, "one process an attempt", host.name(), " started twice");
   if (is_new && entry != attempts.begin()) {
     const auto& [attempt, place] = *std::prev(entry);
@@ -99,6 +99,12 @@ void Audit::Started(const pb::ProcessId& process, const Process& host) {
   if (process.role() != pb::ProcessId::WORKER) return;
   Task& task = tasks_[process.id()];
   task.attempt = std::max<AttemptNumber>(task.attempt, process.attempt());
+}
+
+const Process* Audit::ProcessOf(const pb::ProcessId& process) const {
+  const auto attempts = started_.find({process.role(), process.id()});
+  if (attempts == started_.end() || !attempts->second.contains(process.attempt())) return nullptr;
+  return attempts->second.at(process.attempt()).process;
 }
 
 // Moves are planned: off a machine with too few cores, or to make up for other machines' faults.

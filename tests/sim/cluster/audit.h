@@ -45,6 +45,7 @@ class Audit {
   bool history_holds() const { return history_holds_; }
 
   void Started(const pb::ProcessId& process, const Process& host);
+  const Process* ProcessOf(const pb::ProcessId& process) const;  // Null unless it has started.
   // A fault has touched this process, or every process of this machine, so it may be replaced.
   void Struck(const Process& process) { struck_.insert(process.name()); }
   void Struck(MachineId machine) { struck_machines_.insert(machine); }
@@ -111,6 +112,7 @@ class Audit {
   struct Place {
     std::string name;
     MachineId machine = 0;
+    const Process* process = nullptr;
   };
   struct Part {
     std::map<Key, int64_t> records;

@@ -66,8 +66,14 @@ void Faults::FailDisk(Process& victim) {
   const bool full = random_.OneIn(2);
   // What a failed sync left unwritten shows only after a power loss.
   if (disk == nullptr || !MayDamage(victim, /*lasting=*/!full)) return;
-  world_.Trace("== the disk of ", victim.name(), full ? " fills" : " will fail a sync");
-  if (!full) return disk->FailNextSync();
+  if (full) return FillDisk(victim);
+  world_.Trace("== the disk of ", victim.name(), " will fail a sync");
+  disk->FailNextSync();
+}
+
+void Faults::FillDisk(Process& victim) {
+  SimDisk* disk = DiskOf(victim);
+  world_.Trace("== the disk of ", victim.name(), " fills");
   disk->SetFull(true);
   Later([disk] { disk->SetFull(false); });
 }
@@ -134,8 +140,10 @@ std::optional<ShardId> Faults::FindStrandedShard() const {
 }
 
 void Faults::DestroyMachine(Process& victim) {
-  if (stage_.scenario.one_machine || !MayDamage(victim)) return;
-  Machine& machine = machines_[victim.machine()];
+  if (!stage_.scenario.one_machine && MayDamage(victim)) Destroy(machines_[victim.machine()]);
+}
+
+void Faults::Destroy(Machine& machine) {
   world_.Trace("== machine ", machine.id(), " is destroyed");
   machine.Destroy();
   Later([&machine] { machine.Boot(); });

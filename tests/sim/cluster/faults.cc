@@ -55,6 +55,7 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
   if (stage_.scenario.weather == Weather::kRollback) {
     menu_.insert(menu_.end(), chosen.size(), &Faults::RollBackInOutage);
   }
+  if (stage_.scenario.weather == Weather::kOneLoss) menu_ = {&Faults::StrikeWholeShard};
   Schedule();
 }
 
@@ -121,6 +122,7 @@ void Faults::Heal() {
     for (Process* process : machine.processes()) {
       process->Resume();
       process->extra_work_delay = 0s;
+      process->work_stalls = false;
       process->HealLinks();
     }
     for (auto& [server, disk] : machine.disks()) {

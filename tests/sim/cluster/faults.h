@@ -66,6 +66,12 @@ class Faults {
   void SwapDisk(Process& victim);
   void RollBackInOutage(Process& victim);
   void DestroyMachine(Process& victim);
+  void Destroy(Machine& machine);
+  void FillDisk(Process& victim);
+  void StrikeWholeShard(Process& victim);
+  void RollBackBeside(Process& victim, Machine& away, Duration within);
+  void StallWrites(Process& victim);
+  void CutFromServers(Process& victim);
 
   Stage& stage_;
   World& world_;

@@ -69,6 +69,7 @@ void Machine::Destroy() {
   folders_.clear();
   known_cluster_.Clear();
   store_marks_.clear();
+  destroyed_[name()] = stage_.world.now();
   ++generation_;
 }
 

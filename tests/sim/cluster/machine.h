@@ -38,11 +38,13 @@ class Machine {
   void LosePower();
   // Loses power and its disks. What boots next is a new machine.
   void Destroy();
+  const std::map<std::string, Time>& destroyed() const { return destroyed_; }  // By former name.
 
  private:
   Stage& stage_;
   const MachineId id_;
   uint32_t generation_ = 0;
+  std::map<std::string, Time> destroyed_;
   Process* agent_ = nullptr;
   Agent* state_machine_ = nullptr;
   bool has_notice_ = false;

@@ -170,11 +170,10 @@ int Main(int argc, char** argv) {
   app.add_flag("--costs", options.overrides.with_costs, "Traffic takes processor time");
   app.add_option("--matrices", options.overrides.matrices)->check(CLI::Range(3, 1000));
   app.add_option("--steps", options.overrides.steps, "About how many for each task");
-  const std::map<std::string, Weather> weathers = {{"calm", Weather::kCalm},
-                                                   {"master", Weather::kMasterFaults},
-                                                   {"storm", Weather::kStorm},
-                                                   {"beyond", Weather::kBeyondPromise},
-                                                   {"rollback", Weather::kRollback}};
+  const std::map<std::string, Weather> weathers = {
+      {"calm", Weather::kCalm},         {"master", Weather::kMasterFaults},
+      {"storm", Weather::kStorm},       {"beyond", Weather::kBeyondPromise},
+      {"rollback", Weather::kRollback}, {"one-loss", Weather::kOneLoss}};
   app.add_option("--weather", options.overrides.weather, "Which faults")
       ->transform(CLI::CheckedTransformer(weathers));
   AddTrialOptions(app, options.overrides);

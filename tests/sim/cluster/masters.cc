@@ -54,8 +54,9 @@ class Masters::Host : public Node, public MasterHost {
       if (saved) heartbeat_.OnSaved();
       done(saved);
     };
+    const Time previous = std::exchange(save_began_, stage_.world.now());
     AfterCalls({.reads = 0, .written_bytes = bytes.size()},
-               [this, bytes, finish] { Swap(stage_, job_, self_, version_, bytes, finish); });
+               [=, this] { Swap(masters_, self_, version_, bytes, previous, finish); });
   }
 
   bool HearsAgents(Time now) const override { return heartbeat_.HearsAgents(now); }
@@ -166,22 +167,25 @@ class Masters::Host : public Node, public MasterHost {
 
   // A request may land after its sender has died. A lost reply is settled by reading back, and by
   // then another master may have written over a save that did land.
-  static void Swap(Stage& stage, StagedJob& job, Process& self, uint64_t expected,
-                   std::string state, std::function<void(bool)> done) {
+  static void Swap(Masters& masters, Process& self, uint64_t expected, std::string state,
+                   Time decided_after, std::function<void(bool)> done) {
+    Stage& stage = masters.stage_;
     Random& random = stage.world.random();
     const Duration delay = stage.scenario.store_delay;
-    stage.world.After(random.Around(delay), [=, &stage, &job, &self, &random] {
+    stage.world.After(random.Around(delay), [=, &masters, &stage, &self, &random] {
+      StagedJob& job = masters.job_;
       SavedMaster& store = job.saved;
       if (!stage.ReachesStore(self.machine())) {
         return self.Post(
-            [=, &stage, &job, &self] { Swap(stage, job, self, expected, state, done); },
+            [=, &masters, &self] { Swap(masters, self, expected, state, decided_after, done); },
             kStoreRetry);
       }
       const bool saved = store.version == expected;
       if (saved) std::tie(store.version, store.state) = std::pair(expected + 1, state);
-      if (pb::MasterState stored; saved && IsElastic(job.scenario.job)) {
+      if (pb::MasterState stored; saved) {
         NJ_CHECK(stored.ParseFromString(state));
-        job.audit.Stored(stored);
+        if (IsElastic(job.scenario.job)) job.audit.Stored(stored);
+        masters.losses_.OnStored(std::move(stored), decided_after);
       }
       if (stage.scenario.weather != Weather::kCalm && random.OneIn(100)) {
         return self.Post([=, &store] { done(saved && store.version == expected + 1); },
@@ -201,6 +205,7 @@ class Masters::Host : public Node, public MasterHost {
   std::function<void()> listens_;
   Heartbeat heartbeat_;
   uint64_t version_ = 0;
+  Time save_began_ = stage_.world.now();
   int replaced_ = 0;
   CeilingCheck ceilings_;
   Tunnel tunnel_{self_};

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "core/master/master.h"
-#include "sim/cluster/machine.h"
+#include "sim/cluster/loss_check.h"
 
 namespace nightjar::sim {
 
@@ -27,6 +27,7 @@ class Masters {
   pb::MasterState SavedState() const;
   const pb::JobStatus& last_answer() const { return last_answer_; }
   const MasterCost& cost() const { return cost_; }
+  const LossCheck& losses() const { return losses_; }
 
  private:
   class Host;
@@ -44,6 +45,7 @@ class Masters {
   std::vector<Running> hosts_;
   pb::JobStatus last_answer_;
   MasterCost cost_;
+  LossCheck losses_{machines_, job_.audit};
 };
 
 }  // namespace nightjar::sim

@@ -136,6 +136,10 @@ class Run {
   // Every check of the history stays in force.
   void DemandRefusal(const Faults& faults) {
     stage_.audit.probes.Hit(Probe::kShardStranded);
+    const ShardId shard = *faults.FindStrandedShard();
+    const std::string order = masters_.losses().FindFatalOrder(shard);
+    stage_.audit.Require(order.empty(), "the master loses no job", "shard ", shard,
+                         " cannot go on, since ", order);
     Await([] { return false; }, kRefusalLimit);
     stage_.audit.Require(faults.FindStrandedShard() && !stage_.audit.published() &&
                              status().state() == pb::JobStatus::FAILED &&

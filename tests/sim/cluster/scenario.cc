@@ -244,8 +244,8 @@ void Scenario::SetUpTrial(const Overrides& overrides) {
 }
 
 std::string Scenario::Describe() const {
-  constexpr std::array kWeathers = {"calm", "master faults", "storm", "beyond the promise",
-                                    "rollback"};
+  constexpr std::array kWeathers = {"calm",     "master faults", "storm", "beyond the promise",
+                                    "rollback", "one loss"};
   return absl::StrFormat(
       "%s; %d workers, %d servers, %d copies, %d matrices, staleness %d; %d+%d machines; "
       "%d records in %d splits, %d epochs, %d lanes; steps of %d ms; reports every %d ms; network "

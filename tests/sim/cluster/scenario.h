@@ -19,6 +19,7 @@ enum class Weather {
   kStorm,          // Anything that the promises cover. The job must succeed.
   kBeyondPromise,  // Saved state is lost. The job must not publish a wrong model.
   kRollback,  // A storm with many outages from which one old disk returns first. Only on request.
+  kOneLoss,   // One fault strikes all of a shard's replicas, and one machine is lost. Likewise.
 };
 
 // A script in place of the weather, on one-core machines whose work has costs. See trials.cc.

@@ -151,6 +151,7 @@ void Process::Run(uint32_t lane, std::function<void()> work, std::function<void(
 
 // The work happens at the end of its delay, so a crash before then finds none of it done.
 void Process::ScheduleWork(Lane& lane) {
+  if (work_stalls) return WhenRunning(50ms, [this, &lane] { ScheduleWork(lane); });
   if (hangs > 0) {
     --hangs;
     return world_.Trace(name_, " hangs in background work");

@@ -59,6 +59,7 @@ class Process : public Network, public Background {
   uint32_t hangs = 0;
   // Whether its agent sees a pause, as it does SIGSTOP. If unset, it sees half of them.
   std::optional<bool> shows_pause;
+  bool work_stalls = false;      // No background job begins meanwhile.
   Duration extra_work_delay{};   // For each background job.
   Duration shared_work_delay{};  // Likewise, but the lanes take turns, as on one slow disk.
 
