@@ -76,7 +76,7 @@ SAFEGUARDS = {
     "commit bound": [
         (
             "src/core/master/safety/recovery.cc",
-            "state.has_commit_bound() || replica == nullptr",
+            "replica == nullptr || !replica->has_commit_limit()",
             "true",
         )
     ],

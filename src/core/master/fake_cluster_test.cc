@@ -475,6 +475,7 @@ void FakeCluster::ReportReplica(Process& server, const pb::ShardConfig& config,
                                                           : pb::ReplicaReport::IDLE);
   if (server.disk_failed) replica.set_error("no space left");
   if (server.has_data) replica.mutable_last()->set_index(1);
+  *replica.mutable_commit_limit() = replica.last();
   for (TaskIndex id = 0; id < tasks.size() && server.has_data && !config.has_primary(); ++id) {
     pb::TaskMark& mark = *replica.add_marks() = tasks[id].marks[config.shard()];
     mark.set_task(id);

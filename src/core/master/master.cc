@@ -169,6 +169,8 @@ class MasterImpl final : public Master {
     state_.NotePlanned();
     if (cluster_.ending()) return;
     if (cluster_.draft.publishing()) return finish_.WatchPublishing();
+    for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard)
+      UpdateCommitBound(state_, shard);
     attempts_.Replace(finish_.ScorersWanted());
     for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) {
       ReviewRecovery(state_, shard);

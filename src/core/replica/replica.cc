@@ -160,6 +160,8 @@ void Replica::Report(pb::ServerReport& report) const {
   if (exporting_) {
     replica.set_export_wait_ms(context_.MillisSince(std::max(export_began_, storage_.advanced())));
   }
+  if (const auto synced = storage_.SyncedPosition()) *replica.mutable_commit_limit() = *synced;
+  replica.set_files_damaged(storage_.files_damaged());
   if (!storage_.ready()) return;
   const ReplicaState& state = storage_.state();
   replica.mutable_last()->set_term(LastTerm(state.log));

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/replica/term_history.h"
+
 namespace nightjar {
 namespace {
 
@@ -122,6 +124,10 @@ uint64_t ReplicaStorage::LogBytesAfter(LogIndex index) const {
           ? mean_entry_bytes_
           : (state_->applied_bytes - start->applied_bytes) / (state_->applied() - start->index);
   return (state_->last() - index) * entry_bytes;
+}
+
+std::optional<pb::LogPosition> ReplicaStorage::SyncedPosition() const {
+  return state_ ? std::optional(PositionInLog(state_->log, synced_)) : std::nullopt;
 }
 
 Duration ReplicaStorage::DiskWait() const { return failed_ ? Duration{} : lanes_.Wait(); }

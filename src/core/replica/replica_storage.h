@@ -38,6 +38,9 @@ class ReplicaStorage {
   const std::string& error() const { return error_; }
   const ReplicaState& state() const { return *state_; }
   LogIndex synced() const { return synced_; }  // The last entry that is safely on the disk.
+  // The same with its term, also after a failure. Nothing while it does not know what it holds.
+  std::optional<pb::LogPosition> SyncedPosition() const;
+  bool files_damaged() const { return damaged_through_.has_value(); }
   LogIndex lost_through() const { return lost_through_; }  // As in LogFiles.
 
   void Append(SharedBytes entry);

@@ -4,6 +4,7 @@
 
 #include "base/time_spent.h"
 #include "core/replica/changes.h"
+#include "core/replica/term_history.h"
 
 namespace nightjar {
 namespace {
@@ -57,6 +58,8 @@ void Replicator::Reconfigure(const pb::ShardConfig& config) {
   for (const pb::Member& id : config.joining()) add(id, false);
   backups_ = std::move(backups);
   stalled_.reset();
+  on_hold_ = config.on_hold();
+  awaits_release_ = false;
 }
 
 void Replicator::OnMessage(ConnectionId connection, const pb::Replication& message) {
@@ -140,6 +143,11 @@ void Replicator::Commit() {
   timer_.OnSynced(storage_.synced(), replicated);
   const LogIndex commit_index = std::min(storage_.synced(), replicated);
   if (commit_index < first_index_) return;
+  if (on_hold_) {
+    if (commit_index > storage_.state().applied() && !std::exchange(awaits_release_, true))
+      context_.report_soon = true;
+    return;
+  }
   if (!serving()) context_.report_soon = true;
   if (commit_index > storage_.state().applied()) committed_at_ = context_.now;
   const Duration applied = TimeSpentOn(Activity::kApplying);
@@ -257,6 +265,10 @@ void Replicator::AdvanceJoin(Progress& backup) {
 
 void Replicator::Report(pb::ReplicaReport& replica, pb::ServerReport& report) const {
   replica.set_serving(serving());
+  // Entries of its own term are committed only when it says so.
+  const ReplicaState& state = storage_.state();
+  *replica.mutable_commit_limit() = PositionInLog(
+      state.log, serving() ? state.applied() : std::min(storage_.synced(), first_index_ - 1));
   if (!sealed_at_.empty()) replica.set_commit_wait_ms(context_.MillisSince(WaitBegan()));
   for (const pb::Member* member : Lagging()) *replica.add_lagging() = *member;
   for (const ServerId server : ShardMap(context_.job()).ServersOf(storage_.shard())) {

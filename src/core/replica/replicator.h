@@ -86,6 +86,8 @@ class Replicator {
   const uint64_t term_;
   const LogIndex first_index_;
   std::vector<Progress> backups_;
+  bool on_hold_ = false;         // As in ShardConfig.
+  bool awaits_release_ = false;  // Only that keeps an entry from being committed.
   Bytes open_;
   PushMerger merger_;     // The open entry's summed pushes, which are added when it is sealed.
   RowMerger row_merger_;  // Likewise.

@@ -11,6 +11,15 @@ inline uint64_t LastTerm(const pb::TermHistory& log) {
   return log.terms().empty() ? 0 : log.terms().rbegin()->term();
 }
 
+inline pb::LogPosition PositionInLog(const pb::TermHistory& log, LogIndex index) {
+  pb::LogPosition position;
+  position.set_index(index);
+  for (const pb::LogPosition& start : log.terms()) {
+    if (start.index() <= index) position.set_term(start.term());
+  }
+  return position;
+}
+
 inline void ExtendHistory(pb::TermHistory& log, const EntryHeader& entry) {
   if (entry.term != LastTerm(log)) {
     pb::LogPosition& start = *log.add_terms();

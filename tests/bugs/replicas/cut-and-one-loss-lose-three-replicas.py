@@ -1,18 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With the default three replicas, the servers are cut off from each other for under 2 s, and the third's
 machine is lost as the master ends the first. The master then ends the second too, which is healthy and the
 last live replica. The links are back at once, and two disks are whole. The job waits five minutes and fails.
 
 Kind: loss
-Cause: Attempts::MendLinks (src/core/master/safety/attempts.cc) ends a live server if ReplicasWithout is
-  above 0. The lost machine counts until its report is overdue. It never reports that it was alone, so no
-  commit bound is stored. The first verdict has dropped one disk from `in_sync_disks`, so two cannot be had.
-  The loss must come within some tenths of a second before the second verdict, or just after it.
-Fix: never end one of the last two in-sync replicas outright. Withdraw it first, as a move does, and end it
-  once the other has reported in the new epoch. Both loops of MendLinks, and DecideOnServer, need that.
-Seen: 6 of 6 runs, control 3 of 3. With the workers cut off from two servers instead, 5 of 6. In one of
-  those that was left to wait (--wait), `run` exited 1 after 300 s.
 --control: the machine is lost after the links are mended and the shards are whole again.
 """
 

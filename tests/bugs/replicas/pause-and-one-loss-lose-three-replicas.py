@@ -1,18 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With the default three replicas, two servers' processes pause for 3 s while the third's machine is lost.
 The master kills both paused processes. Their successors read two whole disks, yet the job waits five
 minutes for the lost one, and fails. Only one server crashed; the master ended the other two.
 
 Kind: loss
-Cause: DecideOnServer (src/core/master/judgement/replacement.cc) ends a STOPPED server whatever is left.
-  The first verdict drops that server's disk from `in_sync_disks`. The second ends the last live replica.
-  The lost machine may still count in `others` then, since its last report is not yet overdue.
-Fix: end a live replica only if another has been heard since the verdict's cause began, as a drain does with
-  ReplicasWithout(id, since), or if its successor could lead. Taking STOPPED out of `dispensable` is not
-  enough, because of `others > 0`. Attempts::MendLinks counts the others in the same way.
-Seen: 4 of 4 runs, control 3 of 3. With other gaps between the faults, 4 of 6. In one that was left to
-  wait (--wait), `run` exited 1 after 300 s.
 --control: the agents pause together with their servers, for as long. The job goes on.
 """
 

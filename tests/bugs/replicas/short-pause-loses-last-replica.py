@@ -1,17 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job has two servers and a free machine. One server's machine is lost, and the other server's process
 is paused for 3 s. The master kills the paused process, which is the shard's last replica. Its successor
 reads the same whole disk, but one disk alone proves nothing, so the job waits five minutes and fails, and
 the night's acknowledged updates are gone. Left alone, the process would have woken and led the shard.
 
 Kind: loss
-Cause: src/core/master/judgement/replacement.cc, DecideOnServer, takes a STOPPED server for dispensable even if
-  it is a shard's last replica and no second disk is at hand.
-Fix: never end a shard's last running replica unless its successor could lead (EnoughDisksAreBack), as is
-  already the rule for a silent one. The same line also gives up a last replica whose write has stalled
-  (kLastReplicaLimit, HangsOnWorkingDisk).
-Seen: 4 of 4 runs, control 3 of 3. With --wait, `run` exited 1 after 300 s.
 --control: the agent is paused together with its server, for as long. Nobody kills it, and the job goes on.
 """
 

@@ -1,18 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With the default three replicas, two machines' disks take no write for 25 s, and the third machine is lost
 meanwhile. The master kills the last replica for its stalled write, though that process reports, and holds
 every update. Both disks then work again, but the job waits five minutes for the lost one, and fails.
 With two servers, one disk that stalls for 15 s is enough. If only `fdatasync` stalls, the job survives.
 
 Kind: loss
-Cause: DecideOnServer (src/core/master/judgement/replacement.cc) ends a last replica whose write has stalled
-  for kLastReplicaLimit, and relies on the commit bound to prove its disk. But UpdateCommitBound
-  (safety/recovery.cc) takes that bound from `last()`, which counts entries that are only in memory
-  (src/core/replica/replica.cc). The kill discards them, so the disk can never meet ProvenWhole.
-Fix: never end a shard's last replica unless its successor could lead. Also bound the commits by what the
-  replica has synced, since nothing beyond that was acknowledged.
-Seen: 6 of 6 runs, control 2 of 2. With --wait, `run` exited 1 after 300 s.
 --control: no disk stalls. The machine is lost all the same.
 """
 

@@ -1,18 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """All three replicas are in sync, and all stop within 0.1 s. One machine never returns. The other two
 servers restart at once on whole disks, which hold every acknowledged update. The job still waits five
 minutes for the lost disk, and fails. The manual says that any one machine may stay away for good.
 
 Kind: loss
-Cause: the master hears of the first exit at once, and ReviewShard (src/core/master/safety/membership.cc)
-  installs the other two as the in-sync set, though both have stopped. StateEditor::RecordInSyncDisks
-  (state/state_editor.cc) forgets the first disk in the same step. CountDisks (safety/recovery.cc) then
-  counts one disk, although two whole ones have been read. journal/lone-disk.md names the case and leaves
-  it; neither the manual nor the known issues do.
-Fix: forget a disk only once the smaller set may commit, and let it commit only after the master has saved
-  that each member took the new epoch. Until then the dropped disk is as good as the others.
-Seen: 5 of 5 runs, control 3 of 3. With --wait, `run` exited 1 after 300 s.
 --control: the two servers stop together with their agents, so the master hears of no exit. The same two
   disks then lead the shards after 8 s.
 """

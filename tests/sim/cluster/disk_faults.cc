@@ -127,7 +127,7 @@ std::optional<ShardId> Faults::FindStrandedShard() const {
     const auto reaches_commit_bound = [&](const pb::ReplicaDisk& disk) {
       const auto log = log_ends_.find({shard.config().shard(), disk.server()});
       return !destroyed(disk) && shard.has_commit_bound() && log != log_ends_.end() &&
-             log->second >= std::pair(shard.replicated_term(), shard.commit_bound());
+             log->second >= std::pair(shard.commit_bound().term(), shard.commit_bound().index());
     };
     if (saved.opened() && shard.in_sync_disks_size() == 2 &&
         std::ranges::count_if(shard.in_sync_disks(), destroyed) == 1 &&

@@ -6,6 +6,7 @@
 
 #include "core/master/judgement/placement.h"
 #include "core/master/judgement/relief.h"
+#include "core/master/safety/ending.h"
 
 namespace nightjar {
 namespace {
@@ -45,26 +46,19 @@ bool APeerCanBePlaced(const Cluster& cluster, ServerId server) {
   });
 }
 
-// Whether the disks at hand could lead the shard without its silent replicas.
-bool EnoughDisksAreBack(const Cluster& cluster, ShardId shard) {
-  const pb::ShardState& state = cluster.shard(shard);
-  const auto is_back = [&](const pb::ReplicaDisk& disk) {
-    return cluster.Responsive(cluster.machines[disk.machine()]);
-  };
-  const auto restarted = [&](const pb::ReplicaDisk& disk) {
-    const auto is_away = [&](const pb::ReplicaDisk& twin) { return !is_back(twin); };
-    return is_back(disk) && (!Contains(state.config().in_sync(), cluster.Newest(disk.server())) ||
-                             AnyTwin(cluster, shard, disk, is_away));
-  };
-  const auto withdrawn = [&](const pb::ReplicaDisk& disk) {
-    return cluster.IsWithdrawn(shard, disk.server());
-  };
-  const bool one_may_do = state.has_commit_bound() || !cluster.draft.opened() ||
-                          std::ranges::any_of(state.in_sync_disks(), withdrawn) ||
-                          std::ranges::all_of(cluster.draft.tasks(), &pb::TaskState::done) ||
-                          std::ranges::all_of(state.in_sync_disks(), is_back);
-  return std::ranges::any_of(state.in_sync_disks(), restarted) &&
-         (one_may_do || DisksAtHand(cluster, shard) >= 2);
+// Each shard of which this server has the last replica can get no second one as things stand. Two
+// servers may each have failed on the shard that the other holds alone, and one must restart first.
+bool KeepsLastReplicasInVain(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    const auto may_join = [&](ServerId other) {
+      const Slot slot = Slot::Server(other);
+      if (!cluster.attempt(slot).has_machine()) return CanPlace(cluster, slot);
+      return other != server && cluster.Responsive(*cluster.MachineOf(slot)) &&
+             !cluster.HasFailed(shard, other) && !cluster.ShareMachine(server, other);
+    };
+    return cluster.ReplicasWithout(server, shard) > 0 ||
+           std::ranges::none_of(cluster.map.ServersOf(shard), may_join);
+  });
 }
 
 // Whether giving up this silent server would let a shard recover from another disk.
@@ -88,26 +82,6 @@ Decision Move(const char* why, std::optional<MachineId> to = std::nullopt) {
   return {{pb::Replacement::MOVED, why}, to};
 }
 
-// Where a move leaves a shard one running replica, the files that stay behind must be able to stand
-// in for it, which takes a commit bound. So the server first leaves the in-sync set, and runs on as
-// a witness until the other replica has reported that bound.
-std::optional<Decision> MoveOnceProven(const Cluster& cluster, ServerId server, const char* why,
-                                       std::optional<MachineId> to = std::nullopt) {
-  Decision decision = Move(why, to);
-  for (const ShardId shard : cluster.map.ShardsOf(server)) {
-    const Members& in_sync = cluster.config(shard).in_sync();
-    if (in_sync.size() == 2 && Contains(in_sync, cluster.Newest(server))) {
-      // Until then, the server's log may lack the entry that opens this term.
-      const pb::ReplicaReport* primary = cluster.ReportInEpoch(shard);
-      if (primary == nullptr || !primary->serving()) return std::nullopt;
-      decision.withdraws = true;
-    } else if (cluster.IsWithdrawn(shard, server) && !cluster.shard(shard).has_commit_bound()) {
-      decision.withdraws = true;
-    }
-  }
-  return decision;
-}
-
 // Its move gives a shard one more machine, but stops those that have only two replicas for as long
 // as the copying takes. So it waits for whatever else could give them a third.
 std::optional<Decision> LeavePeer(const Cluster& cluster, ServerId server) {
@@ -125,12 +99,11 @@ std::optional<Decision> LeavePeer(const Cluster& cluster, ServerId server) {
   }
   if ((is_needed || IsWorthCopying(cluster, server)) && CanLeavePeer(cluster, server) &&
       !APeerCanBePlaced(cluster, server)) {
-    return MoveOnceProven(cluster, server,
-                          "it shares its machine with a peer, and another is free");
+    return Move("it shares its machine with a peer, and another is free");
   }
   const auto to = is_needed ? WayOutOfConfinement(cluster, server) : std::nullopt;
   if (!to) return std::nullopt;
-  return MoveOnceProven(cluster, server, "a shard has servers only on this machine", to);
+  return Move("a shard has servers only on this machine", to);
 }
 
 }  // namespace
@@ -162,7 +135,9 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
     if (dispensable) return Decision{*verdict};
     if (verdict->stalled == Duration{}) return std::nullopt;
   }
-  if (const auto failed = FailedReplica(server); failed && others > 0) return Decision{*failed};
+  if (const auto failed = FailedReplica(server);
+      failed && (others > 0 || KeepsLastReplicasInVain(cluster, id)))
+    return Decision{*failed};
   const auto disk = AwaitedDisk(cluster, id);
   if (disk && &cluster.machines[*disk] != machine &&
       (others > 0 || !APeerCanBePlaced(cluster, id))) {
@@ -177,7 +152,7 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
   // Machines are preempted in waves, so the others must show that they have outlived this notice.
   const uint32_t alive = cluster.ReplicasWithout(id, machine->draining_since + kSameWave);
   if (alive >= std::min(2U, cluster.job.replicas() - 1) && CanPlace(cluster, slot)) {
-    return MoveOnceProven(cluster, id, "its machine is draining");
+    return Move("its machine is draining");
   }
   return std::nullopt;
 }

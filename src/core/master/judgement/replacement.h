@@ -1,5 +1,5 @@
-// Decides which attempts should end, and when new ones should be placed. It weighs a verdict on a
-// server against the replicas that the server's shards would have left.
+// Decides which attempts should end, and when new ones should be placed. Whether a server may end
+// is for safety/ending.h to say.
 #pragma once
 
 #include "core/master/judgement/liveness.h"
@@ -9,8 +9,6 @@ namespace nightjar {
 struct Decision {
   Verdict verdict;
   std::optional<MachineId> move_to = std::nullopt;  // Otherwise placement chooses later.
-  // The server is to move, but must not be stopped yet: see StateEditor::Withdraw.
-  bool withdraws = false;
   // The server leaves its shards, but its attempt does not end. If its machine wakes, it joins them
   // again with the rows that it has in memory. See journal/set-aside.md.
   bool sets_aside = false;

@@ -60,7 +60,7 @@ std::string Absence(const Cluster& cluster, ShardId shard, ServerId server) {
   if (!cluster.Usable(shard, cluster.Newest(server))) {
     return absl::StrCat("the disk of ", Where(cluster, slot), " has failed");
   }
-  if (cluster.IsWithdrawn(shard, server)) return Where(cluster, slot) + " is about to move";
+  if (cluster.IsWithdrawn(shard, server)) return Where(cluster, slot) + " is about to be replaced";
   if (!Contains(cluster.config(shard).joining(), cluster.Newest(server))) {
     return Where(cluster, slot) + " shares that machine with another copy, until one is free";
   }

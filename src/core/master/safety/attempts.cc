@@ -3,11 +3,13 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/master/judgement/placement.h"
 #include "core/master/judgement/relief.h"
 #include "core/master/judgement/seats.h"
 #include "core/master/judgement/step_timeout.h"
+#include "core/master/safety/ending.h"
 #include "core/master/state/program.h"
 
 namespace nightjar {
@@ -22,6 +24,18 @@ bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
   });
 }
 
+// The grounds for it may go when the server leaves its shards, though the need does not.
+bool NeedsMembership(const Verdict& verdict) {
+  return verdict.cause == pb::Replacement::UNREACHABLE || verdict.cause == pb::Replacement::HUNG ||
+         verdict.cause == pb::Replacement::MOVED;
+}
+
+bool EachShardHasAnother(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    return !cluster.HoldsAllCommits(shard, server) || cluster.OthersInSync(server, shard) > 0;
+  });
+}
+
 }  // namespace
 
 void Attempts::Replace(size_t scorers_wanted) {
@@ -30,16 +44,7 @@ void Attempts::Replace(size_t scorers_wanted) {
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     if (const auto cause = FindOtherRelease(cluster_, id)) return state_.Fail(*cause);
     TrackWholeness(id);
-    const std::optional<Decision> decision = DecideOnServer(cluster_, liveness_, id);
-    const bool sets_aside = decision && decision->sets_aside;
-    state_.SetAside(id, sets_aside);
-    if (sets_aside) continue;
-    if (decision && decision->withdraws) {
-      state_.Withdraw(id);
-    } else {
-      state_.Reinstate(id);
-      Apply(Slot::Server(id), decision);
-    }
+    ReviewServer(id);
   }
   if (!cluster_.StoreIsTrusted()) return;
   const bool workers_can_be_placed = CanPlace(cluster_, Slot::Worker(0));
@@ -50,7 +55,7 @@ void Attempts::Replace(size_t scorers_wanted) {
     const std::optional<Decision> decision =
         DecideOnWorker(cluster_, liveness_, id, workers_can_be_placed && lodgings > 0);
     if (decision && !cluster_.task(id).done()) --lodgings;
-    Apply(Slot::Worker(id), decision);
+    if (decision) Apply(Slot::Worker(id), *decision);
   }
   MendLinks();
   KeepScorers(scorers_wanted);
@@ -73,20 +78,56 @@ void Attempts::TrackWholeness(ServerId id) {
   }
 }
 
-void Attempts::Apply(Slot slot, const std::optional<Decision>& decision) {
-  if (!decision) return;
-  Supersede(slot, decision->verdict);
-  if (decision->move_to) state_.Assign(slot, *decision->move_to);
+void Attempts::ReviewServer(ServerId id) {
+  std::optional<Decision> decision = DecideOnServer(cluster_, liveness_, id);
+  state_.SetAside(id, decision && decision->sets_aside);
+  const auto pending = pending_.find(id);
+  if (!decision && pending != pending_.end() && pending->second.withdrawn &&
+      NeedsMembership(pending->second.decision.verdict) && EachShardHasAnother(cluster_, id)) {
+    decision = pending->second.decision;
+  }
+  if (!decision || decision->sets_aside) {
+    pending_.erase(id);
+  } else if (Apply(Slot::Server(id), *decision)) {
+    return;
+  }
+  state_.Reinstate(id);
+}
+
+bool Attempts::Apply(Slot slot, const Decision& decision) {
+  if (slot.is_server()) {
+    Pending& pending =
+        pending_.try_emplace(slot.id, Pending{decision, cluster_.clock.now()}).first->second;
+    const Ending ending = decision.verdict.certain ? Ending::kAllowed
+                                                   : MayEndServer(cluster_, slot.id, pending.since);
+    const bool was_withdrawn = std::exchange(pending.withdrawn, ending == Ending::kAfterWithdrawal);
+    if (ending == Ending::kRefused) return false;
+    if (decision.verdict.in_export && !was_withdrawn) state_.NoteCutExports(slot.id);
+    if (pending.withdrawn) {
+      pending.decision = decision;
+      state_.Withdraw(slot.id);
+      return true;
+    }
+    pending_.erase(slot.id);
+  }
+  Supersede(slot, decision.verdict);
+  if (decision.move_to) state_.Assign(slot, *decision.move_to);
+  return true;
 }
 
 void Attempts::MendLinks() {
   // Replacing one server voids the evidence against the others.
-  for (const auto& [slot, verdict] : links_.BlameAmongServers()) {
-    if (cluster_.ReplicasWithout(slot.id) > 0) return Supersede(slot, verdict);
-  }
-  for (const auto& [slot, verdict] : links_.BlameBetweenWorkersAndServers()) {
-    if (!slot.is_server() || cluster_.ReplicasWithout(slot.id) > 0) Supersede(slot, verdict);
-  }
+  const auto is_under_way = [](const Pending& pending) {
+    return pending.withdrawn && pending.decision.verdict.cause == pb::Replacement::UNREACHABLE;
+  };
+  if (std::ranges::any_of(pending_ | std::views::values, is_under_way)) return;
+  // A last replica's successor would have to start on the same machine, behind the same links.
+  const auto replace = [&](const Blame& blame) {
+    return (!blame.slot.is_server() || cluster_.ReplicasWithout(blame.slot.id) > 0) &&
+           Apply(blame.slot, {blame.verdict});
+  };
+  if (std::ranges::any_of(links_.BlameAmongServers(), replace)) return;
+  std::ranges::for_each(links_.BlameBetweenWorkersAndServers(), replace);
 }
 
 void Attempts::KeepScorers(size_t wanted) {
@@ -148,7 +189,7 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   if (verdict.cause == pb::Replacement::MACHINE_LOST) state_.NoteLostMachine();
   const bool finished = !slot.is_server() && cluster_.task(slot.id).done();
   const bool stalled = verdict.stalled > Duration{};
-  if (stalled) state_.CountStall(slot, verdict);
+  if (stalled) state_.CountStall(slot);
   if (verdict.timed_out && state_.CountTimeout(slot.id) >= kTimeoutsInARow) {
     return state_.Fail(absl::StrCat(slot.Name(), " timed out ", kTimeoutsInARow,
                                     " times without progress, last on ", cluster_.HostOf(slot),

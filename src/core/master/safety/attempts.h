@@ -23,6 +23,13 @@ class Attempts {
   std::set<MachineId> TakeUnconfirmedLinkEnds() { return links_.TakeUnconfirmed(); }
 
  private:
+  // A decision against a server's attempt that could not be carried out at once.
+  struct Pending {
+    Decision decision;
+    Moment since;
+    bool withdrawn = false;
+  };
+
   void TrackWholeness(ServerId id);
   void MendLinks();
   void FollowUp(TaskIndex id);
@@ -30,7 +37,9 @@ class Attempts {
   void KeepScorers(size_t wanted);
   void LeaveSlowMachine();
   bool AllServersAreWhole() const;
-  void Apply(Slot slot, const std::optional<Decision>& decision);
+  void ReviewServer(ServerId id);
+  // Every decision passes here. False if a server must stay: see MayEndServer.
+  bool Apply(Slot slot, const Decision& decision);
   void Supersede(Slot slot, const Verdict& verdict);
 
   StateEditor& state_;
@@ -39,6 +48,7 @@ class Attempts {
   Links links_;
   PaceSurvey pace_;
   Rebalancer rebalancer_{cluster_};
+  std::map<ServerId, Pending> pending_;
   bool gathering_ = true;
 };
 

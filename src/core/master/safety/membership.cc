@@ -58,6 +58,36 @@ void DropStalledBackup(const Cluster& cluster, ShardId shard, pb::ShardConfig& n
   in_sync.erase(stalled);
 }
 
+// The set is what is left of the one whose disks are listed.
+bool HasShrunk(const Cluster& cluster, ShardId shard, const Members& in_sync) {
+  const auto is_kept = [&](const pb::ReplicaDisk& disk) {
+    return AtHome(cluster, disk) && Contains(in_sync, cluster.Newest(disk.server()));
+  };
+  return CountDistinctDisks(cluster, shard, is_kept) == in_sync.size() &&
+         CountDistinctDisks(cluster, shard, [](const auto&) { return true; }) > in_sync.size();
+}
+
+// Each member has reported in this epoch, and none would keep the primary from committing.
+bool HasShownItWorks(const Cluster& cluster, ShardId shard) {
+  const pb::ReplicaReport* primary = cluster.ReportInEpoch(shard);
+  return primary != nullptr &&
+         std::ranges::all_of(cluster.config(shard).in_sync(), [&](const pb::Member& member) {
+           const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, member.server());
+           return replica != nullptr && replica->epoch() == primary->epoch() &&
+                  !Contains(primary->lagging(), member);
+         });
+}
+
+// The disk of a replica that has left is as good as the others until they commit without it, and
+// they may have stopped together with it. So they commit nothing until they are known to work. One
+// save then releases them, and forgets that disk.
+bool MustHold(const Cluster& cluster, ShardId shard, const Members& in_sync) {
+  const pb::ShardConfig& config = cluster.config(shard);
+  if (SameMembers(in_sync, config.in_sync()))
+    return config.on_hold() && !HasShownItWorks(cluster, shard);
+  return cluster.draft.opened() && in_sync.size() >= 2 && HasShrunk(cluster, shard, in_sync);
+}
+
 }  // namespace
 
 void ReviewShard(StateEditor& state, ShardId shard) {
@@ -78,9 +108,11 @@ void ReviewShard(StateEditor& state, ShardId shard) {
       return;
     }
     *next.mutable_primary() = ChoosePrimary(cluster, shard, next.in_sync());
+    next.set_on_hold(MustHold(cluster, shard, next.in_sync()));
   }
   const bool new_primary = !(next.primary() == config.primary());
-  if (new_primary || !SameMembers(next.in_sync(), config.in_sync()) ||
+  if (new_primary || next.on_hold() != config.on_hold() ||
+      !SameMembers(next.in_sync(), config.in_sync()) ||
       !SameMembers(next.joining(), config.joining()) || JoinerHoldsCommits(cluster, shard)) {
     state.InstallConfig(shard, std::move(next));
   }

@@ -22,10 +22,6 @@ const pb::ReplicaReport* SettledReplica(const Cluster& cluster, ShardId shard, S
   return settled ? replica : nullptr;
 }
 
-bool AtHome(const Cluster& cluster, const pb::ReplicaDisk& disk) {
-  return cluster.MachineOf(Slot::Server(disk.server())) == &cluster.machines[disk.machine()];
-}
-
 // A failed read may pass, so the disk is given a moment before the others go on without it.
 bool StaysUnreadable(const Cluster& cluster, ShardId shard, ServerId server) {
   const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, server);
@@ -60,31 +56,11 @@ std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::Repli
   return std::nullopt;
 }
 
-// A replica that is in sync alone can commit nothing, so what it holds bounds all that ever was.
-// This sees every configuration before the next replaces it, so no commit bound outlives a second
-// replica.
-void UpdateCommitBound(StateEditor& master, ShardId shard) {
-  const Cluster& cluster = master.view();
-  const pb::ShardState& state = cluster.shard(shard);
-  if (state.config().in_sync_size() >= 2) return master.LiftCommitBound(shard);
-  const pb::ReplicaReport* replica = cluster.PrimaryReport(shard);
-  if (state.has_commit_bound() || replica == nullptr || replica->epoch() != state.config().epoch())
-    return;
-  const uint64_t opening_entry = replica->last().term() > state.replicated_term() ? 1 : 0;
-  master.SetCommitBound(
-      shard, replica->serving() ? replica->committed() : replica->last().index() - opening_entry);
-}
-
-std::pair<uint64_t, uint64_t> Rank(const pb::ReplicaReport& replica) {
-  return {replica.last().term(), replica.last().index()};
-}
-
 // A disk that was rolled back, or lost its last entries, looks like a whole one. So it is trusted
 // without a second disk only if nothing can have been committed beyond its end.
 bool ProvenWhole(const Cluster& cluster, const pb::ReplicaReport& replica) {
   const pb::ShardState& state = cluster.shard(replica.shard());
-  return (state.has_commit_bound() &&
-          Rank(replica) >= std::pair(state.replicated_term(), state.commit_bound())) ||
+  return (state.has_commit_bound() && Rank(replica.last()) >= Rank(state.commit_bound())) ||
          std::cmp_equal(std::ranges::count_if(replica.marks(), &pb::TaskMark::retired),
                         cluster.workers.size());
 }
@@ -137,6 +113,13 @@ void ForgetBadDisksWithTwins(StateEditor& state, ShardId shard) {
   }
 }
 
+// A server that has failed or fallen silent may be kept for the sake of another shard.
+bool WillReadDisk(const Cluster& cluster, ShardId shard, ServerId id) {
+  const ServerView& server = cluster.servers[id];
+  return cluster.attempt(Slot::Server(id)).crashes() == 0 && !cluster.HasFailed(shard, id) &&
+         !(server.heard && cluster.clock.Since(server.last_heard) >= kLastReplicaLimit);
+}
+
 // A server runs in one place, so at most one of its twins counts as having data.
 Census CountDisks(const Cluster& cluster, ShardId shard) {
   const auto has_data = [&](const pb::ReplicaDisk& disk) { return HasData(cluster, shard, disk); };
@@ -151,7 +134,7 @@ Census CountDisks(const Cluster& cluster, ShardId shard) {
     } else if (cluster.Responsive(machine) && !machine.HasDisk(disk.server())) {
       continue;
     } else if (AtHome(cluster, disk) && cluster.Responsive(machine) &&
-               cluster.attempt(Slot::Server(disk.server())).crashes() == 0) {
+               WillReadDisk(cluster, shard, disk.server())) {
       ++census.coming;
     } else {
       if (census.failure.empty() && cluster.Responsive(machine)) {
@@ -172,9 +155,9 @@ std::optional<ServerId> LongestLog(const Cluster& cluster, ShardId shard) {
   for (const ServerId server : cluster.map.ServersOf(shard)) {
     const pb::ReplicaReport* replica = SettledReplica(cluster, shard, server);
     if (replica == nullptr) continue;
-    if (!best || Rank(*replica) > longest) {
+    if (!best || Rank(replica->last()) > longest) {
       best = server;
-      longest = Rank(*replica);
+      longest = Rank(replica->last());
     }
   }
   return best;
@@ -278,9 +261,28 @@ void GiveUp(StateEditor& state, ShardId shard) {
 
 }  // namespace
 
+// Every commit needs each replica that is in sync or withdrawn. So any of them bounds the commits
+// with its report, provided that it can have helped with none since.
+void UpdateCommitBound(StateEditor& state, ShardId shard) {
+  const Cluster& cluster = state.view();
+  const pb::ShardConfig& config = cluster.config(shard);
+  const pb::ReplicaReport* lone =
+      config.in_sync_size() == 1 ? cluster.ReportInEpoch(shard) : nullptr;
+  for (const ServerId server : cluster.map.ServersOf(shard)) {
+    const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, server);
+    if (replica == nullptr || !replica->has_commit_limit()) continue;
+    // This replica refuses the primaries of earlier terms, and this term's has committed nothing.
+    const bool is_in_barren_term =
+        lone != nullptr && !lone->serving() && replica->epoch() >= config.term();
+    if ((replica == lone || is_in_barren_term || cluster.HasFailed(shard, server)) &&
+        cluster.HoldsAllCommits(shard, server)) {
+      state.LowerCommitBound(shard, replica->commit_limit());
+    }
+  }
+}
+
 void ReviewRecovery(StateEditor& state, ShardId shard) {
   const Cluster& cluster = state.view();
-  UpdateCommitBound(state, shard);
   state.SetYields(shard, !cluster.config(shard).has_primary() && MustYield(cluster, shard));
   bool present = cluster.shard(shard).in_sync_disks().empty() || AnyMemberReports(cluster, shard);
   if (!cluster.config(shard).has_primary()) {

@@ -5,8 +5,11 @@
 
 namespace nightjar {
 
+// Notes how far the shard's commits can have gone, if a replica's report shows that.
+void UpdateCommitBound(StateEditor& state, ShardId shard);
+
 // Chooses the replica that may lead the shard again, or notes the obstacle to one, or fails the job
-// if none can come. It must see every configuration before ReviewShard replaces it.
+// if none can come.
 void ReviewRecovery(StateEditor& state, ShardId shard);
 
 }  // namespace nightjar

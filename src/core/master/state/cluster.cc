@@ -126,10 +126,24 @@ bool Cluster::IsWithdrawn(ShardId id, ServerId server) const {
   });
 }
 
+bool Cluster::HoldsAllCommits(ShardId id, ServerId server) const {
+  return Contains(config(id).in_sync(), Newest(server)) || IsWithdrawn(id, server);
+}
+
+bool Cluster::MeetsCommitBound(ShardId id, ServerId server) const {
+  const pb::ReplicaReport* replica = ReplicaOf(id, server);
+  return shard(id).has_commit_bound() && replica != nullptr &&
+         Rank(replica->commit_limit()) >= Rank(shard(id).commit_bound());
+}
+
+bool Cluster::HasFailed(ShardId id, ServerId server) const {
+  const pb::ReplicaReport* replica = ReplicaOf(id, server);
+  return replica != nullptr && replica->state() == pb::ReplicaReport::FAILED;
+}
+
 bool Cluster::Usable(ShardId shard, const pb::Member& member) const {
-  if (!IsCurrent(member) || servers[member.server()].set_aside) return false;
-  const pb::ReplicaReport* replica = ReplicaOf(shard, member.server());
-  return replica == nullptr || replica->state() != pb::ReplicaReport::FAILED;
+  return IsCurrent(member) && !servers[member.server()].set_aside &&
+         !HasFailed(shard, member.server());
 }
 
 const pb::ReplicaReport* Cluster::ReportInEpoch(ShardId shard) const {
@@ -137,19 +151,18 @@ const pb::ReplicaReport* Cluster::ReportInEpoch(ShardId shard) const {
   return report != nullptr && report->epoch() == config(shard).epoch() ? report : nullptr;
 }
 
+uint32_t Cluster::OthersInSync(ServerId server, ShardId shard, Moment heard_since) const {
+  return std::ranges::count_if(config(shard).in_sync(), [&](const pb::Member& member) {
+    const ServerView& other = servers[member.server()];
+    return member.server() != server && Usable(shard, member) && Responsive(other) &&
+           !IsWithdrawn(shard, member.server()) && other.last_heard >= heard_since;
+  });
+}
+
 uint32_t Cluster::ReplicasWithout(ServerId server, ShardId shard, Moment heard_since) const {
-  uint32_t others = 0;
-  bool counted_on = false;
-  for (const pb::Member& member : config(shard).in_sync()) {
-    if (!Usable(shard, member)) continue;
-    if (member.server() == server) {
-      counted_on = true;
-    } else if (Responsive(servers[member.server()]) && !IsWithdrawn(shard, member.server()) &&
-               servers[member.server()].last_heard >= heard_since) {
-      ++others;
-    }
-  }
-  return counted_on ? others : job.replicas();
+  const pb::Member member = Newest(server);
+  const bool counted_on = Contains(config(shard).in_sync(), member) && Usable(shard, member);
+  return counted_on ? OthersInSync(server, shard, heard_since) : job.replicas();
 }
 
 uint32_t Cluster::ReplicasWithout(ServerId server, Moment heard_since) const {
@@ -171,7 +184,7 @@ bool CanSpare(const Cluster& cluster, ServerId server) {
 bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
   const Members& in_sync = cluster.config(shard).in_sync();
   return std::any_of(in_sync.begin(), in_sync.end(), [&](const pb::Member& member) {
-    return cluster.IsCurrent(member) && cluster.Responsive(cluster.servers[member.server()]);
+    return cluster.Usable(shard, member) && cluster.Responsive(cluster.servers[member.server()]);
   });
 }
 
@@ -184,6 +197,10 @@ bool RestsOnLastReplica(const Cluster& cluster) {
            return !shard.has_commit_bound() &&
                   std::ranges::count_if(shard.config().in_sync(), reports) == 1;
          });
+}
+
+bool AtHome(const Cluster& cluster, const pb::ReplicaDisk& disk) {
+  return cluster.MachineOf(Slot::Server(disk.server())) == &cluster.machines[disk.machine()];
 }
 
 bool AtHand(const Cluster& cluster, const pb::ReplicaDisk& disk) {

@@ -21,6 +21,13 @@ inline bool MayLaunch(const pb::AttemptState& attempt) {
 using Members = google::protobuf::RepeatedPtrField<pb::Member>;
 bool Contains(const Members& members, const pb::Member& member);
 
+inline std::pair<uint64_t, uint64_t> Rank(const pb::LogPosition& position) {
+  return {position.term(), position.index()};
+}
+inline bool MayCommit(const pb::ShardConfig& config) {
+  return config.in_sync_size() >= 2 && !config.on_hold();
+}
+
 // Why an attempt is to end.
 struct Verdict {
   pb::Replacement::Cause cause;
@@ -78,6 +85,11 @@ struct Cluster {
   bool ShareMachine(ServerId a, ServerId b) const;
   // The server's newest attempt is kept out of the shard: see ReplicaDisk.withdrawn_attempt.
   bool IsWithdrawn(ShardId id, ServerId server) const;
+  // The server's newest attempt is in sync or withdrawn, so nothing was committed without it.
+  bool HoldsAllCommits(ShardId id, ServerId server) const;
+  // By the server's last report, the shard's commit bound proves its disk.
+  bool MeetsCommitBound(ShardId id, ServerId server) const;
+  bool HasFailed(ShardId id, ServerId server) const;
   // The disk was copied from its server's newest attempt: see ReplicaDisk.stopped_attempt.
   bool ShowsStop(const pb::ReplicaDisk& disk) const {
     return disk.stopped_attempt() == attempt(Slot::Server(disk.server())).number();
@@ -97,8 +109,10 @@ struct Cluster {
   bool Usable(ShardId shard, const pb::Member& member) const;
   // The primary's report, if it was made in the shard's current epoch; else null.
   const pb::ReplicaReport* ReportInEpoch(ShardId shard) const;
-  // The in-sync replicas that the shard would have left without this server, counting only those
-  // that report on time, and have done so since `heard_since`.
+  // The shard's in-sync replicas on other servers, counting only those that report on time, and
+  // have done so since `heard_since`.
+  uint32_t OthersInSync(ServerId server, ShardId shard, Moment heard_since = {}) const;
+  // The same if the shard counts on this server. Otherwise the job's number of replicas.
   uint32_t ReplicasWithout(ServerId server, ShardId shard, Moment heard_since = {}) const;
   // The fewest over all its shards.
   uint32_t ReplicasWithout(ServerId server, Moment heard_since = {}) const;
@@ -144,11 +158,13 @@ inline uint64_t UngrantedSplits(const Cluster& cluster) {
 
 // Each of the server's shards has two other replicas in sync, and so commits without it.
 bool CanSpare(const Cluster& cluster, ServerId server);
-// Whether any in-sync replica of the shard reports on time.
+// Whether any in-sync replica of the shard reports on time, and has not failed.
 bool AnyMemberReports(const Cluster& cluster, ShardId shard);
 
 // Some shard has just one replica that reports, and no saved bound by which its disk would do.
 bool RestsOnLastReplica(const Cluster& cluster);
+// The disk's server is placed on its machine.
+bool AtHome(const Cluster& cluster, const pb::ReplicaDisk& disk);
 // The disk's machine reports, and still has the files.
 bool AtHand(const Cluster& cluster, const pb::ReplicaDisk& disk);
 // How many of the shard's in-sync disks pass the test. Twins count as one, since one is a copy of

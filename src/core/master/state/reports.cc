@@ -368,7 +368,8 @@ void Reports::NoteReplica(ServerId server, const pb::ReplicaReport& replica) {
   }
   for (const pb::TaskMark& mark : replica.marks()) CheckMark(mark);
   state_.RaiseCommitIndex(replica.shard(), replica.committed());
-  if (IsNews(cluster_.ReplicaOf(replica.shard(), server), replica)) state_.RequestReview();
+  if (saved.on_hold() || IsNews(cluster_.ReplicaOf(replica.shard(), server), replica))
+    state_.RequestReview();
   // A newer attempt may have an empty disk, so a shard that is down is heard only once its disks
   // have been compared.
   if (replica.state() == pb::ReplicaReport::PRIMARY ||

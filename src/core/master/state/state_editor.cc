@@ -212,18 +212,20 @@ void StateEditor::NoteFailedLaunch(Slot slot) {
 
 void StateEditor::CountCrash(Slot slot) { attempt(slot).set_crashes(attempt(slot).crashes() + 1); }
 
-void StateEditor::CountStall(Slot slot, const Verdict& verdict) {
+void StateEditor::CountStall(Slot slot) {
   attempt(slot).set_stalls(attempt(slot).stalls() + 1);
   if (!slot.is_server()) {
     if (const auto split = cluster_.workers[slot.id].sent.scoring)
       ++observed_.scoring_stalls[*split];
   }
-  if (!verdict.in_export) return;
+}
+
+void StateEditor::NoteCutExports(ServerId server) {
   ++observed_.export_stalls;
   observed_.last_export_stall = cluster_.clock.now();
   observed_.cut_exports.clear();
-  for (const ShardId id : cluster_.map.ShardsOf(slot.id)) {
-    if (!shard(id).has_part() && cluster_.config(id).primary().server() == slot.id)
+  for (const ShardId id : cluster_.map.ShardsOf(server)) {
+    if (!shard(id).has_part() && cluster_.config(id).primary().server() == server)
       observed_.cut_exports.push_back(id);
   }
 }
@@ -306,7 +308,7 @@ void StateEditor::InstallConfig(ShardId id, pb::ShardConfig next) {
     view.down_since = cluster_.clock.now();
   }
   const bool repeats =
-      !new_primary &&
+      !new_primary && next.on_hold() == state.config().on_hold() &&
       std::ranges::equal(next.in_sync(), state.config().in_sync(), std::equal_to()) &&
       std::ranges::equal(next.joining(), state.config().joining(), std::equal_to());
   view.repeated_epochs = repeats ? view.repeated_epochs + 1 : 0;
@@ -317,6 +319,7 @@ void StateEditor::InstallConfig(ShardId id, pb::ShardConfig next) {
     const bool is_named = Contains(next.in_sync(), member) || Contains(next.joining(), member);
     if (next.has_primary() && is_named) disk.clear_withdrawn_attempt();
   }
+  if (MayCommit(next)) state.clear_commit_bound();
   *state.mutable_config() = std::move(next);
   store_.SaveSoon();
 }
@@ -327,7 +330,7 @@ void StateEditor::RecordInSyncDisks(ShardId id) {
   const auto reachable = [&](const pb::Member& member) {
     return !server(member.server()).address().empty();
   };
-  if (in_sync.size() < 2 || !std::ranges::all_of(in_sync, reachable)) return;
+  if (!MayCommit(cluster_.config(id)) || !std::ranges::all_of(in_sync, reachable)) return;
   // Nor can it once a member has stopped. The twins stay listed until another set takes over.
   const auto shows_stopped_member = [&](const pb::ReplicaDisk& disk) {
     return cluster_.ShowsStop(disk) && Contains(in_sync, cluster_.Newest(disk.server()));
@@ -350,7 +353,7 @@ void StateEditor::Withdraw(ServerId id) {
   const pb::Member member = cluster_.Newest(id);
   for (const ShardId held : cluster_.map.ShardsOf(id)) {
     const Members& in_sync = cluster_.config(held).in_sync();
-    if (in_sync.size() != 2 || !Contains(in_sync, member)) continue;
+    if (cluster_.OthersInSync(id, held) >= 2 || !Contains(in_sync, member)) continue;
     for (pb::ReplicaDisk& disk : *shard(held).mutable_in_sync_disks()) {
       if (disk.server() == id) disk.set_withdrawn_attempt(member.attempt());
     }
@@ -359,7 +362,10 @@ void StateEditor::Withdraw(ServerId id) {
 
 void StateEditor::Reinstate(ServerId id) {
   for (const ShardId held : cluster_.map.ShardsOf(id)) {
-    if (!shard(held).has_commit_bound() || !cluster_.config(held).has_primary()) continue;
+    if (!cluster_.IsWithdrawn(held, id)) continue;
+    const pb::ShardConfig& config = cluster_.config(held);
+    const bool is_proven = config.has_primary() && cluster_.MeetsCommitBound(held, id);
+    if (!is_proven && !Contains(config.in_sync(), cluster_.Newest(id))) continue;
     for (pb::ReplicaDisk& disk : *shard(held).mutable_in_sync_disks()) {
       if (disk.server() == id) disk.clear_withdrawn_attempt();
     }
@@ -373,14 +379,10 @@ void StateEditor::RaiseCommitIndex(ShardId id, uint64_t index) {
   observed_.shards[id].last_commit = cluster_.clock.now();
 }
 
-void StateEditor::SetCommitBound(ShardId id, uint64_t index) {
-  shard(id).set_commit_bound(index);
+void StateEditor::LowerCommitBound(ShardId id, const pb::LogPosition& limit) {
+  if (shard(id).has_commit_bound() && Rank(shard(id).commit_bound()) <= Rank(limit)) return;
+  *shard(id).mutable_commit_bound() = limit;
   store_.SaveSoon();
-}
-
-void StateEditor::LiftCommitBound(ShardId id) {
-  shard(id).set_replicated_term(cluster_.config(id).term());
-  shard(id).clear_commit_bound();
 }
 
 TaskIndex StateEditor::AddTask() {

@@ -63,7 +63,9 @@ class StateEditor {
   // Its attempt is about to be replaced as hung. The successor gets more time.
   // Call it after CountStall. Returns how often the same work has now timed out.
   uint32_t CountTimeout(TaskIndex id);
-  void CountStall(Slot slot, const Verdict& verdict);
+  void CountStall(Slot slot);
+  // The exports of the shards that this server leads are given up as hung.
+  void NoteCutExports(ServerId server);
   // It has made progress, so its crashes, kills and stalls no longer count against it.
   void ForgiveCrashes(Slot slot);
   void NoteStart(Duration lasted);
@@ -91,14 +93,13 @@ class StateEditor {
   void InstallConfig(ShardId id, pb::ShardConfig next);
   // Remembers where the in-sync set's files are, if that set is able to commit.
   void RecordInSyncDisks(ShardId id);
-  // Has the server, which is about to move, left out of each shard that has only one other replica.
+  // Has the server, which is about to end, left out of each shard that has only one other replica.
   void Withdraw(ServerId id);
   // Lets it back into those that no longer need its word for what was committed.
   void Reinstate(ServerId id);
   void RaiseCommitIndex(ShardId id, uint64_t index);
-  // While a replica is in sync alone, nothing beyond `index` can be committed.
-  void SetCommitBound(ShardId id, uint64_t index);
-  void LiftCommitBound(ShardId id);
+  // Nothing beyond `limit` is committed, or will be until a new configuration may commit.
+  void LowerCommitBound(ShardId id, const pb::LogPosition& limit);
   // Takes the disk at this place off the shard's in-sync disks.
   void ForgetDisk(ShardId id, int place);
   void SetYields(ShardId id, bool yields) { observed_.shards[id].yields = yields; }

@@ -49,11 +49,23 @@ pb::MasterState NewJobState(const pb::JobShape& job) {
   return state;
 }
 
+void UpgradeFromVersion1(pb::MasterState& state) {
+  state.set_version(2);
+  for (pb::ShardState& shard : *state.mutable_shards()) {
+    if (shard.has_old_bound_index() && shard.config().in_sync_size() < 2) {
+      shard.mutable_commit_bound()->set_term(shard.old_bound_term());
+      shard.mutable_commit_bound()->set_index(shard.old_bound_index());
+    }
+    shard.clear_old_bound_term();
+    shard.clear_old_bound_index();
+  }
+}
+
 absl::Status CheckFits(const pb::MasterState& state, const pb::JobShape& job) {
   if (state.version() != kMasterStateVersion) {
     return absl::FailedPreconditionError(
         absl::StrCat("the stored job state has version ", state.version(),
-                     ", and this program reads only version ", kMasterStateVersion));
+                     ", and this program reads none after ", kMasterStateVersion));
   }
   if (state.job() != job.id() || !MayHaveTasks(job, state.tasks_size()) ||
       std::cmp_not_equal(state.servers_size(), ShardMap(job).servers()) ||
@@ -87,6 +99,7 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
         "a job needs a worker, two or more copies of each shard, and a server for each copy");
   }
   pb::MasterState state = setup.saved ? *setup.saved : NewJobState(job);
+  if (state.version() == 1) UpgradeFromVersion1(state);
   NJ_RETURN_IF_ERROR(CheckFits(state, job));
   state.mutable_summary()->mutable_replaced_by_cause()->Resize(pb::Replacement::Cause_ARRAYSIZE, 0);
   // The master of an earlier run was not lost: its job was ended or suspended.

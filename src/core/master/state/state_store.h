@@ -5,7 +5,7 @@
 
 namespace nightjar {
 
-constexpr uint32_t kMasterStateVersion = 1;
+constexpr uint32_t kMasterStateVersion = 2;
 // Only the tasks beyond this many make the master space out its saves and reviews.
 constexpr int kTasksWithoutGap = 64;
 
