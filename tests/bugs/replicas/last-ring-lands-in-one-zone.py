@@ -1,18 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Nine servers start on nine machines that each have room for one: six in zone a, which may also run
 workers, and three in zone b. That is one machine of zone b for each ring, and `train` chooses small rings
 because it is. But the first ring takes two, so the last has all its replicas in zone a, and stays so. Zone a
 is then preempted, and comes back with empty disks. The job has lost whole shards.
 
 Kind: loss
-Cause: src/core/master/judgement/layout.cc, PlanLayout, makes no plan if there is a machine for each server
-  (HasSlack), so MixDomains never runs. Placer::ChooseForServer then places one server at a time, and a
-  ring's third server takes either zone. CanUseSmallRings (src/cli/submit/offer.cc) counts on it taking the
-  larger. Rebalancer's PlanOwnDomain needs a free place, and cannot swap.
-Fix: plan the first layout whenever the domains' room is tight, and not only the machines'. Or break the tie
-  towards the domain with the most room left.
-Seen: 2 of 2 runs, control 2 of 2. With equal roles, where measured speed breaks the tie, 2 of 4 runs.
 --control: zone b's machines have room for two servers each.
 """
 

@@ -44,6 +44,22 @@ bool HasSlack(const Cluster& cluster, const std::vector<Site>& sites) {
   return sites.size() >= cluster.servers.size() || room >= cluster.servers.size();
 }
 
+// Each ring could have a server outside the roomiest domain. But placed one server at a time, the
+// first rings might use up that room.
+bool DomainsAreTight(const Cluster& cluster, const std::vector<Site>& sites) {
+  std::map<std::string, uint32_t> in_domain;
+  uint32_t total = 0;
+  uint32_t largest = 0;
+  for (const Site& site : sites) {
+    total += site.room;
+    largest = std::max(largest, in_domain[cluster.machines[site.id].report.domain()] += site.room);
+  }
+  const uint32_t rings = MostServersOnAMachine(cluster.job);
+  const uint32_t outside = total - largest;
+  return !cluster.map.spread() && !in_domain.contains("") && outside >= rings &&
+         outside <= (rings - 1) * (cluster.job.replicas() - 1);
+}
+
 // Spreads the servers evenly. False if they do not fit.
 bool DealServers(const Cluster& cluster, std::vector<Site>& sites) {
   const uint32_t most = MostServersOnAMachine(cluster.job);
@@ -188,7 +204,8 @@ std::vector<MachineId> PlanLayout(const Cluster& cluster) {
   std::vector<Site> sites = FindSites(cluster);
   if (sites.empty()) return {};
   const std::vector<MachineRoom> tight = FindTightRoom(cluster, sites);
-  if (tight.empty() && HasSlack(cluster, sites)) return StackRings(cluster, sites);
+  if (tight.empty() && HasSlack(cluster, sites) && !DomainsAreTight(cluster, sites))
+    return StackRings(cluster, sites);
   if (!DealServers(cluster, sites)) return {};
   if (!tight.empty()) MakeRoomForWorkers(cluster, tight, sites);
   const uint32_t most = MostServersOnAMachine(cluster.job);
