@@ -12,8 +12,12 @@
  * A silent server that is set aside is such a joiner too, or a primary that is removed alive, to which
  * nothing is sent for a while.
  *
- * A holder that is given up may also run on, as one does that is withdrawn ahead of its move. It
- * may then lead without a second disk.
+ * A holder that is given up may also run on, as one does that is withdrawn ahead of its end. It
+ * may then lead without a second disk. The master may end it, or release a set that is on hold, at
+ * any moment, which covers every rule for when that is wise.
+ *
+ * With UNSYNCED, a primary syncs its entries some time after it appends them, and a crash loses the
+ * others. With UNSYNCED=2, so does a backup.
  *
  * With DELTAS, a replica that is behind may also skip committed entries by taking a delta. `log` then
  * stands for all that its disk holds, as entries or in checkpoints.
@@ -22,7 +26,8 @@
  *   NO_FENCE  NO_DUPLICATE_CHECK  LAUNCH_BEFORE_FENCE  REUSE_ATTEMPT  ANNOUNCE_BEFORE_SAVE
  *   FOLLOW_OLD_TERM  COMMIT_ALONE  IGNORE_JOINERS  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL
  *   LONE_DISK_LEADS  CEILING_IN_ANY_EPOCH  COMMIT_ON_TWO_OF_THREE  LEAD_ON_HEARSAY
- *   CHECKPOINT_BEFORE_CUT  DELTA_BEYOND_CHECKPOINT
+ *   CHECKPOINT_BEFORE_CUT  DELTA_BEYOND_CHECKPOINT  COMMIT_ON_HOLD  CEILING_FROM_MEMORY
+ *   CEILING_LESS_UNSYNCED_OPENING
  */
 #ifndef EPOCHS
 #define EPOCHS 3
@@ -51,12 +56,13 @@
 #define attempt_of(e) ((e) % 4)
 
 /* A replica that is not in sync is joining. */
-typedef Config { byte epoch = 1; byte term = 1; byte primary = 0; byte in_sync = IN_SYNC }
+typedef Config { byte epoch = 1; byte term = 1; byte primary = 0; byte in_sync = IN_SYNC; bit on_hold }
 
 typedef Replica {
   Config view;
   byte log[ENTRIES];
   byte length;
+  byte unsynced;  /* How many of its last entries are only in memory. */
   byte checkpoint;  /* How many entries its checkpoints cover. */
   byte term = 1;  /* The highest that it has heard of. */
   byte born = 1;   /* The first epoch that names this process; 0 while it is dead. */
@@ -74,12 +80,13 @@ Replica replica[REPLICAS];
 typedef Plan { Config config; byte attempt = 1; bit phase = LAUNCHING }
 Plan saved;
 Plan memory;
-bool unsaved, may_launch;
+bool unsaved, may_launch, releasing;
 byte vouched[REPLICAS];  /* The last epoch in which a primary reported this joiner as caught up. */
 byte fenced = 1;       /* The committed attempt, as a primary last reported it. */
 
 #define UNKNOWN 255
-byte holders = IN_SYNC, shared_epoch = 1, shared_term = 1, ceiling = UNKNOWN, down_epoch;  /* All saved. */
+/* All saved. The ceiling is the commit bound: the rank of an entry. */
+byte holders = IN_SYNC, shared_epoch = 1, shared_term = 1, ceiling = UNKNOWN, down_epoch;
 
 /* What the outside world has been told. */
 byte history[ENTRIES];
@@ -94,10 +101,12 @@ hidden byte i, s, common, highest, steps;
 #else
 #define announced saved.config
 #endif
+#define durable(c) (replica[c].length - replica[c].unsynced)
 #define leads(p) (replica[p].born && replica[p].view.primary == p && replica[p].view.term == replica[p].term)
 
 inline assign_config(to, from) {
-  to.epoch = from.epoch; to.term = from.term; to.primary = from.primary; to.in_sync = from.in_sync
+  to.epoch = from.epoch; to.term = from.term; to.primary = from.primary; to.in_sync = from.in_sync;
+  to.on_hold = from.on_hold
 }
 
 inline assign_plan(to, from) {
@@ -118,6 +127,9 @@ inline step_down(c) {
 
 inline append(c, kind, who) {
   replica[c].log[replica[c].length] = entry(replica[c].term, kind, who);
+#ifdef UNSYNCED
+  replica[c].unsynced++;
+#endif
   replica[c].length++
 }
 
@@ -197,10 +209,16 @@ inline follow(p, f) {
   }
 }
 
-inline replicate(p, f) {
+inline receive(p, f) {
   follow(p, f);
   for (i : common .. ENTRIES - 1) { replica[f].log[i] = replica[p].log[i] }
-  replica[f].length = replica[p].length;
+  replica[f].unsynced = replica[p].length - (common < durable(f) -> common : durable(f));
+  replica[f].length = replica[p].length
+}
+
+inline replicate(p, f) {
+  receive(p, f);
+  replica[f].unsynced = 0;
   replica[p].synced[f] = replica[p].length
 }
 
@@ -243,7 +261,7 @@ inline take_delta(p, f) {
 }
 
 inline commit(p) {
-  common = replica[p].length;
+  common = durable(p);
   for (s : 0 .. REPLICAS - 1) {
     if
 #ifdef IGNORE_JOINERS
@@ -276,6 +294,8 @@ inline admit(p, attempt) {
 }
 
 inline crash(c) {
+  for (i : durable(c) .. ENTRIES - 1) { replica[c].log[i] = 0 }
+  replica[c].length = durable(c); replica[c].unsynced = 0;
   step_down(c);
   replica[c].born = 0;
   replica[c].term = 0;
@@ -290,6 +310,8 @@ inline crash(c) {
               replica[p].awaited = replica[p].awaited | bit_of(f); replica[p].join_index[f] = replica[p].length } \
   :: d_step { joiner(p, f) && has(replica[p].awaited, f) && replica[p].synced[f] >= replica[p].join_index[f] -> \
               vouched[f] = replica[p].view.epoch }
+#define with_slow_disk(p, f) \
+  :: d_step { reaches(p, f) && replica[p].synced[f] < replica[p].length -> receive(p, f) }
 #define is_behind(p, f) (reaches(p, f) && replica[p].synced[f] < replica[p].applied)
 #define with_deltas(p, f) \
   :: d_step { is_behind(p, f) -> prepare_for_delta(p, f) } \
@@ -299,6 +321,11 @@ inline crash(c) {
 #define has_company(p) true
 #else
 #define has_company(p) (replica[p].view.in_sync != bit_of(p))
+#endif
+#ifdef COMMIT_ON_HOLD  /* The master forgets a disk only after commits without it have begun. */
+#define is_released(p) true
+#else
+#define is_released(p) (!replica[p].view.on_hold)
 #endif
 #define can_append(p) (leads(p) && replica[p].length < ENTRIES)
 
@@ -313,14 +340,20 @@ end:
   with_deltas(_pid, (_pid + 1) % REPLICAS)
   with_deltas(_pid, (_pid + 2) % REPLICAS)
 #endif
-  :: d_step { leads(_pid) && has_company(_pid) -> commit(_pid) }
+#ifdef UNSYNCED
+  :: d_step { replica[_pid].unsynced -> replica[_pid].unsynced = 0 }
+#endif
+#if UNSYNCED == 2
+  with_slow_disk(_pid, (_pid + 1) % REPLICAS)
+  with_slow_disk(_pid, (_pid + 2) % REPLICAS)
+#endif
+  :: d_step { leads(_pid) && has_company(_pid) && is_released(_pid) -> commit(_pid) }
   :: d_step { can_append(_pid) && replica[_pid].serving -> admit(_pid, 1) }
   :: d_step { can_append(_pid) && replica[_pid].serving && has(launched, 2) -> admit(_pid, 2) }
   :: d_step { can_append(_pid) && saved.phase == FENCING -> append(_pid, FENCE, saved.attempt) }
 #ifdef RECOVERY
-  :: d_step { !disk_lost && replica[_pid].length > 0 ->
-              replica[_pid].length--; replica[_pid].log[replica[_pid].length] = 0;
-              replica[_pid].checkpoint = 0; disk_lost = true; crash(_pid) }
+  :: d_step { !disk_lost && durable(_pid) > 0 ->
+              replica[_pid].unsynced++; replica[_pid].checkpoint = 0; disk_lost = true; crash(_pid) }
 #else
   :: d_step { replica[_pid].born && !disk_lost ->
               for (i : 0 .. ENTRIES - 1) { replica[_pid].log[i] = 0 }
@@ -357,8 +390,10 @@ inline save() {
     fi
   }
 #ifdef RECOVERY
+  next.on_hold = is_several(next.in_sync) && next.in_sync != holders && !(next.in_sync & ~holders) && !releasing;
+  releasing = false;
   if
-  :: is_several(next.in_sync) ->
+  :: is_several(next.in_sync) && !next.on_hold ->
      holders = next.in_sync; shared_epoch = next.epoch; shared_term = next.term; ceiling = UNKNOWN
   :: !next.in_sync && saved.config.in_sync -> down_epoch = next.epoch
   :: else
@@ -379,13 +414,14 @@ inline promote(c) { next.primary = c; next.term = next.epoch }
   :: d_step { can_change && !has(next.in_sync, c) && may_add(c) -> \
               next_epoch(); next.in_sync = next.in_sync | bit_of(c) }
 
-#define last_term(c) (replica[c].length -> term_of(replica[c].log[replica[c].length - 1]) : 0)
-#define rank(c) (last_term(c) * 16 + replica[c].length)
+#define term_at(c, n) ((n) -> term_of(replica[c].log[(n) - 1]) : 0)
+#define rank_at(c, n) (term_at(c, n) * 16 + (n))
+#define rank(c) rank_at(c, replica[c].length)
 /* A holder that was given up runs on as a zombie until a new process reads its disk. */
 #define zombie(c) (has(holders, c) && replica[c].born <= shared_epoch)
 #define settled(c) (replica[c].born && !zombie(c) && replica[c].view.epoch >= down_epoch)
 #define vouches(d, c) (has(holders, d) && settled(d) && rank(d) <= rank(c))
-#define reaches_ceiling(c) (ceiling != UNKNOWN && rank(c) >= shared_term * 16 + ceiling)
+#define reaches_ceiling(c) (ceiling != UNKNOWN && rank(c) >= ceiling)
 #ifdef LONE_DISK_LEADS
 #define DISKS_NEEDED 1
 #else
@@ -405,14 +441,41 @@ inline promote(c) { next.primary = c; next.term = next.epoch }
 #define is_proven(c) witness(c)
 #endif
 
+#define refuses_earlier_terms(c) (replica[c].term >= next.term)
+#define is_alone(c) (next.in_sync == bit_of(c) && leads(c) && knows_it_is_alone(c))
+#define opening(c) (term_at(c, replica[c].length) > shared_term)
+
+inline lower_ceiling(c, count) {
+  highest = rank_at(c, count);
+#if defined(CEILING_FROM_MEMORY)
+  highest = shared_term * 16 + (replica[c].serving -> count : replica[c].length - opening(c));
+#elif defined(CEILING_LESS_UNSYNCED_OPENING)
+  highest = shared_term * 16 + (replica[c].serving -> count : durable(c) - (durable(c) && opening(c)));
+#endif
+  /* Its own disk meets its ceiling. */
+  assert(!committed || rank_at(c, durable(c)) >= highest);
+  ceiling = (highest < ceiling -> highest : ceiling)
+}
+
+inline hear_lone_primary(c) {
+  common = 0;
+  for (i : 0 .. durable(c) - 1) {
+    if :: i < replica[c].applied || (!replica[c].serving && term_of(replica[c].log[i]) < replica[c].term) -> common++ :: else fi
+  }
+  lower_ceiling(c, common)
+}
+
+/* A ceiling comes from a lone primary, from a witness in a term that has committed nothing, or from
+   a replica that fails, and so syncs no more. */
 #define recover(c) \
   :: d_step { !unsaved && !next.in_sync && is_proven(c) -> \
               next_epoch(); next.in_sync = bit_of(c); promote(c) } \
   :: d_step { !unsaved && !next.in_sync && zombie(c) -> crash(c); replica[c].born = down_epoch } \
-  :: d_step { !unsaved && next.in_sync == bit_of(c) && ceiling == UNKNOWN && leads(c) && \
-              knows_it_is_alone(c) -> \
-              ceiling = (replica[c].serving -> replica[c].applied : \
-                         replica[c].length - (last_term(c) > shared_term)) } \
+  :: d_step { !unsaved && is_alone(c) -> hear_lone_primary(c) } \
+  :: d_step { !unsaved && next.in_sync && is_alone(next.primary) && !replica[next.primary].serving && \
+              zombie(c) && replica[c].born && refuses_earlier_terms(c) -> lower_ceiling(c, durable(c)) } \
+  :: d_step { !unsaved && ceiling == UNKNOWN && replica[c].born && (has(next.in_sync, c) || zombie(c)) -> \
+              lower_ceiling(c, durable(c)); crash(c) } \
   :: d_step { !unsaved && !next.in_sync && settled(c) && \
               (vouches(0, c) + vouches(1, c) + vouches(2, c) >= DISKS_NEEDED || reaches_ceiling(c)) -> \
               next_epoch(); next.in_sync = bit_of(c); promote(c) }
@@ -433,6 +496,7 @@ end:
   recover(0)
   recover(1)
   recover(2)
+  :: d_step { can_change && next.on_hold -> next_epoch(); releasing = true }
   :: d_step { !unsaved && next.in_sync && next.epoch < EPOCHS - 1 ->
               next_epoch(); next.in_sync = 0; next.primary = REPLICAS }
 #endif

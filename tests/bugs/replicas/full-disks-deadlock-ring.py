@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Disks that are full for two seconds can stop a job for ever.
 
 A job has two servers, on two machines. Each server writes the same log, so like
@@ -12,15 +11,6 @@ No process is paused or killed. The default three servers end the same way if th
 all failures together, for which a pause of 0.3 s was enough.
 
 Kind: hang.
-Cause: DecideOnServer in src/core/master/judgement/replacement.cc replaces a server with a failed
-  replica only if `others > 0`, that is, unless it has some other shard's last replica. A failed
-  replica comes back only with a new process (ReplicaStorage::Fail). So each server waits for the
-  others to be restarted first. The limit of five minutes is checked only at a replacement.
-Fix: a failed replica should load its files again within its process, after a pause. Or the master
-  must break the circle: restart such a server if no other replica of the shard that it alone holds
-  can catch up. Any failed write or sync leads here. With two servers, or two of three left, one
-  failure on each is enough.
-Seen: 5 of 5 runs, in about one job of six; control 2 of 2. One job was watched for 340 s.
 --control: the disks keep enough room.
 """
 

@@ -11,10 +11,7 @@ void LossCheck::OnStored(pb::MasterState state, Time decided_after) {
   for (int id = 0; id < stored_.shards_size(); ++id) {
     const pb::ShardState& before = stored_.shards(id);
     const pb::ShardState& shard = state.shards(id);
-    if (!stored_.opened() ||
-        !std::ranges::equal(before.config().in_sync(), shard.config().in_sync(), std::equal_to())) {
-      NoteMembers(state, shard.config());
-    }
+    NoteMembers(state, shard.config(), before.in_sync_disks_size());
     const auto was_listed = [&](const pb::ReplicaDisk& disk) {
       return std::ranges::any_of(before.in_sync_disks(), [&](const pb::ReplicaDisk& old) {
         return old.server() == disk.server() && old.machine() == disk.machine();
@@ -26,9 +23,9 @@ void LossCheck::OnStored(pb::MasterState state, Time decided_after) {
       continue;
     }
     for (const pb::ReplicaDisk& disk : shard.in_sync_disks()) {
-      audit_.Require(holders_[{id, disk.server(), disk.machine()}].saw_set, "no disk is forgotten",
-                     "shard ", id, " gave up a disk for server ", disk.server(),
-                     ", which had already stopped");
+      audit_.Require(holders_[{id, disk.server(), disk.machine()}].outlived_peer,
+                     "no disk is forgotten", "shard ", id, " gave up a disk for server ",
+                     disk.server(), ", which had already stopped");
     }
   }
   stored_ = std::move(state);
@@ -51,7 +48,8 @@ void LossCheck::NoteEnded(const pb::MasterState& state, Time decided_after) {
   }
 }
 
-void LossCheck::NoteMembers(const pb::MasterState& state, const pb::ShardConfig& config) {
+void LossCheck::NoteMembers(const pb::MasterState& state, const pb::ShardConfig& config,
+                            int disks) {
   for (const pb::Member& member : config.in_sync()) {
     const pb::AttemptState& attempt = state.servers(static_cast<int>(member.server())).attempt();
     if (attempt.number() != member.attempt() || !attempt.has_machine()) continue;
@@ -60,8 +58,11 @@ void LossCheck::NoteMembers(const pb::MasterState& state, const pb::ShardConfig&
     id.set_id(member.server());
     id.set_attempt(member.attempt());
     const Process* process = audit_.ProcessOf(id);
-    holders_[{config.shard(), member.server(), attempt.machine()}] = {
-        .process = process, .saw_set = process != nullptr && process->alive()};
+    Holder& holder = holders_[{config.shard(), member.server(), attempt.machine()}];
+    // A process that has caught up with a smaller set was alive at that time too.
+    if (holder.process != process) holder = {.process = process, .outlived_peer = true};
+    holder.outlived_peer = config.in_sync_size() < disks &&
+                           (holder.outlived_peer || (process != nullptr && process->alive()));
   }
 }
 

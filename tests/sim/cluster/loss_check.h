@@ -23,14 +23,14 @@ class LossCheck {
   // The last process that was in sync on a disk.
   struct Holder {
     const Process* process = nullptr;
-    bool saw_set = false;  // It was alive when the present in-sync set was stored.
+    bool outlived_peer = false;  // It was alive when a set without a listed disk was stored.
     std::optional<Time> ended_alive_after;
     bool was_silent = false;
   };
   using Disk = std::tuple<ShardId, ServerId, uint32_t>;
 
   void NoteEnded(const pb::MasterState& state, Time decided_after);
-  void NoteMembers(const pb::MasterState& state, const pb::ShardConfig& config);
+  void NoteMembers(const pb::MasterState& state, const pb::ShardConfig& config, int disks);
   std::optional<Time> DestroyedAt(const pb::ReplicaDisk& disk) const;
 
   const std::deque<Machine>& machines_;

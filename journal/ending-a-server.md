@@ -1,0 +1,45 @@
+# When the master may end a live server
+
+## The problem
+
+With three replicas, one lost machine could lose a job, if the other servers paused, stalled, were cut off or stopped at about that time. Models acting as testers showed this on real processes.
+The simulator had excused it: any shard left with one unproven disk was allowed to fail, whoever had ended its last process.
+
+## The check
+
+`LossCheck` compares each saved state with the true processes. No disk may be forgotten in favour of a process that had already stopped, and a stranded shard must not owe that to the master's order.
+The weather `one-loss` pauses, stalls, cuts, kills or fills all replicas of a shard, and destroys one machine meanwhile. Before the fixes, 240 of its first 1,500 seeds failed: 156 forgot a disk, 82 ended the last proof, and 2 hung. After them, none of 3,000 did.
+
+## The rules
+
+1. **A shrunken set is on hold.** It commits nothing, and all former disks stay listed, until each member has reported in its epoch and none lags. One save then releases it and shortens the list. Servers that are cut from each other still report, which is why lagging counts too.
+2. **The commit bound is a synced entry,** with its term. A lone primary gives its last committed entry, or its last synced one of an earlier term. A failed replica gives its last synced one, and so does a withdrawn replica in a term that has committed nothing. The lowest stands until a configuration may commit. Without the failed replica's word, a full disk beside a lost machine would still lose the job.
+3. **`MayEndServer` comes before every end of a live server:** see [the manual](../docs/reference/recovery.md#ending-a-live-server).
+
+The master's state went to version 2. Bounds of version 1 keep their meaning. An earlier release refuses the new state, from which it would derive too low a bound.
+
+## Unsafe variants
+
+`spec/shard.pml` has rules 1 and 2, with a rolled-back disk and unsynced entries. These must fail:
+
+| Flaw | What it does |
+| --- | --- |
+| `COMMIT_ON_HOLD` | Forgets the disk late, but commits meanwhile. A rolled-back disk then agrees with the dropped one. |
+| `CEILING_FROM_MEMORY` | The old bound, which the replica's own disk may not meet. |
+| `CEILING_LESS_UNSYNCED_OPENING` | The old formula with the synced index. |
+
+The searches have four epochs, which is too few for a release before an outage. The simulator covers that.
+
+## What went wrong on the way
+
+- A move's grounds vanished once its server was withdrawn, so it was let back in and withdrawn again, without end. Such a decision now stands until it is carried out.
+- A failed replica counted as a member that reports, so a lost machine beside it was never given up. The old code hung there too.
+
+## The cost
+
+A failover waits for one more report and save. So does the successor of one of a shard's last two replicas. If the other of the two is lost in that moment, the withdrawn one leads after 10 s.
+
+## What remains
+
+- If a released pair loses one machine, and the other server crashes before a bound is saved, [no proof exists](lone-disk.md). 49 of those 3,000 seeds end stranded, and are excused.
+- A silent server is ended on the other replica's bound. If its disk lacks an uncommitted entry below that bound, and the other machine is lost before a new copy is whole, the job waits for that machine.
