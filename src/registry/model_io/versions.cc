@@ -102,7 +102,8 @@ absl::Status DropOldVersions(const ModelFolder& folder, const Manifest& next,
     ++whole;
     ends_within_chain = AreOfOneChain(*std::exchange(last_whole, version), *version);
   }
-  if (ends_within_chain) {
+  // A delta keeps its spare even behind a whole version, which may be whole because of damage.
+  if (ends_within_chain || (whole > 0 && !last_whole->index.bases().empty())) {
     NJ_ASSIGN_OR_RETURN(
         const Manifest* const spare,
         FindSpareVersion(folder, std::span(history.earlier).subspan(length), *last_whole));

@@ -1,10 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Under --keep 1, one bit changes in a base while a warm start trains. The job finds that, and
 publishes a whole version. But it keeps the damaged parent, and removes the sound version before the
-chain, so `rollback` finds nothing. --control damages nothing.
-
-Cause: DropOldVersions and FindSpareVersion ask CheckWhole, which looks only at the files' sizes."""
+chain, so `rollback` finds nothing. --control damages nothing."""
 
 import os
 
