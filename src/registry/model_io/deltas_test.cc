@@ -334,10 +334,12 @@ TEST_F(DeltasTest, EveryKeptChainHasAVersionBeforeIt) {
   earlier_after(4, 1);
   EXPECT_THAT(earlier_after(4, 2), testing::ElementsAre(3, 2, 1));
   EXPECT_THAT(earlier_after(1000, 0), testing::ElementsAre(4, 3, 1));
-  EXPECT_THAT(earlier_after(4, 1), testing::ElementsAre(5, 4));
-  // A chain that has lost its spare ends.
-  const pb::ModelPart spare = ReadManifest(VersionUrl(deltas_, 4))->index.parts(0);
-  ASSERT_EQ(RemoveBlob(FileOf(deltas_, spare, PartKind::kState).url), absl::OkStatus());
+  EXPECT_THAT(earlier_after(4, 1), testing::ElementsAre(5, 4, 1));  // Version 4 is a delta.
+  // A chain that has lost its spares ends.
+  for (const uint32_t number : {4, 1}) {
+    const pb::ModelPart spare = ReadManifest(VersionUrl(deltas_, number))->index.parts(0);
+    ASSERT_EQ(RemoveBlob(FileOf(deltas_, spare, PartKind::kState).url), absl::OkStatus());
+  }
   earlier_after(4, 0);
 }
 
