@@ -15,7 +15,9 @@ bool IsSoundFor(const Cluster& cluster, const MachineView& machine, Slot slot) {
 
 bool NeedsAnotherMachine(const Cluster& cluster, ServerId server) {
   const MachineView* machine = cluster.MachineOf(Slot::Server(server));
-  return machine == nullptr || machine->report.draining() || cluster.servers[server].set_aside;
+  const auto has_left = [&](ShardId shard) { return cluster.IsWithdrawn(shard, server); };
+  return machine == nullptr || machine->report.draining() || cluster.servers[server].set_aside ||
+         std::ranges::any_of(cluster.map.ShardsOf(server), has_left);
 }
 
 uint32_t CountSeats(const Cluster& cluster, const MachineView& machine, uint32_t taken,

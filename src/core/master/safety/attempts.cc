@@ -3,7 +3,6 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/master/judgement/placement.h"
 #include "core/master/judgement/relief.h"
@@ -82,8 +81,11 @@ void Attempts::ReviewServer(ServerId id) {
   std::optional<Decision> decision = DecideOnServer(cluster_, liveness_, id);
   state_.SetAside(id, decision && decision->sets_aside);
   const auto pending = pending_.find(id);
+  // No peer misses a silent server once it is withdrawn, so that verdict stands until it reports.
+  const bool is_silent = !cluster_.Responsive(cluster_.servers[id]);
   if (!decision && pending != pending_.end() && pending->second.withdrawn &&
-      NeedsMembership(pending->second.decision.verdict) && EachShardHasAnother(cluster_, id)) {
+      (is_silent || NeedsMembership(pending->second.decision.verdict)) &&
+      EachShardHasAnother(cluster_, id)) {
     decision = pending->second.decision;
   }
   if (!decision || decision->sets_aside) {
@@ -117,10 +119,11 @@ bool Attempts::Apply(Slot slot, const Decision& decision) {
 
 void Attempts::MendLinks() {
   // Replacing one server voids the evidence against the others.
-  const auto is_under_way = [](const Pending& pending) {
+  const auto is_under_way = [](const auto& entry) {
+    const Pending& pending = entry.second;
     return pending.withdrawn && pending.decision.verdict.cause == pb::Replacement::UNREACHABLE;
   };
-  if (std::ranges::any_of(pending_ | std::views::values, is_under_way)) return;
+  if (std::ranges::any_of(pending_, is_under_way)) return;
   // A last replica's successor would have to start on the same machine, behind the same links.
   const auto replace = [&](const Blame& blame) {
     return (!blame.slot.is_server() || cluster_.ReplicasWithout(blame.slot.id) > 0) &&
