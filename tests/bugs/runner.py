@@ -20,8 +20,9 @@ SCRIPTS = {path.stem: path for path in sorted(HERE.glob("*/*.py")) if path.paren
 LIMIT_SECONDS = 600
 HOLDS, SHOWS_BUG, TOO_LARGE = "holds", "shows its bug", "needs a larger machine"
 # Its own processes and ports, so that all that a script starts ends with it.
+# OpenMP names files in /dev/shm after process ids, which repeat between scripts.
 ALONE = ["unshare", "--pid", "--net", "--mount", "--mount-proc", "--fork", "--kill-child"]
-ALONE += ["bash", "-c", 'ip link set lo up; "$@"; exit $?', "init"]
+ALONE += ["bash", "-c", 'mount -t tmpfs shm /dev/shm; ip link set lo up; "$@"; exit $?', "init"]
 
 
 def expected_verdicts(script):
