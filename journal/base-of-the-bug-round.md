@@ -22,3 +22,13 @@ A script whose verdict depends on timing is marked as open in some runs. That wa
 - `test_every_reader_scores_a_chain` no longer sees parts removed. The week in `test_versions.py` sees versions removed.
 - `upgrade-steps-run-night-twice` uses Ctrl-C in place of an upgrade, and `expiring-mf-keeps-format-3` checks only the number, since CI has no old program.
 - `first-step-silences-large-dense-server` is skipped with under 55 GB of free disk.
+
+**What the fixes cost a calm job.** `train --format criteo` on 2 million rows of `generate ads`, on 32 idle EPYC cores. Three runs of each commit, in turn: the median and range, in seconds.
+
+| | 5fde0656 | e75ae163 |
+| --- | --- | --- |
+| `lr`, plain files | 1.38 (1.37 to 1.57) | 1.41 (1.32 to 1.47) |
+| `lr`, one gzip | 3.97 (3.60 to 4.33) | 5.12 (4.66 to 5.56) |
+| `deep`, plain files | 10.3 (9.6 to 10.5) | 9.2 (9.0 to 9.4) |
+
+One archive takes 29% longer, since it is now sampled throughout. Recovery was not timed against the old code; the slowest of 8,000 simulated recoveries takes 26.7 s.
