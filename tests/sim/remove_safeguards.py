@@ -129,6 +129,10 @@ CHECKS: dict[str, Callable[[pathlib.Path, argparse.Namespace], collections.Count
     "elastic jobs": lambda source, options: simulator(source, options, "--elastic"),
     "simulator": simulator,
     "rollback weather": lambda source, options: simulator(source, options, "--weather=rollback"),
+    # Commit bounds settle most rollbacks, so only about one seed in 4,000 needs the second disk.
+    "later rollbacks": lambda source, options: simulator(
+        source, options, "--weather=rollback", "--seed=3801"
+    ),
 }
 
 
