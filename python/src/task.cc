@@ -6,6 +6,7 @@
 
 #include "binding.h"
 #include "learn/client/program.h"
+#include "learn/client/scoring_lots.h"
 #include "registry/model_io/metrics.h"
 
 namespace nightjar::python {
@@ -13,7 +14,7 @@ namespace {
 
 using namespace pybind11::literals;
 
-constexpr size_t kScoredAtOnce = 16384;
+constexpr size_t kFewestScoredRows = 256;
 
 // Lets other Python threads run, but not into the library, which serves one thread at a time.
 class InLibrary {
@@ -146,10 +147,12 @@ Scores ScoreSplit(const Task& task, const py::function& score, const RowSource& 
   EncodedRows rows{{}, InputOf(task)};
   const bool ratings = rows.input->format() == pb::InputSpec::RATINGS;
   pb::EvalSums sums;
-  while (source(rows, kScoredAtOnce)) {
+  for (ScoringLots lots(kFewestScoredRows); source(rows, lots.rows());) {
     const InLibrary::Callback callback;
     const py::gil_scoped_acquire gil;
+    const Time began = Time::clock::now();
     const Array<float> scores(score(py::cast(rows, py::return_value_policy::copy)));
+    lots.Observe(rows.size(), Time::clock::now() - began);
     CheckShape(scores, rows.size(), 1);
     if (!std::ranges::all_of(View(scores), [](float value) { return std::isfinite(value); })) {
       throw Error("a held-out score is not finite");

@@ -25,10 +25,15 @@ class ComparedReader {
         reader_(spec_, baseline.rows()),
         skipped_for_each_(baseline.skipped_for_each()) {}
 
-  absl::StatusOr<uint64_t> Read(Rows& rows) {
+  absl::StatusOr<uint64_t> Read(Rows& rows, uint64_t most = kComparedAtOnce) {
     const uint64_t run = skipped_for_each_ == 0 ? kComparedAtOnce : kSpacedRun;
-    if (reader_.position() > 0) NJ_RETURN_IF_ERROR(reader_.Skip(run * skipped_for_each_).status());
-    NJ_ASSIGN_OR_RETURN(const uint64_t records, reader_.Read(run, rows));
+    if (read_of_run_ == run) {
+      NJ_RETURN_IF_ERROR(reader_.Skip(run * skipped_for_each_).status());
+      read_of_run_ = 0;
+    }
+    NJ_ASSIGN_OR_RETURN(const uint64_t records,
+                        reader_.Read(std::min(run - read_of_run_, most), rows));
+    read_of_run_ += records;
     SplitOffNumbers(spec_, rows);
     return records;
   }
@@ -40,6 +45,7 @@ class ComparedReader {
   const pb::InputSpec spec_;
   SplitReader reader_;
   const uint64_t skipped_for_each_;
+  uint64_t read_of_run_ = 0;
 };
 
 // For each record of the last read, its row, or -1 if it was damaged.
@@ -57,14 +63,14 @@ std::vector<int64_t> RowsOfRecords(const ComparedReader& reader, const Rows& row
 
 // Each model reads the records in its own way, and may find other ones damaged.
 absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, EarlierWeights& baseline,
-                                         const RowScorer& score) {
+                                         const ScoringLots& lots, const RowScorer& score) {
   const ScoreType type = KindOf(job.model()).traits().score.value();
   ComparedReader reader(job, job.baseline());
   ComparedReader old_reader(job.baseline().model().job(), job.baseline());
   std::vector<PairedRow> pairs;
   for (Rows rows, old_rows;; rows.clear(), old_rows.clear()) {
-    NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(rows));
-    NJ_ASSIGN_OR_RETURN(const uint64_t old_records, old_reader.Read(old_rows));
+    NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(rows, lots.rows()));
+    NJ_ASSIGN_OR_RETURN(const uint64_t old_records, old_reader.Read(old_rows, lots.rows()));
     if (records != old_records) return absl::InvalidArgumentError("it reads other records");
     if (records == 0) return CompareLosses(type, pairs);
     if (rows.size() == 0 || old_rows.size() == 0) continue;
@@ -164,11 +170,12 @@ absl::StatusOr<pb::ParentFit> FitParent(const pb::JobSpec& job, const BatchMaker
 
 absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job,
                                                    const BatchMaker& make_batch,
+                                                   const ScoringLots& lots,
                                                    const RowScorer& score) {
   EarlierWeights baseline(job, EarlierWeights::kBaseline, make_batch);
   NJ_RETURN_IF_ERROR(NoteComparedKeys(job.baseline(), baseline, {}));
   NJ_RETURN_IF_ERROR(baseline.Load());
-  NJ_ASSIGN_OR_RETURN(pb::Comparison comparison, ScoreBoth(job, baseline, score));
+  NJ_ASSIGN_OR_RETURN(pb::Comparison comparison, ScoreBoth(job, baseline, lots, score));
   comparison.set_previous_job(job.baseline().model().job().id());
   return comparison;
 }

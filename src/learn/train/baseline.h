@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "job/gate.pb.h"
 #include "job/job.pb.h"
+#include "learn/client/scoring_lots.h"
 #include "learn/models/batch.h"
 #include "nightjar/rows.h"
 #include "nightjar/types.h"
@@ -27,10 +28,11 @@ absl::Status WriteExtracts(const pb::JobSpec& job, const BatchMaker& make_batch,
 // The new model's score for each row.
 using RowScorer = std::function<std::span<const float>(const Rows&)>;
 
+// `score` gets as many rows at once as `lots` then allows.
 // The extracts stay until the job publishes, since a new master would ask again.
 absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job,
                                                    const BatchMaker& make_batch,
-                                                   const RowScorer& score);
+                                                   const ScoringLots& lots, const RowScorer& score);
 
 // What the parent predicts for its sample of tonight's rows.
 absl::StatusOr<pb::ParentFit> FitParent(const pb::JobSpec& job, const BatchMaker& make_batch);

@@ -18,6 +18,23 @@ Time AwaitReply(Pulled& pulled) {
   return Time::clock::now();
 }
 
+// Of a key and its values in full precision.
+size_t BytesOfKey(const KeyedValues& part) {
+  const size_t values = std::visit([](auto all) { return all.size_bytes(); }, part.values);
+  return sizeof(Key) + values / std::max<size_t>(part.keys.size(), 1);
+}
+
+KeyedValues PieceOf(const KeyedValues& part, size_t first, size_t most) {
+  const size_t count = std::min(most, part.keys.size() - first);
+  KeyedValues piece{part.matrix, part.precision, part.keys.subspan(first, count), {}};
+  const auto cut = [&](auto all) {
+    const size_t width = all.size() / part.keys.size();
+    piece.values = all.subspan(first * width, count * width);
+  };
+  std::visit(cut, part.values);
+  return piece;
+}
+
 }  // namespace
 
 Time Exchange::Receive(Pulled pulled) const {
@@ -145,6 +162,24 @@ Pulled Trader::StartPull(const Batch& batch, const Exchange& exchange, uint32_t 
 Time Trader::Pull(const Batch& batch, const Exchange& exchange) {
   Pulled pulled = StartPull(batch, exchange, /*ahead=*/0);
   return batch.TokenPull() ? AwaitReply(pulled) : exchange.Receive(std::move(pulled));
+}
+
+void Trader::PullInPieces(const Exchange& exchange, const PullOptions& options) {
+  constexpr size_t kPieceBytes = kMaxStepBytes / 2;
+  size_t bytes = 0;
+  for (const KeyedValues& part : exchange.parts) bytes += part.keys.size() * BytesOfKey(part);
+  if (bytes <= kPieceBytes) {
+    exchange.Receive(task_.Pull(exchange.keys, options));
+    return;
+  }
+  for (const KeyedValues& part : exchange.parts) {
+    const size_t most = kPieceBytes / BytesOfKey(part) + 1;
+    for (size_t first = 0; first < part.keys.size(); first += most) {
+      const KeyedValues piece = PieceOf(part, first, most);
+      const Exchange some{{piece}, {task_.Route(piece.matrix, piece.keys)}};
+      some.Receive(task_.Pull(some.keys, options));
+    }
+  }
 }
 
 // Task::Push refuses gradients that are not finite, so only a refusal is worth a second scan.

@@ -45,6 +45,8 @@ class Trader {
   void TradeSpan(Lot& lot);
   // Returns when the reply came. Another thread may call it while a lot is traded.
   Time Pull(const Batch& batch, const Exchange& exchange);
+  // For weights that no longer change, of any size: it takes as many pulls as they need.
+  void PullInPieces(const Exchange& exchange, const PullOptions& options);
   // In a job with spans, the feed leaves these to the trader.
   void RedoEmptySteps();
 

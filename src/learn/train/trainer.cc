@@ -16,9 +16,11 @@
 #include "learn/calibration/day_levels.h"
 #include "learn/calibration/late_change.h"
 #include "learn/client/label_sums.h"
+#include "learn/client/scoring_lots.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/model_kind.h"
 #include "learn/train/baseline.h"
+#include "learn/train/lot_room.h"
 #include "learn/train/trader.h"
 #include "registry/model_io/metrics.h"
 
@@ -36,6 +38,13 @@ std::future<void> RunInLane(Lanes& lanes, uint32_t lane, std::function<void()> w
   std::future<void> done = task->get_future();
   lanes.Run(lane, [task] { (*task)(); });
   return done;
+}
+
+// Only a network's rows can be slow or large.
+size_t FewestScoredRows(const pb::JobSpec& job) {
+  constexpr uint32_t kOfNetwork = 1024;
+  const bool has_network = KindOf(job.model()).traits().has_network;
+  return has_network ? std::min(job.step_rows(), kOfNetwork) : ScoringLots::kMostRows;
 }
 
 class Trainer {
@@ -101,7 +110,7 @@ class Trainer {
     pb::EvalSums sums;
     const std::optional<ScoreType> type = KindOf(job_.model()).traits().score;
     if (!type) return {};
-    while (source(rows_, kHeldOutRows)) AddScores(*type, rows_, Score(rows_, sums), sums);
+    while (source(rows_, scoring_lots_.rows())) AddScores(*type, rows_, Score(rows_, sums), sums);
     AddScores(*type, rows_, {}, sums);  // The split may have ended with damaged lines.
     return {{sums.totals().begin(), sums.totals().end()},
             {sums.histogram().begin(), sums.histogram().end()},
@@ -126,7 +135,7 @@ class Trainer {
   // A previous model that cannot be read is no reason to fail the job that would replace it.
   pb::Comparison Compare() {
     pb::EvalSums unused;
-    auto comparison = CompareWithBaseline(job_, make_batch_,
+    auto comparison = CompareWithBaseline(job_, make_batch_, scoring_lots_,
                                           [&](const Rows& rows) { return Score(rows, unused); });
     if (comparison.ok()) return *comparison;
     if (IsTransient(comparison.status())) throw Error(comparison.status().ToString());
@@ -147,8 +156,6 @@ class Trainer {
   }
 
  private:
-  static constexpr size_t kHeldOutRows = 32768;
-
   // Rows of the level sample also add to `sums`.
   std::span<const float> Score(const Rows& rows, pb::EvalSums& sums) {
     pb::ColumnAverages found;
@@ -158,8 +165,10 @@ class Trainer {
     now_.batch->Add(rows);
     Route(now_, /*in_lanes=*/false);
     const Exchange& all = now_.fast;
-    all.Receive(task_.Pull(all.keys));  // In full precision, as the exported model has them.
+    trader_.PullInPieces(all, {});  // In full precision, as the exported model has them.
+    const Time began = Time::clock::now();
     const std::span<const float> scores = now_.batch->Score();
+    scoring_lots_.Observe(rows.size(), Time::clock::now() - began, EmbeddingBytes(all));
     scores_.assign(scores.begin(), scores.end());
     if (!rows.chances.empty()) {
       AddDayLevels(job_.averages(), rows, scores_);
@@ -175,6 +184,15 @@ class Trainer {
     return scores_;
   }
 
+  size_t EmbeddingBytes(const Exchange& all) const {
+    size_t bytes = 0;
+    for (const KeyedValues& part : all.parts) {
+      const pb::MatrixSpec& matrix = job_.matrices(static_cast<int>(part.matrix));
+      if (IsEmbedding(matrix)) bytes += part.keys.size() * matrix.width() * sizeof(float);
+    }
+    return bytes;
+  }
+
   // A network's layers have none, and keep their values.
   void PullSquares(const Exchange& all) {
     Exchange some;
@@ -183,7 +201,7 @@ class Trainer {
       some.parts.push_back(all.parts[i]);
       some.keys.push_back(all.keys[i]);
     }
-    some.Receive(task_.Pull(some.keys, {.squares = true}));
+    trader_.PullInPieces(some, {.squares = true});
   }
 
   size_t LotRows() const {
@@ -197,14 +215,19 @@ class Trainer {
     lot.labels = {};
     lot.targets.Clear();
     lot.sample.Resize(0);
-    while (feed.Read(rows_, kChunkRows)) {
+    room_.Clear();
+    while (!room_.full() || feed.redoing()) {
+      if (!feed.Read(rows_, room_.chunk_rows())) {
+        AddLabels(rows_, lot.labels);  // It may have met damaged lines.
+        break;
+      }
+      room_.Add(rows_);
       lot.batch->Add(rows_);
       if (has_spans_) lot.targets.Add(rows_);
       if (!job_.level_sample().reread()) sampler_.Draw(rows_, lot.labels.rows, lot.sample);
       AddLabels(rows_, lot.labels);
       if (job_.input().format() == pb::InputSpec::RATINGS) WidenRange(rows_.labels, lot.labels);
     }
-    AddLabels(rows_, lot.labels);  // The last read may have met only damaged lines.
     lot.summary = feed.EndStep();
     VisitDrawn(job_.input(), lot.sample.view(),
                std::bind_front(&Batch::NoteSampled, lot.batch.get()));
@@ -228,6 +251,8 @@ class Trainer {
   const bool has_spans_ = job_.span_steps() > 1;
   Pacer pacer_;
   Trader trader_{task_, job_, pacer_};
+  LotRoom room_{job_};
+  ScoringLots scoring_lots_{FewestScoredRows(job_)};
   LevelSampler sampler_{job_};
   std::vector<float> scores_;
   Rows rows_;

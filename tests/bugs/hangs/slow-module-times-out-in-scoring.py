@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: it depends on the machine's speed and load.
 """A module whose steps take a fifth of a second is killed as hung when it scores, and its job fails.
 
 The module needs 0.8 ms for a row, as a small transformer over a history does on one core. Training,
@@ -9,12 +8,6 @@ each healthy worker after 20 s, and the fifth timeout fails the job. The night i
 published. All options are the defaults, and none sets the size of that piece.
 
 Kind: false refusal
-Cause: src/learn/train/trainer.cc, Trainer::Evaluate, scores kHeldOutRows at once, whatever the
-  job's step, and src/core/master/judgement/step_timeout.cc, TimeoutOf, gives that a step's time.
-Fix: work that the library sizes must not be judged by the limit for the user's step. Count each
-  call of `forward` as progress, or score no more rows at once than a step has. Held-out
-  rows, and kScoredAtOnce in python/src/task.cc, have the same mistake.
-Seen: 3 of 3 runs, control 3 of 3
 --control: --step-timeout 60s.
 """
 

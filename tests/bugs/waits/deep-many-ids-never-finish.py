@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A `deep` job on libsvm rows of 64 hashed features trains to the end, then fails for good.
 
 Default settings, no fault. All rows are trained. Then the worker crashes four times while it
@@ -8,13 +7,6 @@ should mean that it can be resumed, but each resumption fails in the same way. N
 published. The message names no option, and docs/reference/deep.md has no such limit.
 
 Kind: crash.
-Cause: src/learn/train/trainer.cc, Trainer::Evaluate and Score, pull all ids of 32,768 held-out
-rows at once, in float32. At libsvm's default width that is 260 bytes an id, so with three servers
-48 distinct ids a row pass the limit of Read::Create (src/core/session/read.cc).
-Fix: bound every lot by the bytes of its distinct ids as well as by its rows, or split a pull or
-push that is too large. Training has the same mistake: NetworkSteps::StepRows and ChooseSpans
-(src/cli/submit) count only rows, and Trader::TradeSpan pulls a whole span's rare ids at once.
-Seen: 2 of 2 runs, control 1 of 1.
 --control: the same rows with 65,536 possible indices, not 16 million.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A `deep` job with long lists and a large --width is accepted, and then its worker crashes: the
 embeddings of one span take over 128 MiB from one server. No fault is needed.
 
@@ -7,8 +6,6 @@ The job must end with no crash, and with each row trained once. A user is in two
 under --min-count 2 a lost row costs a user its embedding, and a doubled row gives a user one.
 
 Kind: crash.
-Cause: Trader::TradeSpan (src/learn/train/trader.cc) pulls a span's rare ids in one read, which
-Read::Create refuses. ChooseSpans (src/cli/submit/defaults.cc) checks no size that the user gave.
 --control: the lists draw on 40,000 items, which fit one read.
 """
 

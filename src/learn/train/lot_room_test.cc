@@ -1,0 +1,40 @@
+#include "learn/train/lot_room.h"
+
+#include <gtest/gtest.h>
+
+#include "core/protocol/data_frames.h"
+
+namespace nightjar {
+namespace {
+
+// How many ids a lot gets, counting repeats, if rows of `items` take them in turn from `known`.
+size_t IdsOfLot(uint32_t width, size_t items, size_t known, size_t most) {
+  pb::JobSpec job;
+  job.set_servers(2);
+  pb::MatrixSpec& table = *job.add_matrices();
+  table.set_rule(pb::MatrixSpec::ROWWISE_ADAGRAD);
+  table.set_width(width);
+  size_t ids = 0;
+  for (LotRoom room(job); !room.full() && ids < most;) {
+    Rows rows;
+    rows.labels.resize(room.chunk_rows());
+    while (rows.features.size() < rows.size() * items) rows.features.push_back(ids++ % known);
+    room.Add(rows);
+  }
+  return ids;
+}
+
+TEST(LotRoom, EndsALotWellWithinOnePullWhateverTheRows) {
+  for (const uint32_t width : {65, 257, 1024}) {
+    for (const size_t items : {1, 64, 300, 3000}) {
+      const size_t of_server = IdsOfLot(width, items, SIZE_MAX, 1 << 23) / 2;
+      EXPECT_LT(of_server * width * sizeof(uint16_t), kMaxStepBytes * 2 / 3) << width << items;
+      EXPECT_GT(of_server * width * sizeof(uint16_t), kMaxStepBytes / 3) << width << items;
+    }
+  }
+}
+
+TEST(LotRoom, RepeatedIdsTakeNoRoom) { EXPECT_GE(IdsOfLot(257, 300, 40'000, 1 << 22), 1 << 22); }
+
+}  // namespace
+}  // namespace nightjar
