@@ -1,0 +1,59 @@
+#!/usr/bin/python3
+# Open in some runs: the master must die between two of its saves.
+"""Two of three servers' machines are lost, and the master dies just after it has withdrawn those
+servers. The job then stands still for good with one copy, beside two free machines.
+
+Kind: stall
+Cause: the verdict on a withdrawn server is only in the master's memory (Attempts::pending_). No peer
+  misses such a server, and while most servers are silent Liveness::Survey excuses every silence that
+  no peer confirms. ReviewServer also drops the verdict when the third server is silent for a moment.
+--pause: the master lives, and the third machine pauses for 3 s just before the verdict.
+--control: the master lives, and nothing pauses.
+"""
+
+import signal
+import sys
+import time
+
+import rig
+
+PATIENCE = 45
+folder = rig.begin(300)
+toml, worker = rig.ticking_job(folder)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 5, worker)
+cluster.start("run", toml, "--workers", 1, "--servers", 3, "--agents", 6, "--out", folder / "model")
+
+
+def whole():
+    now = cluster.status()
+    return (
+        now and now["tasks"] and min(rig.steps_of(now)) > 100 and not now["degraded_shards"] and now
+    )
+
+
+before = rig.until(whole, 120, "steps", every=0.2)
+third, *lost = (cluster.box_at(server["host"]) for server in before["servers"])
+(log,) = cluster.boxes[0].state.glob(f"logs/*/master-0.{before['master']['attempt']}.log")
+rig.signal_all([pid for box in lost for pid in box.pids()], signal.SIGSTOP)
+lost_at = rig.clock()
+cluster.cut([(gone, box) for gone in lost for box in cluster.boxes])  # They say no goodbye.
+for box in lost:
+    box.crash()
+
+if "--pause" in sys.argv:
+    pids = third.pids()
+    time.sleep(max(0, lost_at + 1.1 - rig.clock()))  # It has just said that it misses them.
+    rig.signal_all(pids, signal.SIGSTOP)
+    time.sleep(3)
+    rig.signal_all(pids, signal.SIGCONT)
+elif not rig.CONTROL:
+    rig.wait_for(lambda: "in sync: 0, joining" in log.read_text(), 10, every=0.0002)
+    rig.signal_all([before["master"]["pid"]], signal.SIGKILL)
+
+took = rig.seconds_until_all_advance(cluster.status, PATIENCE, by=50)
+status = rig.until(cluster.status, 40, "the status")
+rig.conclude(
+    took is None,
+    f"the task {f'stood still for {PATIENCE} s' if took is None else f'went on in {took:.0f} s'}; "
+    f"replaced: {rig.replacements(status)}; status says: {status['explanation']!r}",
+)
