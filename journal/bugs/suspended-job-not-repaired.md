@@ -4,7 +4,7 @@
 
 **Cause.** Only a running job has a master to notice a loss, and servers to copy from.
 
-**Fix.** The agent of the running job's master calls the roll of the machines that hold a suspended job's files (`roles/suspended_watch.h`).
+**Fix.** The agent of the running job's master calls the roll of the machines that hold a suspended job's files (`roles/dormant_watch.h`).
 Where a shard could not spare a disk, that disk's agent copies the server's folder elsewhere, as a draining one would, and keeps its own. The copy, a *twin*, is one more entry among the shard's in-sync disks.
 
 | Option | Verdict |

@@ -11,13 +11,13 @@
 #include <csignal>
 
 #include "cli/roles/children.h"
+#include "cli/roles/dormant_watch.h"
 #include "cli/roles/handover.h"
 #include "cli/roles/handover_records.h"
 #include "cli/roles/link_trial.h"
 #include "cli/roles/memory_warmer.h"
 #include "cli/roles/own_address.h"
 #include "cli/roles/parcels.h"
-#include "cli/roles/suspended_watch.h"
 #include "cluster/agent/agent.h"
 #include "cluster/records/earlier_jobs.h"
 #include "cluster/store/agent_folder.h"
@@ -262,7 +262,7 @@ class AgentShell : public Node, public AgentHost {
     }
     return status;
   }
-  void WatchSuspended(const pb::CurrentJob& current) override {
+  void WatchDormant(const pb::CurrentJob& current) override {
     watch_.Look(current).IgnoreError();  // The next look tries again.
   }
   void MakeTwins(const pb::CurrentJob& job) override {
@@ -361,7 +361,7 @@ class AgentShell : public Node, public AgentHost {
   pb::KnownCluster known_;
   std::string standing_;
   std::map<std::string, absl::Status> handover_errors_;  // By job.
-  SuspendedWatch watch_;
+  DormantWatch watch_;
 
   Handover handover_{setup_.folder, store_, machine_.name()};
   CodeSupply code_{setup_.folder, store_, *loop_};

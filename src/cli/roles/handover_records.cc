@@ -37,8 +37,7 @@ absl::StatusOr<Search> SearchFor(const JobStore& store, const pb::HandoverQuesti
                 .for_twin = IsForTwin(question),
                 .moved = {question.moved().begin(), question.moved().end()}};
   NJ_ASSIGN_OR_RETURN(const Stored<pb::CurrentJob> current, store.ReadCurrent());
-  if (const pb::CurrentJob* job = FindJobRecord(current.record, question.job());
-      job != nullptr && !job->ended()) {
+  if (const pb::CurrentJob* job = FindJobRecord(current.record, question.job())) {
     search.away.insert(job->silent().begin(), job->silent().end());
   }
   if (!search.for_twin) search.away.insert(question.agent());

@@ -15,7 +15,7 @@ constexpr Duration kReadIntervalWhileBeating = 600ms;
 constexpr Duration kBeatMissedAfter = 1500ms;
 constexpr Duration kStandAside = 30s;
 constexpr Duration kHandoverRetry = 2s;
-constexpr Duration kSuspendedWatchInterval = 2s;
+constexpr Duration kDormantWatchInterval = 2s;
 // A master that crashes on so many machines does so by itself.
 constexpr int kMostMachinesTried = 8;
 
@@ -92,7 +92,7 @@ Time Agent::Poll(Time now) {
     if (!needed || now >= drain_deadline_) exit_.emplace();
   }
   if (exit_) return Time::max();
-  if (member_) wake = std::min({wake, WatchSuspended(now), MakeTwins(now)});
+  if (member_) wake = std::min({wake, WatchDormant(now), MakeTwins(now)});
   if (session_ && !keeping_mark_) KeepStoreMark();
   if (session_ && session_->disk_trial() && !trying_disk_) TryDisk(*session_->disk_trial());
   if (session_ && session_->link_trial() && !trying_link_) TryLink(*session_->link_trial());
@@ -148,8 +148,8 @@ bool Agent::HandOver(Time now) {
     return true;
   std::vector<pb::CurrentJob> jobs = JobRecords(current_.job);
   std::erase_if(jobs, [&](const pb::CurrentJob& job) {
-    return !should_go(job) || !NeedsReplicas(job) || IsRunning(job) ||
-           (session_ && session_->IsFor(job)) || handed_over_.contains({job.job(), job.run()});
+    return !should_go(job) || !IsDormant(job) || (session_ && session_->IsFor(job)) ||
+           handed_over_.contains({job.job(), job.run()});
   });
   if (jobs.empty() || handing_over_ || now < next_handover_) return jobs.empty();
   handing_over_ = true;
@@ -171,18 +171,18 @@ bool Agent::HandOver(Time now) {
   return false;
 }
 
-Time Agent::WatchSuspended(Time now) {
-  if (!schedules() || SuspendedJobs(current_.job).empty()) return Time::max();
+Time Agent::WatchDormant(Time now) {
+  if (!watches_ || !member_->seated()) return Time::max();
   if (now < next_watch_) return next_watch_;
   background_.Run(
-      kWatchLane, [&host = host_, current = current_.job] { host.WatchSuspended(current); },
-      [this, now] { next_watch_ = now + kSuspendedWatchInterval; });
+      kWatchLane, [&host = host_, current = current_.job] { host.WatchDormant(current); },
+      [this, now] { next_watch_ = now + kDormantWatchInterval; });
   return next_watch_ = Time::max();
 }
 
 Time Agent::MakeTwins(Time now) {
   std::vector<pb::CurrentJob> jobs;
-  for (const pb::CurrentJob* job : SuspendedJobs(current_.job)) {
+  for (const pb::CurrentJob* job : DormantJobs(current_.job)) {
     if (std::ranges::count(job->copiers(), machine().name()) > 0) jobs.push_back(*job);
   }
   if (jobs.empty() || machine().draining()) return Time::max();
@@ -304,9 +304,11 @@ void Agent::ReportCrash(Time now) {
 
 void Agent::Schedule(Time now) {
   const std::string chosen = scheduler_.Observe(now, current_.job);
-  const bool schedules =
-      Scheduler::HasWork(current_.job) && member_->KnowsAgents(now) &&
+  const bool is_chosen =
+      member_->KnowsAgents(now) &&
       (chosen.empty() ? member_->IsFirstDelegate(now) : chosen == machine().name());
+  watches_ = is_chosen && !DormantJobs(current_.job).empty();
+  const bool schedules = is_chosen && Scheduler::HasWork(current_.job);
   if (std::exchange(schedules_, schedules) != schedules) {
     spdlog::info("this agent is {} the scheduler", schedules ? "now" : "no longer");
   }

@@ -50,7 +50,7 @@ class Agent : public Node {
   Time NextRead() const;
   Time FollowMaster(Time now);
   bool HandOver(Time now);
-  Time WatchSuspended(Time now);
+  Time WatchDormant(Time now);
   Time MakeTwins(Time now);
   void KeepStoreMark();
   void TryDisk(uint64_t bytes);
@@ -92,6 +92,7 @@ class Agent : public Node {
   std::set<std::string> holds_;  // As in AgentRecord.
   Scheduler scheduler_;
   bool schedules_ = false;
+  bool watches_ = false;  // The dormant jobs.
   Time next_schedule_;
   std::optional<Member> member_;
   MasterLine line_;

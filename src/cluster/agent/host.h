@@ -89,7 +89,7 @@ class AgentHost {
   // Succeeds once this job, which has no master, needs no file of this machine.
   virtual absl::Status HandOver(const pb::CurrentJob& /*job*/) { return absl::OkStatus(); }
   // Names the agents that should copy their files of the suspended jobs, in those jobs' records.
-  virtual void WatchSuspended(const pb::CurrentJob& /*current*/) {}
+  virtual void WatchDormant(const pb::CurrentJob& /*current*/) {}
   // Makes those copies.
   virtual void MakeTwins(const pb::CurrentJob& /*job*/) {}
   // Stores a piece of what another agent hands over.

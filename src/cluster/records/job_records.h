@@ -62,6 +62,14 @@ inline bool NeedsReplicas(const pb::CurrentJob& job) {
   return !job.succeeded() && !job.discarded();
 }
 
+// It may go on, but has no master now to look after its replicas.
+inline bool IsDormant(const pb::CurrentJob& job) {
+  return !job.job().empty() && NeedsReplicas(job) && !IsRunning(job);
+}
+inline JobsByRank DormantJobs(const pb::CurrentJob& current) {
+  return RankJobs(current, IsDormant);
+}
+
 inline bool RunsCustomWorker(const pb::AgentRecord& agent, bool job_brings_code) {
   return job_brings_code ? agent.allows_code() : agent.has_program();
 }

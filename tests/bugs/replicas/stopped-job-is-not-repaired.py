@@ -1,14 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job stops at its deadline, to be resumed. Two of its three machines are then lost, 20 s apart,
 beside two idle ones. Nothing makes up for the first loss, so the job cannot resume after the second.
 It waits five minutes, and fails. A job that runs survives the same losses.
 
 Kind: loss
-Cause: Agent::WatchSuspended and MakeTwins (src/cluster/agent/agent.cc) pass over jobs that have
-  ended, and run only beside another job's master.
-Fix: watch the replicas of every job that can be resumed.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the same losses before the deadline. Needs root and etcd.
 """
 

@@ -1,4 +1,4 @@
-#include "cli/roles/suspended_watch.h"
+#include "cli/roles/dormant_watch.h"
 
 #include <algorithm>
 
@@ -21,24 +21,24 @@ std::set<std::string> AgentsInBoth(const std::set<std::string>& a, const std::se
 
 }  // namespace
 
-absl::Status SuspendedWatch::Look(const pb::CurrentJob& current) {
+absl::Status DormantWatch::Look(const pb::CurrentJob& current) {
   std::erase_if(known_, [&](const auto& entry) {
     const pb::CurrentJob* job = FindJobRecord(current, entry.first);
-    return job == nullptr || !IsSuspended(*job);
+    return job == nullptr || !IsDormant(*job);
   });
   std::set<std::string> holders;
   for (const auto& [job, known] : known_)
     holders.insert(known.holders.begin(), known.holders.end());
   const std::set<std::string> silent = FindSilentAgents(store_.secret(), own_address_, holders);
   absl::Status status;
-  for (const pb::CurrentJob* job : SuspendedJobs(current)) {
+  for (const pb::CurrentJob* job : DormantJobs(current)) {
     status.Update(Review(*job, silent, known_[job->job()]));
   }
   return status;
 }
 
-absl::Status SuspendedWatch::Review(const pb::CurrentJob& job, const std::set<std::string>& silent,
-                                    Known& known) {
+absl::Status DormantWatch::Review(const pb::CurrentJob& job, const std::set<std::string>& silent,
+                                  Known& known) {
   const Time now = Time::clock::now();
   if (now < known.next_read && AgentsInBoth(known.holders, silent) == known.silent) {
     return absl::OkStatus();

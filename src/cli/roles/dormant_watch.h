@@ -1,7 +1,7 @@
-// Looks after the suspended jobs, which have no master to notice a lost machine. The scheduler's
-// agent calls the roll of the agents that have their files. Where a shard could not
-// spare another disk, it names the agents that should copy theirs in the job's record, which every
-// agent follows. cli/roles/handover.h does the copying.
+// Looks after suspended, failed and cancelled jobs, which have no master to notice a lost machine.
+// One agent calls the roll of those that have their files. Where a shard could not spare another
+// disk, it names the agents that should copy theirs in the job's record, which every agent follows.
+// cli/roles/handover.h does the copying.
 //
 // The lost server's files are not rebuilt, since a copy of another server's could not check that
 // one for a rollback. Each remaining disk gets a twin instead, which stands in only for it. A wrong
@@ -15,10 +15,10 @@
 
 namespace nightjar {
 
-class SuspendedWatch {
+class DormantWatch {
  public:
   // `store` must outlive this. `own_address` is where this agent listens as a delegate.
-  SuspendedWatch(const JobStore& store, std::string own_address)
+  DormantWatch(const JobStore& store, std::string own_address)
       : store_(store), own_address_(std::move(own_address)) {}
 
   // Blocks for a few seconds.
