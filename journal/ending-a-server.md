@@ -41,5 +41,4 @@ A failover waits for one more report and save. So does the successor of one of a
 
 ## What remains
 
-- If a released pair loses one machine, and the other server crashes before a bound is saved, [no proof exists](lone-disk.md). 49 of those 3,000 seeds end stranded, and are excused.
-- A silent server is ended on the other replica's bound. If its disk lacks an uncommitted entry below that bound, and the other machine is lost before a new copy is whole, the job waits for that machine.
+If a released pair loses one machine, and the other's agent stops before a bound is saved that its disk meets, [no proof exists](lone-disk.md). The simulator excuses that. If only the server's process ends, [its sync note](bugs/pause-in-write-and-one-loss.md) gives the bound.

@@ -99,7 +99,7 @@ The manual states the rules that a user needs. These complete them.
 
 - A block that cannot be read on loading may be a passing failure, so the files stay as they are and are tried every second. Once a primary reaches the replica, the block counts as damage.
 - A primary that meets damage, an unreadable block or a missing file while reading back for another replica begins a new log segment, and writes a snapshot from its memory.
-- With two replicas in sync, the job waits if one machine stays away and the other's server stops before the master has dropped the first. The disk that is back cannot prove itself: "whole, and the other is gone" looks like "rolled back, and the other is late".
+- With two replicas in sync, the job waits if one machine stays away and the other's agent stops before the master has dropped the first. The disk that is back cannot prove itself: "whole, and the other is gone" looks like "rolled back, and the other is late".
 - The best log leads at once on any of these proofs: all machines of the last in-sync set of two or more are back, with or without their data; the log is as long as that of a replica that was in sync alone, and so could commit nothing more; its server was withdrawn from the in-sync set [ahead of its end](ending-a-server.md), and still runs; or the log shows every task retired.
 - It leads after 8 s if two of that set's disks are back and not known to be short, or if no worker has been let in yet.
 - A shard without a primary waits 8 s for an unreadable disk. After that the disk counts as back without its data.

@@ -27,7 +27,7 @@
  *   FOLLOW_OLD_TERM  COMMIT_ALONE  IGNORE_JOINERS  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL
  *   LONE_DISK_LEADS  CEILING_IN_ANY_EPOCH  COMMIT_ON_TWO_OF_THREE  LEAD_ON_HEARSAY
  *   CHECKPOINT_BEFORE_CUT  DELTA_BEYOND_CHECKPOINT  COMMIT_ON_HOLD  CEILING_FROM_MEMORY
- *   CEILING_LESS_UNSYNCED_OPENING
+ *   CEILING_LESS_UNSYNCED_OPENING  WORD_FROM_DISK
  */
 #ifndef EPOCHS
 #define EPOCHS 3
@@ -465,8 +465,16 @@ inline hear_lone_primary(c) {
   lower_ceiling(c, common)
 }
 
+inline end_with_word(c) {
+#ifdef WORD_FROM_DISK  /* Its successor reads the word from a disk that may have been rolled back. */
+  if :: !disk_lost && durable(c) > 0 -> replica[c].unsynced++; disk_lost = true :: else fi;
+#endif
+  lower_ceiling(c, durable(c));
+  crash(c)
+}
+
 /* A ceiling comes from a lone primary, from a witness in a term that has committed nothing, or from
-   a replica that fails, and so syncs no more. */
+   a replica that fails or ends, and so syncs no more. One that ends leaves its word in memory. */
 #define recover(c) \
   :: d_step { !unsaved && !next.in_sync && is_proven(c) -> \
               next_epoch(); next.in_sync = bit_of(c); promote(c) } \
@@ -474,8 +482,8 @@ inline hear_lone_primary(c) {
   :: d_step { !unsaved && is_alone(c) -> hear_lone_primary(c) } \
   :: d_step { !unsaved && next.in_sync && is_alone(next.primary) && !replica[next.primary].serving && \
               zombie(c) && replica[c].born && refuses_earlier_terms(c) -> lower_ceiling(c, durable(c)) } \
-  :: d_step { !unsaved && ceiling == UNKNOWN && replica[c].born && (has(next.in_sync, c) || zombie(c)) -> \
-              lower_ceiling(c, durable(c)); crash(c) } \
+  :: d_step { !unsaved && rank_at(c, durable(c)) < ceiling && replica[c].born && \
+              (has(next.in_sync, c) || zombie(c)) -> end_with_word(c) } \
   :: d_step { !unsaved && !next.in_sync && settled(c) && \
               (vouches(0, c) + vouches(1, c) + vouches(2, c) >= DISKS_NEEDED || reaches_ceiling(c)) -> \
               next_epoch(); next.in_sync = bit_of(c); promote(c) }

@@ -88,7 +88,7 @@ absl::StatusOr<std::string> Digest(ReplicaState& state) {
 struct History {
   History() {
     Files files;
-    ReplicaState state = files.Recover().value().state;
+    ReplicaState state = files.Recover().value().state.value();
     std::mt19937_64 random(1);
     digests.push_back(Digest(state).value());
     for (LogIndex index = 1; index <= kEntries; ++index) {
@@ -144,12 +144,12 @@ void Run(const std::vector<Edit>& edits) {
   Files files;
   files.media.Restore(image);
   auto first = files.Recover();
-  const auto digest = first.ok() ? Digest(first->state) : first.status();
-  NJ_CHECK(forged || (digest.ok() && *digest == history.digests.at(first->state.last())));
+  const auto digest = first.ok() ? Digest(*first->state) : first.status();
+  NJ_CHECK(forged || (digest.ok() && *digest == history.digests.at(first->state->last())));
   if (!digest.ok()) return;
   RecoveredState second = files.Recover().value();
-  NJ_CHECK(second.damage.empty() && Digest(second.state) == digest);
-  for (LogIndex next = second.state.checkpoint_index + 1; next <= second.state.last();) {
+  NJ_CHECK(second.damage.empty() && Digest(*second.state) == digest);
+  for (LogIndex next = second.state->checkpoint_index + 1; next <= second.state->last();) {
     next += files.log.Open(next, SIZE_MAX).value().Read(SIZE_MAX).value().size();
   }
 }

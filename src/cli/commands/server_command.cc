@@ -1,5 +1,6 @@
 // The server role: the shard state machines on real sockets and a real disk.
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include <new>
 #include <random>
@@ -33,7 +34,18 @@ absl::StatusOr<std::string> ExportShard(const pb::JobSpec& job, const pb::Proces
   return part.SerializeAsString();
 }
 
-ServerSetup SetupFor(const pb::Launch& launch, std::string address, ReadFrom source) {
+// One for each shard of the job. They stay mapped until the process ends.
+absl::StatusOr<SyncNote*> MapSyncNotes(const Descriptor& file, const pb::JobShape& job) {
+  const size_t bytes = ShardMap(job).shards() * sizeof(SyncNote);
+  void* notes = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (notes == MAP_FAILED || ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) {
+    return absl::ErrnoToStatus(errno, "cannot share memory with the agent");
+  }
+  return static_cast<SyncNote*>(notes);
+}
+
+ServerSetup SetupFor(const pb::Launch& launch, std::string address, ReadFrom source,
+                     SyncNote* notes) {
   const pb::JobSpec job = JobOf(launch);
   const pb::ProcessId& self = launch.process();
   const auto resharder = std::make_shared<Resharder>(job, self.id(), Resharder::Limits());
@@ -54,6 +66,7 @@ ServerSetup SetupFor(const pb::Launch& launch, std::string address, ReadFrom sou
           },
       .export_part = std::bind_front(ExportShard, job, self, source),
       .storage_progress = [] { return CurrentStorageProgress().last; },
+      .sync_note = [notes](ShardId shard) -> SyncNote& { return notes[shard]; },
       .offload = RunOnNewThread,
   };
 }
@@ -74,8 +87,10 @@ absl::Status Serve() {
 
   // On one machine, whoever loads the model reads the same cache.
   const ReadFrom source = IsLoopback(address) ? ReadFrom::kCacheOrStorage : ReadFrom::kStorage;
+  NJ_ASSIGN_OR_RETURN(SyncNote* const notes,
+                      MapSyncNotes(agent->TakeNotes(), assignment.launch().job()));
   const auto server =
-      Server::Create(SetupFor(assignment.launch(), address, source), *loop, *disk, *loop);
+      Server::Create(SetupFor(assignment.launch(), address, source, notes), *loop, *disk, *loop);
   server->SetAgent(loop->Adopt(agent->TakeLink()));
   loop->Drive(*server, [&] { return server->dismissal().has_value(); });
   spdlog::info("dismissed: {}", *server->dismissal());

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -147,6 +148,9 @@ absl::StatusOr<pb::ProcessReport> Children::TryStart(const pb::Launch& launch, s
     NJ_RETURN_IF_ERROR(setup_.folder.PrepareServer(job_, process.id()));
     server_disks_ = setup_.folder.ServersOf(job_);
     report.set_state_dir(setup_.folder.server(job_, process.id()));
+    Descriptor& notes = server_notes_[process.id()];
+    if (!notes) notes = Descriptor(memfd_create("sync-notes", MFD_CLOEXEC));
+    if (!notes) return absl::ErrnoToStatus(errno, "cannot make memory to share with a server");
   }
   NJ_ASSIGN_OR_RETURN(auto link, SocketPair());
   NJ_ASSIGN_OR_RETURN(Child child, SpareOrNew(process));
@@ -176,6 +180,9 @@ absl::StatusOr<pb::ProcessReport> Children::TryStart(const pb::Launch& launch, s
   if (process.role() != pb::ProcessId::MASTER) ConfineToJob(job_, *message.mutable_assignment());
   const Descriptor& enclosed = process.role() == pb::ProcessId::MASTER ? page_socket_ : link[1];
   SendToChild(child.channel.get(), message, enclosed.get()).IgnoreError();  // Its exit will show.
+  if (process.role() == pb::ProcessId::SERVER) {
+    SendToChild(child.channel.get(), news_, server_notes_[process.id()].get()).IgnoreError();
+  }
   report.set_pid(child.pid);
   child.process = process;
   living_[child.pid] = std::move(child);

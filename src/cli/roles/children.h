@@ -87,6 +87,7 @@ class Children : public Launcher {
   double cpu_quota_ = 0;
   uint32_t spares_made_ = 0;
   std::vector<uint32_t> server_disks_;
+  std::map<uint32_t, Descriptor> server_notes_;  // See core/replica/sync_note.h.
   Lanes remover_;
 };
 

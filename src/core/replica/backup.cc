@@ -11,7 +11,10 @@ bool Backup::OnMessage(ConnectionId connection, const pb::Replication& message) 
   const Phase phase = stream_->phase;
   switch (message.kind_case()) {
     case pb::Replication::kKeepThrough:
-      if (phase != Phase::kSentHistory || message.keep_through() > storage_.state().last()) break;
+      if (phase != Phase::kSentHistory || !storage_.ready() ||
+          message.keep_through() > storage_.state().last()) {
+        break;
+      }
       storage_.KeepThrough(message.keep_through(), message.log_is_complete());
       stream_->phase = message.wants_checkpoint() ? Phase::kOwesCheckpoint : Phase::kStreaming;
       if (!storage_.ready()) Drop();
@@ -125,6 +128,12 @@ void Backup::Poll() {
     stream_->phase = Phase::kSentHistory;
     *message.mutable_history() = storage_.state().log;
     if (storage_.IsAllInCheckpoints()) message.set_checkpoint_index(storage_.state().last());
+    return Reply(message);
+  }
+  if (stream_->phase == Phase::kOwesHistory && !storage_.initial_weights().ok()) {
+    stream_->phase = Phase::kSentHistory;
+    message.mutable_history();
+    message.set_needs_snapshot(true);
     return Reply(message);
   }
   const bool streaming = stream_->phase == Phase::kStreaming;

@@ -145,7 +145,8 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
   last_heard_ = context_.now;
   ever_heard_ = true;
   if (message.has_history() && phase_ == Phase::kProbing) {
-    OnHistory(message.history(), message.checkpoint_index());
+    message.needs_snapshot() ? StartFromSnapshot()
+                             : OnHistory(message.history(), message.checkpoint_index());
   }
   if (message.snapshot_written() > snapshot_written_ &&
       message.snapshot_written() <= snapshot_sent_) {
@@ -214,6 +215,16 @@ void BackupLink::StartCheckpoints(std::optional<LogIndex> held) {
   snapshot_sent_ = snapshot_written_ = 0;
   snapshot_expected_ = held ? storage_.checkpointer().DeltaBytes(*held).value_or(0)
                             : state.weights->SnapshotBytes() + state.StoredDeltaBytes();
+}
+
+void BackupLink::StartFromSnapshot() {
+  if (storage_.state().stored_snapshot_bytes == 0 && !storage_.checkpoint_underway()) {
+    if (!storage_.can_checkpoint()) return Disconnect();
+    storage_.checkpointer().DemandSnapshot();
+  }
+  synced_ = 0;
+  RefreshCheckpoints();
+  StartCheckpoints(std::nullopt);
 }
 
 void BackupLink::OnHistory(const pb::TermHistory& history, LogIndex checkpoint_index) {

@@ -54,6 +54,7 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   void Enter(Phase phase);
   void OnWritten(uint64_t bytes);
   void OnSynced(LogIndex index);
+  void StartFromSnapshot();
   void OnHistory(const pb::TermHistory& history, LogIndex checkpoint_index);
   bool PrefersDelta(LogIndex common) const;
   void RefreshCheckpoints();

@@ -129,9 +129,10 @@ absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId sh
   NJ_ASSIGN_OR_RETURN(std::optional<ReplicaState> state,
                       LoadCheckpoints(setup, shard, checkpoints, progress, bad_blocks, damage));
   if (!state) {
-    NJ_ASSIGN_OR_RETURN(auto weights, setup.initial_weights(shard));
-    weights->SetOffload(setup.offload);
-    state = ReplicaState{.ledger = Ledger(setup.job), .weights = std::move(weights)};
+    auto weights = setup.initial_weights(shard);
+    if (!weights.ok()) return RecoveredState{weights.status()};
+    (*weights)->SetOffload(setup.offload);
+    state = ReplicaState{.ledger = Ledger(setup.job), .weights = *std::move(weights)};
   }
   state->block_bytes = log.block_bytes();
   state->StartGeneration();

@@ -48,9 +48,9 @@ class CheckpointReceiver {
 };
 
 struct RecoveredState {
-  ReplicaState state;
-  std::string damage;         // What had to be discarded, if anything.
-  LogIndex lost_through = 0;  // As in LogFiles.
+  absl::StatusOr<ReplicaState> state;  // An error if it needs the initial weights, and lacks them.
+  std::string damage;                  // What had to be discarded, if anything.
+  LogIndex lost_through = 0;           // As in LogFiles.
 };
 
 // Counts the records loaded, so that another thread can tell a long load from one that hangs.

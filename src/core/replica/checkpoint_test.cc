@@ -36,6 +36,44 @@ TEST_F(ServerTest, JoinerGetsAFreshSnapshotInsteadOfALongLog) {
   EXPECT_EQ(Pull(Join(1), 0), 6);
 }
 
+TEST_F(ServerTest, ReplicaWithoutInitialWeightsIsSentASnapshot) {
+  Push(Join(0), {0, 1, 0, 0}, 7);
+  parent_is_gone_ = true;
+  processes_[2]->Kill();
+  Start(2);
+  Place(0, {0, 1}, {2});
+  ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
+  Place(2, {1, 2});
+  EXPECT_EQ(Pull(Join(1), 0), 7);
+}
+
+TEST_F(ServerTest, ReplicaWithoutInitialWeightsKeepsItsLogIfNobodyCanSendASnapshot) {
+  Push(Join(0), {0, 1, 0, 0}, 7);
+  for (sim::Process* process : processes_) process->Kill();
+  parent_is_gone_ = true;
+  const sim::DiskImage before = disks_[0].Image();
+  Start(0);
+  Place(0, {0});
+  EXPECT_EQ(master_.reports[0].state(), pb::ReplicaReport::FAILED);
+  EXPECT_EQ(master_.reports[0].error(), "no parent");
+  EXPECT_EQ(disks_[0].Image(), before);
+}
+
+TEST_F(ServerTest, SuccessorTellsHowFarItsPredecessorSyncedWhateverTheDiskHolds) {
+  Puppet& worker = Join(0);
+  const sim::DiskImage old = disks_[1].Image();
+  Push(worker, {0, 1, 0, 0}, 7);
+  const uint64_t committed = master_.reports[0].committed();
+  for (int restart = 0; restart < 2; ++restart) {
+    processes_[1]->Kill();
+    disks_[1].Restore(old);
+    Start(1);
+    EXPECT_LT(master_.reports[1].last().index(), committed);
+    EXPECT_EQ(master_.reports[1].predecessor().attempt(), 1);
+    EXPECT_EQ(master_.reports[1].predecessor().position().index(), committed);
+  }
+}
+
 TEST_F(ServerTest, ReplicaKeepsFilesThatAreUnreadableForAWhile) {
   Puppet& worker = Join(0);
   for (StepNumber step = 0; step < 3; ++step) Push(worker, {0, 1, step, step}, 1);

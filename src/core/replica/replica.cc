@@ -35,6 +35,8 @@ bool Replica::IsMember() const {
 }
 
 void Replica::UpdateRole() {
+  const bool is_on_its_own = Appointed() || (config_.epoch() > 0 && !config_.has_primary());
+  if (is_on_its_own && !storage_.initial_weights().ok()) storage_.Fail(storage_.initial_weights());
   if (!Appointed() || !storage_.ready()) return StepDown();
   if (primary_) return;
   auto tip = storage_.state().LedgerAtTip(context_.job());
@@ -161,6 +163,8 @@ void Replica::Report(pb::ServerReport& report) const {
     replica.set_export_wait_ms(context_.MillisSince(std::max(export_began_, storage_.advanced())));
   }
   if (const auto synced = storage_.SyncedPosition()) *replica.mutable_commit_limit() = *synced;
+  if (storage_.predecessor().attempt() != 0)
+    *replica.mutable_predecessor() = storage_.predecessor();
   replica.set_files_damaged(storage_.files_damaged());
   if (!storage_.ready()) return;
   const ReplicaState& state = storage_.state();

@@ -66,7 +66,7 @@ uint64_t ReplicaState::StoredDeltaBytes() const {
 
 std::vector<CheckpointName> ReplicaState::CheckpointsAfter(std::optional<LogIndex> held) const {
   std::vector<CheckpointName> names;
-  if (!held && checkpoint_index > 0) names = {kTheSnapshot};
+  if (!held && stored_snapshot_bytes > 0) names = {kTheSnapshot};
   for (const StoredDelta& delta : deltas) {
     if (held && delta.span.from <= *held && *held < delta.span.through) {
       names = {delta.span};

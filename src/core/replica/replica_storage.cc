@@ -18,6 +18,8 @@ constexpr Duration kLoadRetryDelay = 1s;
 ReplicaStorage::ReplicaStorage(ServerContext& context, ShardId shard)
     : context_(context),
       shard_(shard),
+      sync_note_(context.setup.sync_note(shard)),
+      predecessor_(sync_note_.Read()),
       lanes_(context, shard, std::bind_front(&ReplicaStorage::Fail, this)),
       log_files_(context.disk, {context.job().id(), shard},
                  StorageBudget::LeastBacklog(context.job()) / 4),
@@ -73,7 +75,12 @@ void ReplicaStorage::Load(BadBlocks bad_blocks) {
       [this, recovered] {
         if (!recovered->ok()) return NoteUnreadable(recovered->status());
         unreadable_ = false;
-        SetState(std::move((*recovered)->state));
+        initial_weights_ = (*recovered)->state.status();
+        if (!initial_weights_.ok()) {
+          error_ = std::string(initial_weights_.message());
+          return spdlog::warn("shard {}: {}; it needs a primary's snapshot", shard_, error_);
+        }
+        SetState(*std::move((*recovered)->state));
         error_ = (*recovered)->damage;
         lost_through_ = (*recovered)->lost_through;
         spdlog::info("shard {}: loaded through entry {}{}{}", shard_, synced_,
@@ -93,6 +100,8 @@ void ReplicaStorage::SetState(ReplicaState state) {
 
 std::optional<ReplicaState> ReplicaStorage::TakeState() {
   lanes_.ForgetResults();
+  sync_note_.Blank();
+  initial_weights_ = absl::OkStatus();
   checkpointer_.reset();
   writing_through_.reset();
   files_damaged_ = false;
@@ -194,6 +203,7 @@ void ReplicaStorage::WriteLog() {
       DiskLanes::kLog, [this, entries = std::move(entries)] { return log_files_.Append(entries); },
       [this] {
         synced_ = *std::exchange(writing_through_, std::nullopt);
+        sync_note_.Write(context_.setup.attempt, *SyncedPosition());
         log_written_at_ = context_.now;
       });
 }

@@ -35,11 +35,15 @@ class ReplicaStorage {
   bool unreadable() const { return unreadable_ && loading(); }
   // A primary can supply what is unreadable, so the next try gives that up.
   void GiveUpUnreadable();
+  // Not OK while it has no snapshot and cannot read the initial weights. Only a snapshot mends
+  // that.
+  const absl::Status& initial_weights() const { return initial_weights_; }
   const std::string& error() const { return error_; }
   const ReplicaState& state() const { return *state_; }
   LogIndex synced() const { return synced_; }  // The last entry that is safely on the disk.
   // The same with its term, also after a failure. Nothing while it does not know what it holds.
   std::optional<pb::LogPosition> SyncedPosition() const;
+  const pb::LastSync& predecessor() const { return predecessor_; }
   bool files_damaged() const { return damaged_through_.has_value(); }
   LogIndex lost_through() const { return lost_through_; }  // As in LogFiles.
 
@@ -109,6 +113,8 @@ class ReplicaStorage {
 
   ServerContext& context_;
   const ShardId shard_;
+  SyncNote& sync_note_;
+  const pb::LastSync predecessor_;
   DiskLanes lanes_;
 
   // Only the lanes touch these.
@@ -127,6 +133,7 @@ class ReplicaStorage {
   bool failed_ = false;
   bool needs_other_release_ = false;
   bool unreadable_ = false;
+  absl::Status initial_weights_;
   std::optional<Time> load_again_at_;
   std::string error_;
 

@@ -8,6 +8,7 @@
 
 #include "core/protocol/ports.h"
 #include "core/protocol/shard_map.h"
+#include "core/replica/sync_note.h"
 #include "core/table/weights.h"
 
 namespace nightjar {
@@ -64,6 +65,9 @@ struct ServerSetup {
   std::function<Time()> storage_progress = [] { return Time(); };
   // Makes the empty weights into which a snapshot is restored.
   std::function<decltype(Weights::Create)> create_weights = Weights::Create;
+
+  // Outlives the process.
+  std::function<SyncNote&(ShardId)> sync_note;
 
   Offload offload = RunWhenAwaited;
 

@@ -111,11 +111,13 @@ class ServerTest : public testing::Test {
     setup.limits.unacknowledged_bytes = window_bytes_;
     setup.limits.disk_read_bytes = std::min(setup.limits.disk_read_bytes, window_bytes_);
     setup.limits.least_bytes_to_forward = 0;
-    setup.initial_weights = [this, id](ShardId shard) {
+    setup.initial_weights = [this, id](ShardId shard) -> absl::StatusOr<std::unique_ptr<Weights>> {
+      if (parent_is_gone_) return absl::NotFoundError("no parent");
       auto weights = Weights::Create(job_, shard);
       if (shard == 0) first_weights_[id] = weights->get();
       return weights;
     };
+    setup.sync_note = [this, id](ShardId shard) -> SyncNote& { return sync_notes_[{id, shard}]; };
     Server& server =
         process.Host(Server::Create(setup, process, process.Mount(disks_[id]), process));
     process.Post([&] { server.SetAgent(process.Connect("master")); });
@@ -220,6 +222,8 @@ class ServerTest : public testing::Test {
   }
   void Settle() { world_.RunFor(1s); }
 
+  std::map<std::pair<ServerId, ShardId>, SyncNote> sync_notes_;
+  bool parent_is_gone_ = false;
   sim::World world_{1};
   pb::JobShape job_;
   size_t window_bytes_ = ServerLimits().unacknowledged_bytes;

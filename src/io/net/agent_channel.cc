@@ -32,8 +32,11 @@ void Handle(int signal, void (*handler)(int)) {
 
 class InheritedChannel final : public AgentChannel {
  public:
-  InheritedChannel(int fd, pb::Assignment assignment, Descriptor link)
-      : fd_(fd), assignment_(std::move(assignment)), link_(std::move(link)) {}
+  InheritedChannel(int fd, pb::Assignment assignment, Descriptor link, Descriptor notes)
+      : fd_(fd),
+        assignment_(std::move(assignment)),
+        link_(std::move(link)),
+        notes_(std::move(notes)) {}
 
   ~InheritedChannel() override {
     closing_ = true;
@@ -43,6 +46,7 @@ class InheritedChannel final : public AgentChannel {
 
   const pb::Assignment& assignment() const override { return assignment_; }
   Descriptor TakeLink() override { return std::move(link_); }
+  Descriptor TakeNotes() override { return std::move(notes_); }
 
  private:
   void ReadUntilClosed() {
@@ -57,6 +61,7 @@ class InheritedChannel final : public AgentChannel {
   int fd_;
   pb::Assignment assignment_;
   Descriptor link_;
+  Descriptor notes_;
   std::atomic<bool> closing_ = false;
   std::thread reader_{[this] { ReadUntilClosed(); }};
 };
@@ -98,9 +103,14 @@ absl::StatusOr<std::unique_ptr<AgentChannel>> AgentChannel::AwaitAssignment() {
                                                       first.version(), ", and this build ",
                                                       kChannelVersion));
   }
+  Descriptor notes;
+  if (first.assignment().launch().process().role() == pb::ProcessId::SERVER) {
+    if (pb::AgentMessage second; !ReadMessage(fd, second, &notes)) _exit(1);
+  }
   agent_winds_down = first.winding_down();
   ImportLogins(first.assignment().secret(), first.assignment().logins());
-  return std::make_unique<InheritedChannel>(fd, first.assignment(), std::move(link));
+  return std::make_unique<InheritedChannel>(fd, first.assignment(), std::move(link),
+                                            std::move(notes));
 }
 
 }  // namespace nightjar

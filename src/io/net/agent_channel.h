@@ -30,6 +30,8 @@ class AgentChannel {
   virtual const pb::Assignment& assignment() const = 0;
   // A worker's or server's way to the master, for EventLoop::Adopt. Call it once.
   virtual Descriptor TakeLink() = 0;
+  // For a server: a file in memory, which its attempts on this machine share.
+  virtual Descriptor TakeNotes() { return {}; }
 };
 
 }  // namespace nightjar

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The folder of --init is archived while the job trains. Without faults the job no longer needs it, and succeeds.
 But a server whose process crashes never joins again, though two live replicas have every weight. Each
 successor, on its own disk or an empty one, is ended as `disk_failed`, and status gives no explanation.
@@ -7,12 +6,6 @@ A second crash, 38 s later, stops the job. After five minutes it fails, and says
 No disk was lost. The manual does not say that --init must stay until the job ends.
 
 Kind: hang, and loss if the folder was deleted or overwritten
-Cause: RecoverState (src/core/replica/checkpoint_loader.cc) calls initial_weights for every replica that has
-  no snapshot. If that fails, the replica is out of service before a primary can send it anything.
-Fix: a replica that cannot read --init joins as one without state, and the primary sends it a snapshot from
-  memory. A job also loses its parent when a publisher's clock is over a week fast (IsLiveHold in
-  src/registry/model_io/cleaning.cc); the replica stayed out then too.
-Seen: 4 of 4 runs, control 3 of 3. In one that was left to wait (--wait), `run` exited 1.
 --control: the folder stays where it is.
 """
 

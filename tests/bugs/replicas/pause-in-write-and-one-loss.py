@@ -1,13 +1,9 @@
 #!/usr/bin/python3
-# Open in some runs: the machine must be lost before the paused server's successor catches up.
 """With two replicas, a server pauses while it writes an entry that its backup has already saved. The
 master kills it, and the backup's machine is lost before the successor catches up. The paused server's disk
 has every acknowledged update, yet the job waits five minutes for the lost one, and fails.
 
 Kind: loss
-Cause: MayEndReplica (src/core/master/safety/ending.cc) lets a withdrawn server end once it is silent,
-  whether or not its disk meets the commit bound. The backup's bound counts the entry that was never
-  committed. Had the paused process been kept, it would have led the shard on waking.
 --control: no write is under way when the server pauses.
 """
 

@@ -42,8 +42,10 @@ void LossCheck::NoteEnded(const pb::MasterState& state, Time decided_after) {
     for (auto& [disk, holder] : holders_) {
       if (holder.process != process) continue;
       holder.ended_alive_after = decided_after;
-      holder.was_silent = cause == pb::Replacement::STOPPED || cause == pb::Replacement::SILENT ||
-                          cause == pb::Replacement::MACHINE_LOST;
+      if (cause == pb::Replacement::STOPPED || cause == pb::Replacement::SILENT ||
+          cause == pb::Replacement::MACHINE_LOST) {
+        holder.agent = machines_[process->machine()].processes().front();
+      }
     }
   }
 }
@@ -74,8 +76,8 @@ std::optional<Time> LossCheck::DestroyedAt(const pb::ReplicaDisk& disk) const {
   return std::nullopt;
 }
 
-// A silent server cannot say what its disk holds, and a job cannot wait for it for ever. So the
-// master may end it on the word of the other machine, though that machine may be lost next.
+// A job cannot wait for a silent server for ever, so the master may end it on the word of the other
+// machine. Its agent keeps its sync notes. If that agent dies, the server would have died too.
 std::string LossCheck::FindFatalOrder(ShardId id) const {
   const pb::ShardState& shard = stored_.shards(static_cast<int>(id));
   Time loss = Time::max();
@@ -88,7 +90,8 @@ std::string LossCheck::FindFatalOrder(ShardId id) const {
     const Holder& holder = found->second;
     if (!holder.ended_alive_after) continue;
     const bool other_spoke = shard.has_commit_bound() || loss > *holder.ended_alive_after;
-    if (!holder.was_silent || !other_spoke) return "it ended " + holder.process->name();
+    if (holder.agent == nullptr || holder.agent->alive() || !other_spoke)
+      return "it ended " + holder.process->name();
   }
   return "";
 }

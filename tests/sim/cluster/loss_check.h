@@ -25,7 +25,7 @@ class LossCheck {
     const Process* process = nullptr;
     bool outlived_peer = false;  // It was alive when a set without a listed disk was stored.
     std::optional<Time> ended_alive_after;
-    bool was_silent = false;
+    const Process* agent = nullptr;  // At that time, if it was ended for its silence.
   };
   using Disk = std::tuple<ShardId, ServerId, uint32_t>;
 

@@ -75,6 +75,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   }
   void LeaveJob() override {
     for (const auto& [pid, child] : children_) child->process->Kill();
+    sync_notes_ = std::make_shared<SyncNotes>();
   }
   absl::StatusOr<CurrentRecord> ReadCurrent() override {
     NJ_RETURN_IF_ERROR(ReachStore({}));
@@ -174,6 +175,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   }
 
  private:
+  using SyncNotes = std::map<std::pair<uint32_t, ShardId>, SyncNote>;
   struct Child {
     Process* process = nullptr;
     pb::ProcessReport::State state = pb::ProcessReport::RUNNING;
@@ -221,16 +223,26 @@ class SimAgent : public Node, public AgentHost, public Launcher {
       audit.level.Shifted(shard.settlement);
       return audit.Export(shard.id, shard.weights);
     };
-    ServerSetup setup{.job = job_->scenario.job,
-                      .id = id.id(),
-                      .attempt = id.attempt(),
-                      .address = process.name(),
-                      .seed = stage_.world.random().Next(),
-                      .initial_weights = std::bind_front(create, std::cref(job_->scenario.job)),
-                      .export_part = export_part,
-                      .storage_progress = [exported] { return *exported; },
-                      .create_weights = create,
-                      .limits = job_->scenario.limits};
+    ServerSetup setup{
+        .job = job_->scenario.job,
+        .id = id.id(),
+        .attempt = id.attempt(),
+        .address = process.name(),
+        .seed = stage_.world.random().Next(),
+        .initial_weights = std::bind_front(create, std::cref(job_->scenario.job)),
+        .export_part = export_part,
+        .storage_progress = [exported] { return *exported; },
+        .create_weights = create,
+        .sync_note = [notes = sync_notes_, server = id.id()](ShardId shard) -> SyncNote& {
+          return (*notes)[{server, shard}];
+        },
+        .limits = job_->scenario.limits};
+    // Now and then a successor cannot read the model that the job started from.
+    if (id.attempt() > 1 && stage_.scenario.weather == Weather::kStorm &&
+        stage_.world.random().OneIn(16)) {
+      stage_.audit.Struck(process);
+      setup.initial_weights = [](ShardId) { return absl::NotFoundError("--init has moved"); };
+    }
     if (stage_.refuses_snapshots) {
       setup.create_weights = [](auto&&...) { return absl::UnimplementedError("unknown version"); };
     }
@@ -276,6 +288,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   Process& self_;
   StoreClient client_{stage_.world, stage_.scenario, stage_.store_load, self_};
   std::map<Pid, std::shared_ptr<Child>> children_;
+  std::shared_ptr<SyncNotes> sync_notes_ = std::make_shared<SyncNotes>();
   Agent agent_;
 };
 

@@ -279,6 +279,15 @@ void UpdateCommitBound(StateEditor& state, ShardId shard) {
       state.LowerCommitBound(shard, replica->commit_limit());
     }
   }
+  if (MayCommit(config)) return;
+  // One that has ended speaks through its successor.
+  for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
+    const pb::ReplicaReport* heir = cluster.ReplicaOf(shard, disk.server());
+    if (heir != nullptr && heir->has_predecessor() &&
+        heir->predecessor().attempt() == disk.withdrawn_attempt()) {
+      state.LowerCommitBound(shard, heir->predecessor().position());
+    }
+  }
 }
 
 void ReviewRecovery(StateEditor& state, ShardId shard) {

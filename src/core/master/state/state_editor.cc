@@ -167,6 +167,9 @@ void StateEditor::EndAttempt(Slot slot) {
 }
 
 void StateEditor::NumberNextAttempt(Slot slot) {
+  if (slot.is_server()) {
+    for (const ShardId held : cluster_.map.ShardsOf(slot.id)) Withdraw(slot.id, held);
+  }
   pb::AttemptState& attempt = this->attempt(slot);
   attempt.set_number(attempt.number() + 1);
   attempt.set_needs_fence(!slot.is_server());
@@ -317,7 +320,8 @@ void StateEditor::InstallConfig(ShardId id, pb::ShardConfig next) {
   for (pb::ReplicaDisk& disk : *state.mutable_in_sync_disks()) {
     const pb::Member member = cluster_.Newest(disk.server());
     const bool is_named = Contains(next.in_sync(), member) || Contains(next.joining(), member);
-    if (next.has_primary() && is_named) disk.clear_withdrawn_attempt();
+    if (next.has_primary() && is_named && disk.withdrawn_attempt() == member.attempt())
+      disk.clear_withdrawn_attempt();
   }
   if (MayCommit(next)) state.clear_commit_bound();
   *state.mutable_config() = std::move(next);
@@ -350,13 +354,15 @@ void StateEditor::ForgetDisk(ShardId id, int place) {
 }
 
 void StateEditor::Withdraw(ServerId id) {
-  const pb::Member member = cluster_.Newest(id);
   for (const ShardId held : cluster_.map.ShardsOf(id)) {
-    const Members& in_sync = cluster_.config(held).in_sync();
-    if (cluster_.OthersInSync(id, held) >= 2 || !Contains(in_sync, member)) continue;
-    for (pb::ReplicaDisk& disk : *shard(held).mutable_in_sync_disks()) {
-      if (disk.server() == id) disk.set_withdrawn_attempt(member.attempt());
-    }
+    if (cluster_.OthersInSync(id, held) < 2) Withdraw(id, held);
+  }
+}
+
+void StateEditor::Withdraw(ServerId id, ShardId from) {
+  if (!Contains(cluster_.config(from).in_sync(), cluster_.Newest(id))) return;
+  for (pb::ReplicaDisk& disk : *shard(from).mutable_in_sync_disks()) {
+    if (disk.server() == id) disk.set_withdrawn_attempt(cluster_.Newest(id).attempt());
   }
 }
 

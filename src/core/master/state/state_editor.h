@@ -153,6 +153,7 @@ class StateEditor {
   void DrainStops(MachineId id, absl::FunctionRef<bool(const Supersession&)> sent);
 
  private:
+  void Withdraw(ServerId id, ShardId from);
   pb::Milestones& milestones() { return *summary().mutable_milestones(); }
   pb::JobStatus& summary() { return *draft_.mutable_summary(); }
   pb::TaskState& task(TaskIndex id) { return *draft_.mutable_tasks(static_cast<int>(id)); }
