@@ -33,6 +33,7 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
       mean_gap_(random_.OneOf<Duration>({200ms, 700ms, 2s, 5s})) {
   stage_.on_frame = std::bind_front(&Faults::OnFrame, this);
   if (stage_.scenario.weather == Weather::kCalm) return;
+  stage_.on_published = std::bind_front(&Faults::OnPublished, this);
   if (stage_.scenario.weather != Weather::kMasterFaults) {
     menu_.insert(menu_.end(),
                  {&Faults::Kill, &Faults::Kill, &Faults::CutFromStore, &Faults::PauseMachine,
@@ -92,6 +93,11 @@ void Faults::OnFrame(Process& sender, Process& receiver, FrameType type, ByteVie
   Process* victim = random_.OneIn(2) ? &sender : &receiver;
   const Duration soon = random_.OneIn(2) ? 0s : random_.Around(world_.options().work_delay);
   world_.After(soon, [this, victim] { Strike(victim); });
+}
+
+// No frame marks the moment between a publication and its record, and random faults seldom meet it.
+void Faults::OnPublished(Process& master) {
+  if (active_ && random_.OneIn(10)) Kill(master);
 }
 
 Process* Faults::AnyProcess() {

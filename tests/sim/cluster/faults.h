@@ -32,6 +32,7 @@ class Faults {
 
   void Schedule();
   void OnFrame(Process& sender, Process& receiver, FrameType type, ByteView payload);
+  void OnPublished(Process& master);
   void Strike(Process* victim);
   Process* AnyProcess();
   void Later(std::function<void()> undo);

@@ -64,9 +64,11 @@ class Masters::Host : public Node, public MasterHost {
   void SetExposed(bool exposed) override { heartbeat_.SetExposed(exposed); }
 
   void Publish(const pb::JobResults& publication, std::function<void(absl::Status)> done) override {
-    self_.Run(
-        0, [&audit = job_.audit, publication] { audit.Published(publication); },
-        [done = std::move(done)] { done(absl::OkStatus()); });
+    const auto publish = [this, publication] {
+      job_.audit.Published(publication);
+      stage_.on_published(self_);
+    };
+    self_.Run(0, publish, [done = std::move(done)] { done(absl::OkStatus()); });
   }
 
   void Query() {

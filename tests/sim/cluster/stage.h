@@ -99,6 +99,7 @@ struct Stage {
   StagedJob first{scenario, audit, store};
   std::unique_ptr<SecondJob> second;
   std::function<void(Process& sender, Process& receiver, FrameType, ByteView)> on_frame;
+  std::function<void(Process& master)> on_published = [](Process&) {};
 };
 
 }  // namespace nightjar::sim
