@@ -124,15 +124,26 @@ def simulator(
     return collections.Counter(re.findall(r"^seed \d+ fails ([^:]+):", run.stdout, re.MULTILINE))
 
 
+def staged_cases(source: pathlib.Path, options: argparse.Namespace) -> collections.Counter[str]:
+    """For faults that few seeds meet. Only about one rollback in 4,000 needs the second disk."""
+    build(source, "master_test", options.jobs)
+    run = subprocess.run(
+        [source / "build/src/core/master/master_test", "--gtest_filter=Recovery.*:Fences.*"],
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    if "[  PASSED  ]" not in run.stdout:
+        sys.exit(f"the master's tests did not finish:\n{run.stderr}")
+    return collections.Counter(re.findall(r"^\[  FAILED  \] (\S+) \(", run.stdout, re.MULTILINE))
+
+
 # Each builds what it needs in the copy, and counts its failures by the name of what was violated.
 CHECKS: dict[str, Callable[[pathlib.Path, argparse.Namespace], collections.Counter[str]]] = {
     "elastic jobs": lambda source, options: simulator(source, options, "--elastic"),
+    "staged cases": staged_cases,
     "simulator": simulator,
     "rollback weather": lambda source, options: simulator(source, options, "--weather=rollback"),
-    # Commit bounds settle most rollbacks, so only about one seed in 4,000 needs the second disk.
-    "later rollbacks": lambda source, options: simulator(
-        source, options, "--weather=rollback", "--seed=3801"
-    ),
 }
 
 
