@@ -11,7 +11,8 @@ from .workloads import ticking_job
 class Tenants:
     def __init__(self):
         self.job_file, self.worker = ticking_job(begin())
-        self.store = Etcd().url
+        self.etcd = Etcd()
+        self.store = self.etcd.url
 
     def add_agents(self, count, prefix, *more):
         return agents(self.store, count, *more, "--", *self.worker, prefix=prefix)

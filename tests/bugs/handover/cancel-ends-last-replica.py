@@ -1,0 +1,36 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""A job loses two of three machines, one of which is its only machine for a master. Its last server
+still runs and has every step. The job is cancelled, and its command is repeated on new machines.
+It waits for a second disk, which is gone. A deadline does the same as `cancel`.
+
+Cause: one disk counts only with a commit bound, which a master takes from the running replica.
+
+--control: the job is not cancelled."""
+
+import signal
+
+import rig
+from rig.machines import family
+
+
+def case():
+    cluster = rig.Tenants()
+
+    def add_machines(prefix):
+        first = cluster.add_agents(1, f"{prefix}-master")
+        return first + cluster.add_agents(2, prefix, "--roles", "server,worker")
+
+    agents = add_machines("a")
+    cluster.train("m")
+    lost = [pid for agent in agents[:2] for pid in family(agent.pid)]
+    rig.signal_all(lost, signal.SIGSTOP)
+    rig.signal_all(lost, signal.SIGKILL)
+    if not rig.CONTROL:
+        cluster.cancel("m")
+    add_machines("b")
+    cluster.submit("m")
+    return cluster.stands_still("m", 45)
+
+
+rig.main(case)
