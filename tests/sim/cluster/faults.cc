@@ -32,7 +32,7 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
       menu_({&Faults::Kill, &Faults::Pause, &Faults::ResetConnection, &Faults::StoreOutage}),
       mean_gap_(random_.OneOf<Duration>({200ms, 700ms, 2s, 5s})) {
   stage_.on_frame = std::bind_front(&Faults::OnFrame, this);
-  if (stage_.scenario.weather == Weather::kCalm) return;
+  if (stage_.scenario.weather == Weather::kCalm || stage_.scenario.damage) return;
   stage_.on_published = std::bind_front(&Faults::OnPublished, this);
   if (stage_.scenario.weather != Weather::kMasterFaults) {
     menu_.insert(menu_.end(),

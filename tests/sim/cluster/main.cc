@@ -148,7 +148,8 @@ void AddTrialOptions(CLI::App& app, Overrides& overrides) {
 }
 
 std::pair<Probe, Probe> DemandedProbes(const Overrides& overrides) {
-  if (overrides.two_jobs) return {Probe::kJobsSideBySide, Probe::kCount};
+  if (overrides.weather == Weather::kLasting) return {Probe::kSettledDespiteDamage, Probe::kCount};
+  if (overrides.two_jobs) return {Probe::kJobsSideBySide, Probe::kSettledDespiteDamage};
   if (overrides.elastic) return {Probe::kTaskJoinedLate, Probe::kStepRedone};
   return {Probe::kStepRedone, overrides.spread ? Probe::kJobsSideBySide : Probe::kBackupDropped};
 }
@@ -173,9 +174,21 @@ int Main(int argc, char** argv) {
   const std::map<std::string, Weather> weathers = {
       {"calm", Weather::kCalm},         {"master", Weather::kMasterFaults},
       {"storm", Weather::kStorm},       {"beyond", Weather::kBeyondPromise},
-      {"rollback", Weather::kRollback}, {"one-loss", Weather::kOneLoss}};
+      {"rollback", Weather::kRollback}, {"one-loss", Weather::kOneLoss},
+      {"lasting", Weather::kLasting}};
   app.add_option("--weather", options.overrides.weather, "Which faults")
       ->transform(CLI::CheckedTransformer(weathers));
+  const std::map<std::string, LastingDamage> damages = {
+      {"tight-room", LastingDamage::kTightRoom},
+      {"shared-machines", LastingDamage::kSharedMachines},
+      {"cuts", LastingDamage::kCuts},
+      {"cut-rack", LastingDamage::kCutRack},
+      {"unmounted", LastingDamage::kUnmounted},
+      {"staggered-returns", LastingDamage::kStaggeredReturns},
+      {"slow-copies", LastingDamage::kSlowCopies}};
+  app.add_option("--damage", options.overrides.damage, "Which kind, in lasting weather")
+      ->transform(CLI::CheckedTransformer(damages))
+      ->needs("--weather");
   AddTrialOptions(app, options.overrides);
   CLI11_PARSE(app, argc, argv);
 

@@ -55,6 +55,8 @@ enum class Probe {
   kJobsSideBySide,  // From here on, only with two jobs.
   kJobSuspended,
   kSchedulerLost,
+  kSettledDespiteDamage,  // From here on, only with lasting damage.
+  kNoWorkingPlacement,
   kCount,
 };
 
@@ -103,6 +105,8 @@ constexpr std::array<const char*, static_cast<size_t>(Probe::kCount)> kProbeName
     "two jobs trained side by side",
     "a job was suspended for the other",
     "the scheduler was killed or paused",
+    "a damaged job trained for 30 s without a replacement",
+    "damage left no working placement",
 };
 
 class Probes {

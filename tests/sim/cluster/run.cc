@@ -5,14 +5,18 @@
 #include <iostream>
 
 #include "sim/cluster/faults.h"
+#include "sim/cluster/lasting_damage.h"
 #include "sim/cluster/trials.h"
 #include "sim/cluster/two_jobs.h"
+#include "sim/cluster/working_placement.h"
 
 namespace nightjar::sim {
 namespace {
 
 constexpr Duration kProgressLimit = 30s;
 constexpr Duration kRefusalLimit = 15min;
+// A machine in trouble is tried again after 15 s, then after 60 s, and then after 240 s.
+constexpr Duration kSettlingLimit = 150s;
 
 class Run {
  public:
@@ -23,6 +27,7 @@ class Run {
     if (stage_.scenario.trial) return;
     masters_.Submit();
     for (Machine& machine : machines_) {
+      if (stage_.scenario.damage && stage_.scenario.offers[machine.id()].comes_late) continue;
       if (!ComesLate(machine)) {
         machine.Boot();
         continue;
@@ -39,6 +44,9 @@ class Run {
     Faults faults(stage_, machines_, masters_);
     if (stage_.scenario.trial) {
       PlayTrial(stage_, machines_, masters_);
+    } else if (stage_.scenario.damage) {
+      DemandProgressDespiteDamage();
+      stage_.workers_hurry = true;
     } else {
       Await([] { return false; }, stage_.scenario.storm_time);
     }
@@ -112,6 +120,40 @@ class Run {
     return !masters_.SavedState().opened() &&
            status().explanation().ends_with("No space left on device") &&
            std::ranges::any_of(status().shards(), is_thin);
+  }
+
+  void DemandProgress(const char* check) {
+    const Time began = stage_.world.now();
+    const std::optional<TaskIndex> stuck = FindStuckTask();
+    stage_.audit.Require(!stuck, check, "task ", stuck.value_or(0),
+                         " is stuck; the master says: ", status().explanation());
+    outcome_.recovery = std::max(outcome_.recovery, stage_.world.now() - began);
+  }
+
+  // If some placement would work, every task must advance, and replacements must cease.
+  void DemandProgressDespiteDamage() {
+    DemandProgress("the job starts");
+    Await([] { return false; }, stage_.world.random().Between(3s, 8s));
+    if (Stopped()) return;
+    DoLastingDamage(stage_, machines_, masters_);
+    const bool may_copy = stage_.scenario.damage != LastingDamage::kSlowCopies;
+    if (!WorkingPlacementExists(stage_, machines_, masters_.SavedState(), may_copy))
+      return stage_.audit.probes.Hit(Probe::kNoWorkingPlacement);
+    const Time damaged = stage_.world.now();
+    while (!Stopped()) {
+      const uint32_t replaced = status().attempts_replaced();
+      const Time began = stage_.world.now();
+      stage_.audit.Require(began - damaged < kSettlingLimit, "replacements cease", replaced,
+                           " so far");
+      const auto has_replaced = [&] { return status().attempts_replaced() > replaced; };
+      while (!Stopped() && !AllFinished() && !has_replaced()) {
+        DemandProgress("progress despite damage");
+        if (!has_replaced() && stage_.world.now() - began >= kProgressLimit)
+          return stage_.audit.probes.Hit(Probe::kSettledDespiteDamage);
+        stage_.world.RunFor(100ms);
+      }
+      if (AllFinished()) return;
+    }
   }
 
   void DemandSuccess(const Faults& faults) {

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "core/protocol/report_rates.h"
+#include "sim/cluster/lasting_damage.h"
 
 namespace nightjar::sim {
 namespace {
@@ -31,7 +32,8 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
   if (overrides.trial) job.set_step_timeout_ms(5'000);
   job.set_max_damaged_share(1);
   job.set_workers(overrides.workers.value_or(random.Between(1, 5)));
-  job.set_servers(overrides.servers.value_or(random.Between(2, 5)));
+  job.set_servers(overrides.servers.value_or(
+      random.Between(2, overrides.weather == Weather::kLasting ? 7 : 5)));
   job.set_replicas(job.servers() == 2 || random.OneIn(3) ? 2 : 3);
   job.set_small_rings(overrides.trial || job.seed() % 7 != 0);
   job.set_staleness(random.OneOf({0, 0, 1, 2, 5}));
@@ -108,7 +110,8 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
     periods.push_back(matrix <= static_cast<int>(kFirstTally) ? 1 : random.Between(2, 5));
   }
 
-  const uint64_t steps = overrides.steps.value_or(random.OneOf({1, 20, 40, 40, 80, 80}));
+  const uint64_t steps = overrides.steps.value_or(
+      overrides.weather == Weather::kLasting ? 100 : random.OneOf({1, 20, 40, 40, 80, 80}));
   const uint32_t split_records = job.step_rows() * random.Between(1, 4);
   while (records * job.epochs() * 2 < steps * job.workers() * job.step_rows()) {
     const uint64_t begin = std::exchange(records, records + random.Between(0, split_records));
@@ -174,6 +177,12 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   if (overrides.spread) SpreadReplicas(random);
   if (overrides.elastic && !trial) cores = std::min(cores, 2U);  // So that seats are scarce.
   if (overrides.two_jobs) ShareCluster(random);
+  if (weather != Weather::kLasting) return;
+  using enum LastingDamage;
+  damage = overrides.damage.value_or(
+      random.OneOf({kTightRoom, kTightRoom, kTightRoom, kSharedMachines, kCuts, kCuts, kCutRack,
+                    kUnmounted, kStaggeredReturns, kSlowCopies, kSlowCopies}));
+  SetUpForDamage(*this, random);
 }
 
 // Mostly there is room for both jobs. Otherwise one waits, or is suspended.
@@ -244,8 +253,9 @@ void Scenario::SetUpTrial(const Overrides& overrides) {
 }
 
 std::string Scenario::Describe() const {
-  constexpr std::array kWeathers = {"calm",     "master faults", "storm", "beyond the promise",
-                                    "rollback", "one loss"};
+  constexpr std::array kWeathers = {
+      "calm",     "master faults", "storm",         "beyond the promise",
+      "rollback", "one loss",      "lasting damage"};
   return absl::StrFormat(
       "%s; %d workers, %d servers, %d copies, %d matrices, staleness %d; %d+%d machines; "
       "%d records in %d splits, %d epochs, %d lanes; steps of %d ms; reports every %d ms; network "

@@ -20,6 +20,26 @@ enum class Weather {
   kBeyondPromise,  // Saved state is lost. The job must not publish a wrong model.
   kRollback,  // A storm with many outages from which one old disk returns first. Only on request.
   kOneLoss,   // One fault strikes all of a shard's replicas, and one machine is lost. Likewise.
+  kLasting,   // The job must go on before its LastingDamage is healed. Likewise.
+};
+
+// See lasting_damage.cc.
+enum class LastingDamage {
+  kTightRoom,
+  kSharedMachines,
+  kCuts,
+  kCutRack,
+  kUnmounted,
+  kStaggeredReturns,
+  kSlowCopies
+};
+
+// What one machine runs, and its memory in bytes.
+struct Offer {
+  bool servers = false;
+  bool workers = false;
+  uint64_t memory = 0;
+  bool comes_late = false;
 };
 
 // A script in place of the weather, on one-core machines whose work has costs. See trials.cc.
@@ -49,6 +69,7 @@ struct Overrides {
   std::optional<uint32_t> matrices;
   std::optional<uint32_t> steps;
   std::optional<Weather> weather;
+  std::optional<LastingDamage> damage;
   bool spread = false;   // As JobShape.spread_replicas.
   bool elastic = false;  // The job has a range of workers, and machines come late or leave.
   bool two_jobs = false;
@@ -118,7 +139,11 @@ struct Scenario {
   bool RunsOnlyMasters(MachineId id) const { return id >= server_machines + worker_machines; }
   // An elastic job needs only one of the workers' machines.
   bool MayStayAway(MachineId id) const {
-    return IsElastic(job) && !workers_hold_replicas && id > server_machines && !RunsOnlyMasters(id);
+    return IsElastic(job) && !damage && !workers_hold_replicas && id > server_machines &&
+           !RunsOnlyMasters(id);
+  }
+  bool LacksInput(MachineId id) const {
+    return damage == LastingDamage::kUnmounted && offers[id].comes_late;
   }
   std::string Describe() const;
   // Another job, for the same machines and weather.
@@ -138,6 +163,7 @@ struct Scenario {
   uint32_t max_cores = 0;
 
   Weather weather;
+  std::optional<LastingDamage> damage;
   Duration storm_time;
   WorldOptions world;
   Duration store_delay;
@@ -153,6 +179,7 @@ struct Scenario {
   uint32_t worker_machines;            // If none, workers share the servers' machines.
   bool workers_hold_replicas = false;  // Their machines may run servers too.
   uint32_t master_machines = 0;        // If none, every machine may run the master.
+  std::vector<Offer> offers;           // By machine, with lasting damage.
   uint32_t cores;
   // Shards claim more and more memory, until a server needs 3 GiB. Every third machine has 2.
   bool shards_grow = false;

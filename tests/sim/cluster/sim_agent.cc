@@ -33,6 +33,13 @@ AgentSetup SetupFor(Machine& machine, const Process& self) {
   report.set_runs_servers(for_servers || (scenario.workers_hold_replicas && !only_masters));
   report.set_runs_workers(!only_masters && (!for_servers || scenario.worker_machines == 0));
   report.set_whole_cluster(scenario.one_machine);
+  if (scenario.damage) {
+    const Offer& offer = scenario.offers[machine.id()];
+    report.set_runs_servers(offer.servers);
+    report.set_runs_workers(offer.workers);
+    report.set_memory_bytes(offer.memory);
+    machine.stage().world.Trace("it offers ", report.ShortDebugString());
+  }
   return setup;
 }
 
@@ -182,6 +189,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     ConnectionId link = 0;
     ConnectionId own_end = 0;
     bool dismissed = false;
+    bool crashed = false;
   };
 
   std::vector<ServerId> ServersOf(const StagedJob& job) const {
@@ -257,10 +265,20 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     auto workload = std::make_unique<Workload>(job_->scenario, job_->audit, process, id,
                                                stage_.world.random().Next());
     workload->hung = [&process] { return process.hangs > 0; };
+    workload->step_time = [&stage = stage_, usual = job_->scenario.step_time] {
+      return stage.workers_hurry ? 2ms : usual;
+    };
     if (stage_.all_workers_read) workload->AlwaysRead();
     workload->SetAgent(child.own_end);
     Session& session = process.Host(std::move(workload)).session();
     ExitWhen(child, [&session] { return session.end().has_value(); });
+    if (!stage_.scenario.LacksInput(machine_.id())) return;
+    process.hangs = 1;
+    const auto crash = [&child] {
+      child.crashed = true;
+      child.process->Kill();
+    };
+    process.Post(crash, stage_.world.random().Between(0s, 1s));
   }
 
   // Half of the pauses show as stopped, like SIGSTOP. The rest do not, like a hung process.
@@ -276,7 +294,8 @@ class SimAgent : public Node, public AgentHost, public Launcher {
                        : stopped ? pb::ProcessReport::STOPPED
                                  : pb::ProcessReport::RUNNING);
       if (std::exchange(child->state, change.state()) == change.state()) continue;
-      if (!alive && !child->dismissed) change.set_signal(SIGKILL);
+      if (child->crashed) change.set_exit_code(1);
+      if (!alive && !child->dismissed && !child->crashed) change.set_signal(SIGKILL);
       if (!alive) children_.erase(pid);
       agent_.OnProcess(now, change);
     }

@@ -94,6 +94,7 @@ struct Stage {
   Audit audit;
   bool all_workers_read = false;   // Otherwise some only push.
   bool refuses_snapshots = false;  // As new servers would those of a later release.
+  bool workers_hurry = false;      // The rest of a long job shows nothing new.
   SimStore store;
   FiniteStore store_load{world, scenario, store.up};
   StagedJob first{scenario, audit, store};

@@ -80,7 +80,7 @@ bool Workload::Advance(Time now) {
   if (!FinishReads(step)) return false;
   if (!busy_until_) {
     const bool idle = session_->Granted(split) == nullptr || feed_->MustSeek(*session_);
-    const Duration time = idle && spans_.empty() ? kEmptyStepTime : scenario_.step_time;
+    const Duration time = idle && spans_.empty() ? kEmptyStepTime : step_time();
     busy_until_ = now + random_.Between(0s, 2 * time);
   }
   if (*busy_until_ > now) return false;

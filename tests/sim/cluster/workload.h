@@ -16,6 +16,7 @@ class Workload : public Node {
 
   // While this holds, the program stands still and only its session goes on.
   std::function<bool()> hung = [] { return false; };
+  std::function<Duration()> step_time = [this] { return scenario_.step_time; };
 
   void AlwaysRead() { blind_ = false; }
   void SetAgent(ConnectionId link) { session_->SetAgent(link); }

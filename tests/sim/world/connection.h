@@ -32,6 +32,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Wake(int side);
   // The link to that side is fast again, also for the frames that it had held up.
   void Hasten(int side);
+  bool IsBusy(int side) const { return ends_[side].busy_until > world_.now(); }
 
  private:
   struct Frame {
@@ -57,6 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     bool timed_out = false;
     bool scheduled = false;
     std::optional<Time> stuck_since;
+    Time busy_until;  // With frames that have a transfer time.
     Time last_sent;
   };
 

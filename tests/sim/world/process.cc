@@ -89,8 +89,10 @@ void Process::ResetAConnection() {
 }
 
 void Process::HealLinks() {
-  if (std::exchange(link_bytes_per_second_, 0) == 0) return;
-  for (auto& [id, socket] : sockets_) socket.connection->Hasten(socket.side);
+  const bool were_slow = std::exchange(link_bytes_per_second_, 0) > 0;
+  for (auto& [id, socket] : sockets_) {
+    if (were_slow || socket.connection->IsBusy(socket.side)) socket.connection->Hasten(socket.side);
+  }
 }
 
 const Process::Socket* Process::Find(ConnectionId connection) const {

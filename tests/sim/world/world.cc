@@ -91,6 +91,7 @@ void World::Block(MachineId from, MachineId to) {
 void World::Unblock(MachineId from, MachineId to) { blocked_.erase({from, to}); }
 
 void World::Heal() {
+  options_.transfer_time = nullptr;
   blocked_.clear();
   all_blocked_ = false;
 }

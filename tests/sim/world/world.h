@@ -40,6 +40,8 @@ struct WorldOptions {
   size_t disk_block_bytes = 8;
   std::optional<Costs> costs;  // Without them, traffic takes no processor.
   std::function<void(const Process& receiver, FrameType, Bytes&)> tamper;  // For fuzzing.
+  // For how long a frame takes up its connection, until the world is healed.
+  std::function<Duration(FrameType, ByteView)> transfer_time;
 };
 
 class World {
