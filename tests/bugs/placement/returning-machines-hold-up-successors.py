@@ -1,17 +1,10 @@
 #!/usr/bin/python3
-# Open in some runs: the machines must return at even intervals.
 """256 workers run on 64 machines. Half of those are preempted, with the master's. They come back one by one,
 1.7 s apart. The new master places no successor for as long as they keep coming, so every task stands still
 for about a minute with no fault in force. If they never come back, the job goes on much sooner. By the same rule,
 800 workers that lose a fifth would wait for 80 returns, if those came under 5 s apart.
 
 Kind: hang
-Cause: src/core/master/judgement/replacement.cc, AgentsAreStillArriving, waits for a pause between arrivals of
-  1 s and 5 ms for each process. It gives up after kLongestGather only if 90% of the agents at submission
-  are there (`nearly_all`). Until then Attempts::Place places no worker and no server.
-Fix: once a job has opened, end the gathering after kLongestGather however many agents are there. The
-  rebalancer moves work to those that come later. By reading, each restart of an agent counts as an arrival too.
-Seen: 2 of 2 runs, control 2 of 2.
 --control: the machines do not come back.
 """
 

@@ -214,8 +214,8 @@ bool AgentsAreStillArriving(const Cluster& cluster) {
                       worker_cores >= cluster.workers.size() * CoresOfWorker(cluster.job);
   const bool nearly_all =
       cluster.expected_agents > 0 && 10 * machines >= size_t{9} * cluster.expected_agents;
-  // Among thousands, stragglers keep coming, and the job waits for the successors meanwhile.
-  if (nearly_all && cluster.draft.opened() && cluster.clock.now() >= kLongestGather) return false;
+  // Lost machines may keep coming back, and the job waits for the successors meanwhile.
+  if (machines > 0 && cluster.draft.opened() && cluster.clock.now() >= kLongestGather) return false;
   const Duration wait = nearly_all
                             ? kGatherFor
                             : std::min(kGatherFor + kGatherPerProcess * processes, kLongestGather);
