@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: it depends on which machine is heard first.
 """Two machines reboot with their disks whole, and the master gives each server the other's machine.
 
 Three servers run on three machines, with 160 MB in each shard and links of 100 Mbit/s. The machines
@@ -9,16 +8,6 @@ That takes about 80 s, and grows with the model. If the machines return in the o
 A `deep` job stood still for over 70 s in this way, after two machines had been silent for 3 to 5 s.
 
 Kind: hang
-Cause: Attempts::Place (src/core/master/safety/attempts.cc) places the servers without a machine in the
-order of their numbers. In Placer::ChooseForServer (judgement/placement.cc), a peer's files on a machine
-are only a cost, so server 0 takes the one free machine although it holds server 1's files.
-PeerSites::Excludes then keeps server 1 from its own disk. ClaimedDisk protects a disk only while its
-shard has no primary, and not while it has one replica and cannot commit. This is not the known time for
-rebuilding a lost replica: no disk that is needed was lost, and nothing had to be copied.
-Fix: a server without a machine goes back to its own in-sync disk before any peer may take that machine.
-A shard that is down to one replica should claim its disks as one without a primary does. That would
-also bring back a server that has only begun to copy to a spare machine when its own returns.
-Seen: 3 of 3 runs (77 to 82 s), control 3 of 3 (2 s).
 --control: the same reboots, but the machine of server 0 is back first. Needs root, etcd and tc.
 """
 

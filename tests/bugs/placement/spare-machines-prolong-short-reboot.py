@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open in some runs: the spares must be chosen before the machines are back.
 """Two of three servers' machines reboot, and are back within 7 s with their disks whole. If the cluster has
 no spare machine, training goes on 2 s later. With two spares it stands still for 77 s more, while 160 MB
 a shard are sent to them over links of 100 Mbit/s. The up-to-date disks stay idle. The time grows with the model.
 
 Kind: hang
-Cause: ClaimedDisk (src/core/master/judgement/placement.cc) calls a server back to its disk only for a
-  shard without a primary. A shard with one replica cannot commit either, and claims nothing.
-  Unlike returning-servers-swap-disks, each placement was right when it was made.
-Fix: while a shard cannot commit, a joiner with much left to copy goes back to its in-sync disk when that
-  returns.
-Seen: 3 of 3 runs (75 to 78 s), control 2 of 2 (2 s).
 --control: the spare machines are gone before the reboots. Needs root, etcd and tc.
 """
 

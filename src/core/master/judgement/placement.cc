@@ -110,9 +110,38 @@ bool GivesWayToPeer(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk
          });
 }
 
-// The machine whose replica of this server's files a shard without a primary needs, if that machine
-// is back and the server is free to be there. Of two such machines, the one that it is on comes
-// first.
+bool IsSound(const Cluster& cluster, const MachineView& machine) {
+  return !InTrouble(cluster, machine) && !machine.launch_failed[pb::ProcessId::SERVER];
+}
+
+// A shard with one replica cannot commit until it has been copied to this server, unless the server
+// goes back to a disk that lacks nothing. The disk's machine must have returned since the server
+// was last placed, so that no move away from it is undone.
+std::optional<MachineId> ReturnedDisk(const Cluster& cluster, ServerId server) {
+  const Slot slot = Slot::Server(server);
+  const auto is_peer = [&](ServerId other) { return cluster.map.ArePeers(server, other); };
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
+    if (cluster.config(shard).in_sync_size() != 1 || cluster.HoldsAllCommits(shard, server))
+      continue;
+    for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
+      if (disk.server() != server || AtHome(cluster, disk) || !IsBack(cluster, disk)) continue;
+      const MachineView& machine = cluster.machines[disk.machine()];
+      // Old trouble counts too, or a bad disk would call back every copy that outlasts it.
+      if (machine.steady_since > cluster.servers[server].placed && !machine.trouble &&
+          IsSound(cluster, machine) && !IsOutgrown(cluster, disk.machine()) &&
+          Accepts(cluster, machine, slot) && std::ranges::none_of(machine.servers, is_peer) &&
+          HasRoom(machine, slot, Occupancy(cluster.job, machine).With(slot), Needs(cluster.job)) &&
+          cluster.ReplicasWithout(server) > 0) {
+        return disk.machine();
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// The machine whose replica of this server's files a shard that cannot commit needs, if that
+// machine is back and the server is free to be there. A shard without a primary comes first, and of
+// two such machines, the one that the server is on.
 std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
   const MachineView* present = cluster.MachineOf(Slot::Server(server));
   std::optional<MachineId> elsewhere;
@@ -125,7 +154,8 @@ std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
       if (!elsewhere) elsewhere = disk.machine();
     }
   }
-  return elsewhere && MayLeave(cluster, server) ? elsewhere : std::nullopt;
+  if (!elsewhere) return ReturnedDisk(cluster, server);
+  return MayLeave(cluster, server) ? elsewhere : std::nullopt;
 }
 
 // The machine runs only workers, and `workers` like them would use less than this share of it.
@@ -184,10 +214,6 @@ bool ArePortsPromised(const Cluster& cluster, MachineId id, Occupancy after) {
   };
   return after.servers + std::ranges::count_if(machine.server_disks(), is_coming) >
          machine.server_ports();
-}
-
-bool IsSound(const Cluster& cluster, const MachineView& machine) {
-  return !InTrouble(cluster, machine) && !machine.launch_failed[pb::ProcessId::SERVER];
 }
 
 // Each of the shard's servers is on its primary's machine, or has nowhere to go.

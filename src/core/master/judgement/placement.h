@@ -41,7 +41,7 @@ class PeerSites {
  public:
   PeerSites(const Cluster& cluster, ServerId server);
 
-  // A peer runs on the machine, or a shard without a primary needs one to go there.
+  // A peer runs on the machine, or a shard that cannot commit needs one to go there.
   bool Excludes(MachineId id) const;
   // The machine has a peer's files that a shard may yet need.
   bool HoldsFiles(MachineId id) const;
@@ -139,7 +139,7 @@ bool IsSteady(const Cluster& cluster, const MachineView& machine);
 // The machine runs only workers, and they wait so much that sharing its cores costs them nothing.
 bool WorkersMostlyWait(const MachineView& machine);
 
-// The machine whose replica of this server's files a shard without a primary is waiting for, if
+// The machine whose replica of this server's files a shard that cannot commit is waiting for, if
 // that machine is back.
 std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server);
 // Whether this running server keeps a peer from such a machine.

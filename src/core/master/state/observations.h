@@ -116,9 +116,10 @@ struct WorkerView : ProcessView {
 struct ServerView : ProcessView {
   pb::ServerReport report;
   std::optional<MachineId> former_machine;  // Of the attempt before it.
-  std::optional<Moment> disk_answered;      // To its agent, while its own write was overdue.
-  Moment caught_up_more{};            // As a joiner, it last wrote something that a primary sent.
-  std::optional<Moment> whole_since;  // In sync for all its shards.
+  Moment placed{};                      // When this master last gave any of its attempts a machine.
+  std::optional<Moment> disk_answered;  // To its agent, while its own write was overdue.
+  Moment caught_up_more{};              // As a joiner, it last wrote something that a primary sent.
+  std::optional<Moment> whole_since;    // In sync for all its shards.
   // It was moved to another domain by choice, and no worker's agent has reached it there yet.
   bool untried_by_workers = false;
   bool set_aside = false;  // See Decision::sets_aside.

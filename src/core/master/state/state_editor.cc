@@ -152,7 +152,8 @@ void StateEditor::EndAttempt(Slot slot) {
   std::erase(machine.listed, slot);
   if (slot.is_server()) {
     std::erase(machine.servers, slot.id);
-    observed_.servers[slot.id] = {};
+    const Moment placed = std::exchange(observed_.servers[slot.id], {}).placed;
+    observed_.servers[slot.id].placed = placed;
     observed_.servers[slot.id].former_machine = attempt.machine();
     server(slot.id).clear_address();
   } else {
@@ -183,8 +184,12 @@ void StateEditor::Assign(Slot slot, MachineId id) {
   attempt.set_machine(id);
   attempt.set_incarnation(machine.report.incarnation());
   if (MayLaunch(attempt)) attempt.set_shown(attempt.number());
-  if (slot.is_server()) machine.servers.push_back(slot.id);
-  if (!slot.is_server()) ++machine.workers;
+  if (slot.is_server()) {
+    machine.servers.push_back(slot.id);
+    observed_.servers[slot.id].placed = cluster_.clock.now();
+  } else {
+    ++machine.workers;
+  }
   observed_.view(slot).last_heard = cluster_.clock.now();
   store_.SaveSoon();
 }
