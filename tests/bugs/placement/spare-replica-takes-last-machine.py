@@ -1,17 +1,10 @@
 #!/usr/bin/python3
-# Open in some runs: it depends on which loss is noticed first.
 """Six servers run on seven machines that each have room for one. Three machines are preempted: one of the
 first ring and two of the second. The free machine goes to the first ring, which still has two replicas and
 can spare its third. The second ring is left with one replica, so the job stands still for good beside
 four healthy server machines, which is room for two replicas of every shard.
 
 Kind: hang
-Cause: src/core/master/safety/attempts.cc, Attempts::Place, places servers in the order of their numbers, and
-  Placer::ChooseForServer (judgement/placement.cc) lets one that its shards can spare take the last room.
-  Nothing ever takes room back: WayOutOfConfinement and ChooseBesidePeer look only within one ring.
-Fix: a server that its shards cannot spare comes first, and if it has no place, a server that its shards can
-  spare gives up its own. The same holds for ports and disk, and for a worker that has no place.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the two losses are in the first ring and the single one in the second. The same machines then do.
 """
 

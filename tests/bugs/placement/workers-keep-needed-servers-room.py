@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Two of three servers' machines are lost. One other machine may run servers, but a worker has its memory.
 That worker would fit on a machine that has only the worker role. The master never moves it, so the shards keep
 one replica and the job stands still for good.
 
 Kind: hang
-Cause: src/core/master/judgement/placement.cc, HasRoom, counts a machine's workers as fixed, and
-  Placer::ChooseForServer and CanPlace go by it. Only a job's first layout packs servers and workers together.
-Fix: when a server that its shards cannot spare has no place, move the workers that are in its way, if they
-  fit elsewhere. See also spare-replica-takes-last-machine.
-Seen: 2 of 2 runs, control 2 of 2.
 --control: the fourth machine may run only servers, so both workers are on the other from the start.
 """
 

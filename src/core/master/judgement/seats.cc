@@ -185,13 +185,7 @@ std::optional<MachineId> ChooseLodging(const Cluster& cluster, TaskIndex task,
     return IsSoundFor(cluster, cluster.machines[id], slot);
   };
   if (room && (is_sound(*room) || cluster.attempt(slot).crashes() == 0)) return room;
-  const auto remains = [](const pb::TaskState& each) {
-    return !each.leaving() || !each.attempt().vacant();
-  };
-  if (!IsElastic(cluster.job) || cluster.phase() >= pb::JobStatus::EXPORTING ||
-      std::ranges::count_if(cluster.draft.tasks(), remains) <= LeastWorkers(cluster.job)) {
-    return room;
-  }
+  if (!MayShedTask(cluster)) return room;
   const Needs needs(cluster.job, cluster.draft);
   const auto merit = [&](MachineId id) {
     const MachineView& machine = cluster.machines[id];
@@ -208,7 +202,15 @@ std::optional<MachineId> ChooseLodging(const Cluster& cluster, TaskIndex task,
   return best && (!room || is_sound(*best)) ? best : room;
 }
 
-int64_t FreeLodgings(const Cluster& cluster) {
+bool MayShedTask(const Cluster& cluster) {
+  const auto remains = [](const pb::TaskState& each) {
+    return !each.leaving() || !each.attempt().vacant();
+  };
+  return IsElastic(cluster.job) && cluster.phase() < pb::JobStatus::EXPORTING &&
+         std::ranges::count_if(cluster.draft.tasks(), remains) > LeastWorkers(cluster.job);
+}
+
+int64_t FreeLodgings(const Cluster& cluster, int64_t enough) {
   const Slot slot = Slot::Worker(0);
   const Needs needs(cluster.job);
   int64_t free = -std::ranges::count_if(cluster.draft.tasks(), [](const pb::TaskState& task) {
@@ -217,7 +219,7 @@ int64_t FreeLodgings(const Cluster& cluster) {
   for (const MachineView& machine : cluster.machines) {
     if (!Accepts(cluster, machine, slot)) continue;
     for (Occupancy after = Occupancy(cluster.job, machine).With(slot);
-         free < cluster.job.workers() && HasRoom(machine, slot, after, needs); ++after.workers) {
+         free < enough && HasRoom(machine, slot, after, needs); ++after.workers) {
       ++free;
     }
   }

@@ -53,7 +53,11 @@ class Seats {
 std::optional<MachineId> ChooseLodging(const Cluster& cluster, TaskIndex task,
                                        std::optional<MachineId> room);
 
-// How many more workers the machines have memory for, once those that lack a machine have one.
-int64_t FreeLodgings(const Cluster& cluster);
+// The job is elastic, and has more than its fewest tasks.
+bool MayShedTask(const Cluster& cluster);
+
+// How many more workers the machines have memory for, once those that lack a machine have one. The
+// count stops at `enough`.
+int64_t FreeLodgings(const Cluster& cluster, int64_t enough);
 
 }  // namespace nightjar

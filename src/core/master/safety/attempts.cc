@@ -6,6 +6,7 @@
 
 #include "core/master/judgement/placement.h"
 #include "core/master/judgement/relief.h"
+#include "core/master/judgement/room.h"
 #include "core/master/judgement/seats.h"
 #include "core/master/judgement/step_timeout.h"
 #include "core/master/safety/ending.h"
@@ -35,6 +36,10 @@ bool EachShardHasAnother(const Cluster& cluster, ServerId server) {
   });
 }
 
+bool HasScorer(const Cluster& cluster) {
+  return std::ranges::any_of(cluster.machines, [](const auto& each) { return each.workers > 0; });
+}
+
 }  // namespace
 
 void Attempts::Replace(size_t scorers_wanted) {
@@ -49,7 +54,8 @@ void Attempts::Replace(size_t scorers_wanted) {
   const bool workers_can_be_placed = CanPlace(cluster_, Slot::Worker(0));
   // A task that leaves gets a machine even without memory, so a drain moves only those that fit.
   // The others go on where they are.
-  int64_t lodgings = IsElastic(cluster_.job) ? FreeLodgings(cluster_) : INT64_MAX;
+  int64_t lodgings =
+      IsElastic(cluster_.job) ? FreeLodgings(cluster_, cluster_.job.workers()) : INT64_MAX;
   for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) {
     const std::optional<Decision> decision =
         DecideOnWorker(cluster_, liveness_, id, workers_can_be_placed && lodgings > 0);
@@ -60,6 +66,7 @@ void Attempts::Replace(size_t scorers_wanted) {
   KeepScorers(scorers_wanted);
   LeaveSlowMachine();
   if (gathering_) return;
+  MakeRoom();
   for (const PlannedMove& move : rebalancer_.Plan()) {
     const bool changes_domain = cluster_.MachineOf(move.slot)->report.domain() !=
                                 cluster_.machines[move.to].report.domain();
@@ -210,11 +217,19 @@ void Attempts::Place() {
   if (gathering_ && !ServersAgentsHaveArrived(cluster_)) return;
   Placer placer(cluster_);
   bool servers_placed = true;
-  for (const Slot slot : cluster_.slots) {
+  std::vector<Slot> homeless = HomelessByNeed(cluster_);
+  const auto is_needed = [&](Slot slot) { return IsNeeded(cluster_, slot.id); };
+  const auto workers = std::ranges::find_if_not(homeless, &Slot::is_server);
+  for (auto next = homeless.begin(); next != homeless.end(); ++next) {
+    // A server may no longer be needed, now that a peer has a place.
+    if (next < workers && cluster_.draft.opened()) {
+      const auto needed = std::find_if(next, workers, is_needed);
+      if (needed != workers) std::rotate(next, needed, needed + 1);
+    }
+    const Slot slot = *next;
     if (!slot.is_server() && servers_placed) state_.NotePlaced();
     if (!slot.is_server() && gathering_) return;
     const pb::AttemptState& attempt = cluster_.attempt(slot);
-    if (attempt.has_machine() || attempt.vacant()) continue;
     // At the start, workers could use up the memory that a server is still to get.
     if (!slot.is_server() && !servers_placed && attempt.number() == 1 &&
         cluster_.draft.shards(0).in_sync_disks().empty()) {
@@ -225,6 +240,7 @@ void Attempts::Place() {
     std::optional<MachineId> machine = placer.Choose(slot);
     if (!slot.is_server()) machine = ChooseLodging(cluster_, slot.id, machine);
     if (machine) {
+      if (slot.is_server() && WouldCrowdOutTasks(cluster_, slot.id, *machine)) continue;
       state_.Assign(slot, *machine);
     } else if (slot.is_server()) {
       if (!gathering_ && StartsWithout(cluster_, slot.id)) state_.NumberNextAttempt(slot);
@@ -232,6 +248,29 @@ void Attempts::Place() {
     } else {
       return FreeFinishedTasksRoom();  // Workers are alike, so none of the others fits either.
     }
+  }
+}
+
+// A slot first waits for a while, since its machine may only be restarting.
+void Attempts::MakeRoom() {
+  if (!cluster_.draft.opened() || cluster_.clock.Since(room_sought_) < kWitnessedLimit) return;
+  room_sought_ = cluster_.clock.now();
+  for (const Slot slot : HomelessByNeed(cluster_)) {
+    const Duration waited = cluster_.clock.Since(cluster_.view(slot).last_heard);
+    if (waited < std::max(kStallLimit, LaunchDelay(cluster_, slot)) || CanPlace(cluster_, slot) ||
+        (!slot.is_server() && cluster_.task(slot.id).done() && HasScorer(cluster_))) {
+      continue;
+    }
+    const std::optional<Clearance> plan = PlanClearance(cluster_, slot);
+    if (!plan && !slot.is_server()) return;
+    if (!plan) continue;
+    const Verdict verdict{pb::Replacement::MOVED, slot.Name() + " needs its room"};
+    for (const auto& [leaver, to] : plan->evictions) {
+      // A server that must first be withdrawn keeps its room until then.
+      if (!Apply(leaver, {verdict, to}) || (leaver.is_server() && pending_.contains(leaver.id)))
+        return;
+    }
+    state_.Assign(slot, plan->machine);
   }
 }
 

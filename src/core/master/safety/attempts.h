@@ -34,6 +34,7 @@ class Attempts {
   void MendLinks();
   void FollowUp(TaskIndex id);
   void FreeFinishedTasksRoom();
+  void MakeRoom();
   void KeepScorers(size_t wanted);
   void LeaveSlowMachine();
   bool AllServersAreWhole() const;
@@ -50,6 +51,7 @@ class Attempts {
   Rebalancer rebalancer_{cluster_};
   std::map<ServerId, Pending> pending_;
   bool gathering_ = true;
+  Moment room_sought_{};
 };
 
 }  // namespace nightjar

@@ -1,0 +1,21 @@
+# Placement by need
+
+## The problem
+
+After losses, jobs stood still for good beside machines that would have done: see [one](bugs/spare-replica-takes-last-machine.md) and [another](bugs/workers-keep-needed-servers-room.md). The simulator missed this, since it healed every machine before it demanded progress. [Lasting damage](lasting-damage.md) shows it.
+
+## The rule
+
+A job trains if each shard has servers on two machines, and each task has a worker. Any other server is a spare.
+
+- Needed servers choose first, and need is judged again after each choice.
+- A spare takes no memory that a task without a machine needs. Otherwise servers still choose before workers, so roomy clusters are laid out as before.
+- A needed slot that has had no place for 5 s has one machine cleared for it. Workers move if they fit elsewhere. Failing that, spares give up their places, and last of all a needed server moves.
+
+Each clearance leaves fewer needed slots without a place, so none can undo another. Every server ends through [the one rule](ending-a-server.md).
+
+## Options that were left
+
+- **Evicting at once.** A worker's machine that restarts in 3 s would cost a shard its third replica.
+- **Workers before all spares.** They would take the idle machines even where there is room for everything.
+- **Letting the evicted choose a place later.** They could choose the one that they had just left. So a clearance names every machine, and is carried out in one save unless a server must first be withdrawn.
