@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/master/fake_cluster.h"
+#include "core/master/state/cluster.h"
 
 namespace nightjar {
 namespace {
