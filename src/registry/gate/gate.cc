@@ -54,6 +54,22 @@ pb::GateRecord GateRecordOf(const std::string& report) {
   return sound ? record : pb::GateRecord();
 }
 
+// It has no rows if the report lacks any of the scores.
+pb::ReportedScores ReportedScoresOf(const std::string& report) {
+  const auto json = nlohmann::json::parse(report, nullptr, /*allow_exceptions=*/false);
+  const auto score = [&](const char* name) {
+    const bool found =
+        json.contains("eval") && json["eval"].contains(name) && json["eval"][name].is_number();
+    return found ? json["eval"][name].get<double>() : 0;
+  };
+  pb::ReportedScores scores;
+  if (score("normalized_entropy") <= 0 || score("rows") <= 0) return scores;
+  scores.set_rows(std::llround(score("rows")));
+  scores.set_loss(score("logloss"));
+  scores.set_constant_loss(scores.loss() / score("normalized_entropy"));
+  return scores;
+}
+
 bool PredictSameThing(const KnownModels& models, const pb::JobSpec& a, const pb::JobSpec& b) {
   return models.score_type(a) == models.score_type(b) && a.input().format() == b.input().format() &&
          a.input().label() == b.input().label();
@@ -308,6 +324,11 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
   pb::Baseline baseline;
   if (previous && compared.estimated_rows > 0) {
     baseline.set_is_init(previous_is_init);
+    if (const pb::JobSpec& old = previous->job(); old.has_module() &&
+                                                  PredictSameThing(models, old, job) &&
+                                                  !ComputeAlike(old.module(), job.module())) {
+      *plan.mutable_of_other_module() = ReportedScoresOf(previous->text);
+    }
     NJ_RETURN_IF_ERROR(
         PlanComparison(models, *previous, baseline, compared, rows, job, input_plan));
   }

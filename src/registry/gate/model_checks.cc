@@ -342,6 +342,33 @@ void CheckComparison(const pb::JobSpec& job, const Evidence& evidence, Findings&
                    pair.rows(), shown(pair.plain().loss()), shown(pair.plain().previous_loss())));
 }
 
+// Only its own code could score the previous module, so its report must speak for it. Other rows
+// may be harder, so on those only a large fall of the gain over a constant counts.
+void CheckAgainstReport(const pb::JobSpec& job, const pb::ReportedScores& before,
+                        const Metrics& now, Findings& findings) {
+  constexpr double kLeastGainKept = 0.6;
+  const double constant = now.constant_loss.value_or(0);
+  if (before.rows() == 0 || !now.logloss || constant == 0) return;
+  findings.Complete({Check::kWorse});
+  const bool same_rows =
+      before.rows() == now.rows && std::abs(before.constant_loss() / constant - 1) < kLossRounding;
+  const double gain = 1 - *now.logloss / constant;
+  const double old_gain = 1 - before.loss() / before.constant_loss();
+  const double least = (same_rows ? old_gain : std::min(old_gain, kLeastGainKept * old_gain)) -
+                       kWorseShare * (1 - old_gain);
+  // In nats, the variance of a gain is about twice itself. So is that of a gain over another model.
+  const double nats =
+      constant * ImpressionsOf(job, now) *
+      std::min(1.0, static_cast<double>(before.rows()) / static_cast<double>(now.rows));
+  const double spread = same_rows ? std::abs(old_gain - gain) : std::abs(old_gain) + std::abs(gain);
+  if (least - gain <= kWorseDeviations * std::sqrt(2 * spread / nats)) return;
+  findings.Add(
+      Check::kWorse,
+      absl::StrFormat("the held-out loss is %.4f of a constant's, and the previous module, "
+                      "which had other code or params, reported %.4f",
+                      1 - gain, 1 - old_gain));
+}
+
 void CheckLimit(Check check, const Evidence& evidence, double limit, const char* whose,
                 Findings& findings) {
   const std::optional<double> loss = evidence.held_out ? evidence.held_out->loss() : std::nullopt;
@@ -414,6 +441,8 @@ void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence
   CheckComparison(job, evidence, findings);
   if (plan.has_recorded_loss()) {
     CheckLimit(Check::kWorse, evidence, plan.recorded_loss(), "the previous model's ", findings);
+  } else if (evidence.held_out) {
+    CheckAgainstReport(job, plan.of_other_module(), *evidence.held_out, findings);
   }
   if (job.max_loss() != 0) CheckLimit(Check::kMaxLoss, evidence, job.max_loss(), "", findings);
 }

@@ -59,6 +59,25 @@ TEST(ModelChecksTest, RefusesADivergedLossOfAnyKindOfModel) {
   }
 }
 
+TEST(ModelChecksTest, AnotherModuleIsHeldToThePreviousReport) {
+  // The previous module had 0.8 of a constant's loss of 0.5.
+  const auto is_refused = [](uint64_t rows, double constant, double share) {
+    pb::GatePlan plan;
+    plan.mutable_of_other_module()->set_rows(rows);
+    plan.mutable_of_other_module()->set_loss(0.4);
+    plan.mutable_of_other_module()->set_constant_loss(0.5);
+    const Metrics scores{.rows = rows, .logloss = share * constant, .constant_loss = constant};
+    Findings findings;
+    CheckModel({}, plan, {.held_out = scores}, findings);
+    return !findings.Settle(plan).empty();
+  };
+  EXPECT_TRUE(is_refused(100'000, 0.5, 0.82));
+  EXPECT_FALSE(is_refused(100'000, 0.5, 0.803));
+  EXPECT_FALSE(is_refused(200, 0.5, 0.82)) << "chance";
+  EXPECT_FALSE(is_refused(100'000, 0.6, 0.85)) << "other rows, which are harder";
+  EXPECT_TRUE(is_refused(100'000, 0.3, 0.95)) << "other rows, with a lower loss";
+}
+
 TEST(ModelChecksTest, SortedRatingsHaveNotDiverged) {
   pb::JobSpec job;
   job.mutable_input()->set_format(pb::InputSpec::RATINGS);

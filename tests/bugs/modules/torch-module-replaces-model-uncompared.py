@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A changed PyTorch module replaces a far better model, though the job has --eval.
 
 The first job embeds `site`, which decides the clicks. The second has a slip in its code: it embeds
@@ -7,10 +6,6 @@ The first job embeds `site`, which decides the clicks. The second has a slip in 
 exits 0 and becomes current, with a held-out loss that is 40% higher than in the last report.
 
 Kind: wrong answer
-Cause: the previous weights are scored only by tonight's code. If they do not fit it, `worse` is
-  skipped, unless the job has --no-worse (CanScore, src/registry/gate/gate.cc).
-Fix: where the previous model cannot be scored, always compare with its report's loss.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the second job has --no-worse.
 """
 
