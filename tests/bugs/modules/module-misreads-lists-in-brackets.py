@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A module gets the wrong items from a list in brackets, and its scorer then disagrees with itself.
 
 The logs have JSON lists, such as ["Paris, TX", "golf"]. The manual says that in brackets a quoted
@@ -9,11 +8,6 @@ or Parquet rightly, so there "Paris, TX" was never seen. The same row scores 0.6
 under 0.2 as a list, with no error. JSON's \\u escapes, and NumPy's ['a' 'b'], are misread too.
 
 Kind: wrong answer
-Cause: src/data/input/schema/schema.cc, ChooseEncodings, sets `reads_literals` from `infers_types`,
-  which Torch::traits turns off. ColumnEncoder::VisitItems then splits at every separator.
-Fix: how a declared list is read must not depend on whether types are inferred. Read brackets by one
-  rule for every new column. Other custom workers, and their `encode`, have the same mistake.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the item is "Paris TX", and there is no null.
 """
 

@@ -391,7 +391,7 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
     const std::string& name = tonight.names()[column];
     const ColumnEncoding found = spec.encodings(column);
     ColumnEncoding& given = declared[column];
-    given.set_reads_literals(hints.infers_types);
+    given.set_reads_literals(hints.infers_types || given.type() == ColumnEncoding::LIST);
     Encodings encodings = inheritance.Of(name, tonight);
     // Leaving a column out for a night is the way to give it another type.
     if (!encodings.empty() && given.declared() && !CheckTypeIsKept(encodings[0], given).ok() &&
