@@ -234,15 +234,20 @@ class ModuleJob:
     seed: int
     rows_in_flight: int
     weight_unit: float
-    labels: list[str]
-    params: dict[str, str]
+    id: str
+    scheduled_rows: int
+    module: str
     def __init__(self, task: Task) -> None: ...
+    def statistic(self, index: int, row: NDArray[np.float32]) -> NDArray[np.float32]: ...
+    def lists(self, table: int) -> list[int]: ...
     def change_to(self, description: str) -> str | None: ...
+    def other_sketch(self, description: str) -> str | None: ...
 
-class Lookup:
-    is_plain: bool
+class Lookup: ...
 
 class ModuleBatch:
+    job_id: str
+    job: ModuleJob
     base_odds: float
     labels: NDArray[np.float32]
     weights: NDArray[np.float32]
@@ -275,6 +280,10 @@ class PublishedModule:
     ) -> list[int]: ...
 
 def train_module(
-    task: Task, learn: Callable[[ModuleBatch], None], score: Callable[[ModuleBatch], None]
+    task: Task,
+    learn: Callable[[ModuleBatch], None],
+    score: Callable[[ModuleBatch], None],
+    probe: Callable[[], str],
 ) -> None: ...
+def job_rows(task: Task) -> int: ...
 def has_fast_bfloat16() -> bool: ...

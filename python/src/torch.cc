@@ -29,25 +29,70 @@ ModuleJob JobOfTask(const Task& task) {
   throw Error("nightjar.torch.train finds the tables by itself: remove those of the job file");
 }
 
-std::optional<std::string> ChangeTo(const ModuleJob& job, const std::string& description) {
+pb::ModuleSpec ParseModule(const std::string& description) {
   pb::ModuleSpec module;
   const auto parsed = google::protobuf::util::JsonStringToMessage(description, &module);
   if (!parsed.ok()) throw Error(parsed.ToString());
-  return ModuleChange(job.spec.module(), module);
+  return module;
 }
 
-void TrainModule(Task& task, const py::function& learn, const py::function& score) {
+std::string PrintModule(const ModuleJob& job) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  options.always_print_primitive_fields = true;
+  std::string text;
+  const auto printed =
+      google::protobuf::util::MessageToJsonString(job.spec.module(), &text, options);
+  if (!printed.ok()) throw Error(printed.ToString());
+  return text;
+}
+
+// The estimate by which the learning rates fall.
+uint64_t ScheduledRows(const ModuleJob& job) {
+  uint64_t rows = 1;
+  for (const pb::MatrixSpec& matrix : job.spec.matrices()) {
+    rows = std::max(rows, matrix.schedule().job_rows());
+  }
+  return rows;
+}
+
+Array<float> Statistic(const ModuleJob& job, int index, const Array<float>& row) {
+  const auto& tensors = job.spec.module().tensors();
+  if (index < 0 || index >= tensors.size() || View(row).size() != tensors[index].width()) {
+    throw py::index_error();
+  }
+  const std::vector<float> values = StatisticOf(tensors[index], View(row));
+  return NewArray({values.size()}, values.data());
+}
+
+// `probe` describes a module that has nothing but its probe, if any.
+void TrainModule(Task& task, const py::function& learn, const py::function& score,
+                 const py::function& probe) {
   const auto arithmetic = [&](ModuleBatch& batch, bool learns) {
     py::gil_scoped_acquire gil;
     // Python's state for the trainer's thread must last from step to step, as torch.compile's does.
     if (thread_local bool kept = false; !std::exchange(kept, true)) gil.inc_ref();
     (learns ? learn : score)(&batch);
   };
-  const WithoutGil gil;
-  RunTrainer(task, [&](const pb::JobSpec& job) -> std::unique_ptr<Batch> {
+  const ModuleBatch::Puller pull = [&](MatrixId matrix, auto keys, std::span<float> values) {
+    Pulled pulled = task.Pull({task.Route(matrix, keys)});
+    pulled.Wait();
+    pulled.Get(0, values);
+  };
+  const std::string tonight = JobOfTask(task).spec.id();
+  const auto make_batch = [&](const pb::JobSpec& job) -> std::unique_ptr<Batch> {
     if (!job.has_module()) return NewBatch(job);  // The model that this one would replace.
-    return std::make_unique<ModuleBatch>(job, arithmetic);
-  });
+    return std::make_unique<ModuleBatch>(job, arithmetic, job.id() == tonight ? pull : nullptr);
+  };
+  const auto probe_sums = [&] {
+    const py::gil_scoped_acquire gil;
+    const pb::ModuleSpec module = ParseModule(probe().cast<std::string>());
+    pb::EvalSums sums;
+    if (module.has_probe()) *sums.mutable_probe() = module.probe();
+    return sums.SerializeAsString();
+  };
+  const WithoutGil gil;
+  RunTrainer(task, make_batch, probe_sums);
 }
 
 // One version of a model, which is never refreshed: the module holds a copy of its tensors.
@@ -150,17 +195,15 @@ Array<T> LendCurrent(const ModuleBatch& batch, const std::vector<T>& by_row) {
   return Lend(std::span(by_row).subspan(first, count));
 }
 
-// Calls `use` with the values of a tensor of float32 or bfloat16, which has the lookup's size.
+// Calls `use` with the values of a tensor of float32, which has the lookup's size.
 void WithTensor(const EmbeddingLookup& lookup, py::array& tensor, auto use) {
-  const bool floats = py::isinstance<py::array_t<float, py::array::c_style>>(tensor);
-  const bool halves = py::isinstance<py::array_t<uint16_t, py::array::c_style>>(tensor);
   if (std::cmp_not_equal(tensor.size(), lookup.slot_count * lookup.width) ||
-      !(floats || (halves && lookup.is_plain()))) {
+      !py::isinstance<py::array_t<float, py::array::c_style>>(tensor)) {
     throw Error("a tensor does not fit its embeddings");
   }
-  void* values = tensor.mutable_data();
+  auto* values = static_cast<float*>(tensor.mutable_data());
   const WithoutGil gil;
-  floats ? use(static_cast<float*>(values)) : use(static_cast<uint16_t*>(values));
+  use(values);
 }
 
 // `outputs` has one or more values for each row. False unless all are finite.
@@ -175,10 +218,11 @@ bool SetMargins(ModuleBatch& batch, size_t first, const Array<float>& outputs) {
 void BindModuleBatch(py::module_& module) {
   using B = ModuleBatch;
   using Columns = std::vector<uint32_t>;
-  py::class_<EmbeddingLookup>(module, "Lookup")
-      .def_property_readonly("is_plain", &EmbeddingLookup::is_plain);
+  const py::class_<EmbeddingLookup> opaque(module, "Lookup");
   py::class_<B>(module, "ModuleBatch")
       .def("__len__", [](B& b) { return b.current().count; })
+      .def_property_readonly("job_id", [](B& b) { return b.job().id(); })
+      .def_property_readonly("job", [](B& b) { return ModuleJob{b.job()}; })
       .def_property_readonly("base_odds", [](B& b) { return b.job().module().base_odds(); })
       .def_property_readonly("labels", [](B& b) { return LendCurrent(b, b.targets().labels); })
       .def_property_readonly("weights", [](B& b) { return LendCurrent(b, b.targets().weights); })
@@ -234,21 +278,21 @@ void BindTorch(py::module_& module) {
   BindModuleBatch(module);
   py::class_<ModuleJob>(module, "ModuleJob")
       .def(py::init(&JobOfTask))
+      .def_property_readonly("id", [](J& job) { return job.spec.id(); })
       .def_property_readonly("seed", [](J& job) { return job.spec.seed(); })
       .def_property_readonly("rows_in_flight", [](J& job) { return RowsInFlight(job.spec); })
       .def_property_readonly("weight_unit", [](J& job) { return job.spec.series().weight_unit(); })
-      .def_property_readonly("labels",
-                             [](J& job) {
-                               const auto& labels = job.spec.module().labels();
-                               return Names(labels.begin(), labels.end());
-                             })
-      .def_property_readonly("params",
-                             [](J& job) {
-                               const auto& params = job.spec.module().params();
-                               return std::map<std::string, std::string>(params.begin(),
-                                                                         params.end());
-                             })
-      .def("change_to", ChangeTo);
+      .def_property_readonly("scheduled_rows", ScheduledRows)
+      .def_property_readonly("module", PrintModule)
+      .def("statistic", Statistic)
+      .def("lists", [](J& job, uint32_t table) { return ListsOfTable(job.spec, table); })
+      .def("change_to",
+           [](J& job, const std::string& module) {
+             return ModuleChange(job.spec.module(), ParseModule(module));
+           })
+      .def("other_sketch", [](J& job, const std::string& module) {
+        return OtherSketch(job.spec.module(), ParseModule(module));
+      });
   py::class_<PublishedModule>(module, "PublishedModule")
       .def(py::init([](const std::filesystem::path& path) {
         const WithoutGil gil;
@@ -259,6 +303,9 @@ void BindTorch(py::module_& module) {
       .def("tensor", &PublishedModule::Tensor)
       .def("scan", &PublishedModule::Scan);
   module.def("train_module", TrainModule);
+  module.def(
+      "job_rows", [](const Task& task) { return task.pace().job_rows; },
+      py::call_guard<WithoutGil>());
   module.def("has_fast_bfloat16", HasFastBfloat16);
 }
 

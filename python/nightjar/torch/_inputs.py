@@ -4,10 +4,21 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import torch
-from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from nightjar import _core
+
+
+class _Unleaf(torch.autograd.Function):
+    """Gives a leaf's memory as a result, which unlike the leaf may be changed in place."""
+
+    @staticmethod
+    def forward(context: Any, leaf: Tensor) -> Tensor:
+        return leaf.data
+
+    @staticmethod
+    def backward(context: Any, *gradients: Tensor) -> Tensor:
+        return gradients[0]
 
 
 class Batch:
@@ -17,47 +28,41 @@ class Batch:
     output starts at the right level.
     """
 
-    def __init__(self, step: _core.ModuleBatch, first: int, count: int, bfloat16: bool) -> None:
+    def __init__(self, step: _core.ModuleBatch, first: int, count: int) -> None:
         self.base_odds = step.base_odds
         self._step = step
         self._range = (first, count)
         self._rows = slice(first, first + count)
-        self._bfloat16 = bfloat16
         self._looked_up: list[tuple[_core.Lookup, Tensor]] = []
 
     def __len__(self) -> int:
         return self._range[1]
 
-    def _gather(self, lookup: _core.Lookup, shape: Sequence[int]) -> Tensor:
-        halves = self._bfloat16 and lookup.is_plain
-        vectors = torch.empty(len(self), *shape, dtype=torch.bfloat16 if halves else torch.float32)
-        self._step.gather(lookup, _as_array(vectors))
-        if torch.is_grad_enabled():
+    def _gather(self, lookup: _core.Lookup, shape: Sequence[int], handle: Tensor) -> Tensor:
+        vectors = torch.empty(len(self), *shape, dtype=torch.float32)
+        self._step.gather(lookup, vectors.numpy())
+        if torch.is_grad_enabled() and handle.requires_grad:
             self._looked_up.append((lookup, vectors.requires_grad_()))
-        return vectors
+            vectors = vectors.clone() if torch.compiler.is_compiling() else _Unleaf.apply(vectors)
+        return vectors.to(handle.dtype)
 
     def _return_gradients(self) -> None:
         for lookup, vectors in self._looked_up:
             if vectors.grad is not None:
-                self._step.scatter(lookup, _as_array(vectors.grad.contiguous()))
+                self._step.scatter(lookup, vectors.grad.contiguous().numpy())
         self._looked_up.clear()
 
 
-def batches(step: _core.ModuleBatch, size: int, bfloat16: bool = False) -> Iterator[Batch]:
+def batches(step: _core.ModuleBatch, size: int) -> Iterator[Batch]:
     """Cuts a step into equal batches of at most `size` rows, so that none is left with a few."""
     parts = -(-len(step) // size)
     for part in range(parts):
         first, end = len(step) * part // parts, len(step) * (part + 1) // parts
-        batch = Batch(step, first, end - first, bfloat16)
+        batch = Batch(step, first, end - first)
         try:
             yield batch
         finally:
             del batch._step  # Its memory is only lent, and the module may have kept the batch.
-
-
-def _as_array(tensor: Tensor) -> NDArray[Any]:
-    """The same memory. NumPy has no bfloat16."""
-    return (tensor.view(torch.uint16) if tensor.dtype == torch.bfloat16 else tensor).numpy()
 
 
 class Input(nn.Module):
@@ -124,10 +129,21 @@ class Table(Input):
         self.shared = shared and len(self.columns) > 1
         self.init_scale = init_scale
         self.min_count = min_count or 0
+        # Stands for the rows wherever PyTorch walks the parameters, to freeze or convert them.
+        self.handle = nn.Parameter(torch.zeros(1, width))
+
+    def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
+        super()._save_to_state_dict(destination, prefix, keep_vars)
+        del destination[prefix + "handle"]
+
+    def _load_from_state_dict(self, state_dict: Any, prefix: str, *rest: Any, **named: Any) -> None:
+        with_handle = state_dict | {prefix + "handle": self.handle}
+        super()._load_from_state_dict(with_handle, prefix, *rest, **named)
 
     def _sums(self, batch: Batch, table: int, places: list[int], column: str | None) -> Tensor:
         lookup = batch._step.find_columns(table, places, *batch._range)
-        return batch._gather(lookup, [len(places), self.width] if column is None else [self.width])
+        shape = [len(places), self.width] if column is None else [self.width]
+        return batch._gather(lookup, shape, self.handle)
 
 
 class Embedding(Table):
@@ -157,7 +173,8 @@ class Embedding(Table):
         lengths = torch.from_numpy(batch._step.lengths(table, place, *batch._range))
         length = max(int(lengths.max()), 1) if last is None else last
         lookup = batch._step.find_sequences(table, place, *batch._range, length)
-        return batch._gather(lookup, [length, self.width]), torch.arange(length) < lengths[:, None]
+        vectors = batch._gather(lookup, [length, self.width], self.handle)
+        return vectors, torch.arange(length) < lengths[:, None]
 
 
 class EmbeddingBag(Table):

@@ -1,67 +1,70 @@
 """A user's module, with what Nightjar needs to know of it."""
 
-import inspect
 import json
+import random
 import traceback
+import weakref
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 
 from nightjar import _core
+from nightjar.torch import _params, _upgrade
 from nightjar.torch._inputs import Batch, Input, Numbers, Table
-from nightjar.torch._tensors import Constant, Stored, find_tensors, plain_name
+from nightjar.torch._statistics import RunningAverage
+from nightjar.torch._stored import Constant, Stored
+from nightjar.torch._tensors import find_tensors, plain_name
 
 Maker = Callable[..., nn.Module]
 _Source = _core.ModuleBatch | _core.PublishedModule
 
-
-def _flag(text: str) -> bool:
-    return bool(["false", "true"].index(text.lower()))
-
-
-_PARSERS: dict[str, Callable[[str], Any]] = {"int": int, "float": float, "bool": _flag}
+# By Stored.memory: who last loaded it for scoring. Modules share what they take from a global.
+_SERVED: "weakref.WeakValueDictionary[int, Model]" = weakref.WeakValueDictionary()
 
 
-def _name_of(kind: object) -> str:
-    """Of a type or its annotation as text. A --param is never None, so `int | None` is "int"."""
-    text = kind if isinstance(kind, str) else inspect.formatannotation(kind)
-    return text.removesuffix(" | None").removeprefix("Optional[").removesuffix("]")
+class Recipe:
+    """Makes the same module as often as it is needed."""
 
+    def __init__(self, make: Maker, params: dict[str, str], labels: Sequence[str]) -> None:
+        if isinstance(make, nn.Module):
+            raise TypeError("give the module's class, or a function that makes it, not a module")
+        self.make = make
+        self.params = params
+        self.labels = list(labels)
+        # These two are not seeded here, since the program may have seeded them itself.
+        self._generators = random.getstate(), np.random.get_state()
 
-def _arguments(make: Maker, params: dict[str, str]) -> dict[str, Any]:
-    """Each --param, as the type of its argument's annotation or default."""
-    known = inspect.signature(make).parameters
-    takes_any = any(each.kind is each.VAR_KEYWORD for each in known.values())
-    arguments: dict[str, Any] = dict(params)
-    for name, text in params.items():
-        if name not in known:
-            if takes_any:
-                continue
-            raise _core.Error(f"--param {name}: the module's constructor takes {list(known)}")
-        each = known[name]
-        kind = type(each.default) if each.annotation is each.empty else each.annotation
-        kind_name = _name_of(kind)
+    @contextmanager
+    def same_draws(self, seed: int) -> Iterator[None]:
+        own = random.getstate(), np.random.get_state()
+        random.setstate(self._generators[0])
+        np.random.set_state(self._generators[1])
         try:
-            arguments[name] = _PARSERS.get(kind_name, str)(text)
-        except ValueError:
-            raise _core.Error(f"--param {name}: '{text}' is no {kind_name}") from None
-    return arguments
+            with torch.random.fork_rng(devices=[]):
+                torch.default_generator.manual_seed(seed)
+                yield
+        finally:
+            random.setstate(own[0])
+            np.random.set_state(own[1])
 
 
 class Model:
-    def __init__(
-        self, make: Maker, params: dict[str, str], labels: Sequence[str], seed: int
-    ) -> None:
-        if isinstance(make, nn.Module):
-            raise TypeError("give the module's class, or a function that makes it, not a module")
-        with torch.random.fork_rng(devices=[]):
-            torch.default_generator.manual_seed(seed)
-            self.module = make(**_arguments(make, params))
-        self.labels = list(labels)
-        self.tensors = find_tensors(self.module)
+    """`job` is the one whose weights it will be given, or else the seed of a new one."""
+
+    def __init__(self, recipe: Recipe, job: _core.ModuleJob | int) -> None:
+        self._job = None if isinstance(job, int) else job
+        self.spec: dict[str, Any] = json.loads(self._job.module) if self._job else {}
+        parse = _params.arguments if self.spec.get("typed_params", True) else _upgrade.arguments
+        with recipe.same_draws(job if isinstance(job, int) else job.seed):
+            self.module = recipe.make(**parse(recipe.make, recipe.params))
+        self.labels = recipe.labels
+        self.tensors = _upgrade.as_stored(find_tensors(self.module), self.spec)
+        self.tables: list[Table] = []
+        self._memory = {id(self.module), *(stored.memory() for stored in self.tensors)}
         self._names = {part: plain_name(name) for name, part in self.module.named_modules()}
         tables: list[dict[str, Any]] = []
         numbers: list[str] = []
@@ -69,7 +72,9 @@ class Model:
             if isinstance(part, Table):
                 part.place = len(tables)
                 keys = ["columns", "width", "shared", "init_scale", "min_count"]
-                tables.append({"name": name} | {key: getattr(part, key) for key in keys})
+                options = {key: getattr(part, key) for key in keys}
+                tables.append({"name": name, **options, "frozen": not part.handle.requires_grad})
+                self.tables.append(part)
             elif isinstance(part, Numbers):
                 part.place = len(numbers)
                 numbers += part.columns
@@ -79,7 +84,8 @@ class Model:
             "tensors": [stored.describe() for stored in self.tensors],
             "numbers": numbers,
             "labels": self.labels,
-            "params": params,
+            "params": recipe.params,
+            "typed_params": True,
         }
 
     def change_since(self, job: _core.ModuleJob) -> str | None:
@@ -91,9 +97,27 @@ class Model:
             yield stored, torch.from_numpy(source.tensor(index))
 
     def load(self, source: _Source, constants: bool = True) -> None:
-        for stored, values in self.matrices(source):
-            if constants or not isinstance(stored, Constant):
+        for index, (stored, values) in enumerate(self.matrices(source)):
+            if isinstance(stored, RunningAverage) and self._job:
+                stored.load(torch.from_numpy(self._job.statistic(index, values.numpy())))
+            elif constants or not isinstance(stored, Constant):
                 stored.load(values)
+
+    def serve(self, source: _Source) -> None:
+        """Readies the module for scoring, unless it is ready. The gate and scorers both come here.
+
+        Weights are loaded before eval() and never after it, which may fold or cache them.
+        """
+        lost = {memory for memory in self._memory if _SERVED.get(memory) is not self}
+        if not lost:
+            return
+        constants = (stored for stored in self.tensors if isinstance(stored, Constant))
+        if lost - {stored.memory() for stored in constants if stored.is_as_loaded()}:
+            if any(memory in _SERVED for memory in lost):
+                self.module.train()
+            self.load(source)
+            self.module.eval()
+        _SERVED.update(dict.fromkeys(self._memory, self))
 
     def forward(self, batch: Batch) -> Tensor:
         """Log odds in float32: (rows,), or (rows, labels) if there are several."""
@@ -140,5 +164,6 @@ class Model:
         shapes = [
             f", '{own}' {list(tensor.shape)}"
             for own, tensor in part.named_parameters(name, recurse=False)
+            if not isinstance(part, Table)
         ]
         return f"{repr(name) if name else 'the module'} ({type(part).__name__}{''.join(shapes)})"

@@ -1,5 +1,6 @@
 """Scores rows with a published module."""
 
+import json
 from collections.abc import Callable, Sequence
 from os import PathLike
 from typing import Any
@@ -11,7 +12,8 @@ from torch import Tensor
 
 from nightjar import _core
 from nightjar.torch._inputs import Batch, batches
-from nightjar.torch._model import Maker, Model
+from nightjar.torch._model import Maker, Model, Recipe
+from nightjar.torch._probe import miss_of_probe
 
 SCORED_ROWS = 1024  # In one call of `forward`.
 
@@ -19,15 +21,24 @@ SCORED_ROWS = 1024  # In one call of `forward`.
 class Scorer:
     """One version of a published model. `module` has its parameters and buffers."""
 
-    def __init__(self, model: str | PathLike[str], make: Maker) -> None:
+    def __init__(
+        self, model: str | PathLike[str], make: Maker, *, check_forward: bool = True
+    ) -> None:
         self._published = _core.PublishedModule(model)
         job = self._published.job
-        self._model = Model(make, job.params, job.labels, job.seed)
+        spec = json.loads(job.module)
+        self._model = Model(Recipe(make, spec["params"], spec["labels"]), job)
         if change := self._model.change_since(job):
             raise _core.Error(f"the module is not the one that {model} was trained as: {change}")
-        self._model.load(self._published)
-        self.module = self._model.module.eval()
+        self._model.serve(self._published)
+        self.module = self._model.module
         self.version = self._published.version
+        if check_forward and (miss := miss_of_probe(self._model, job)):
+            raise _core.Error(
+                f"the module does not compute what version {self.version} of {model} was judged "
+                f"by: {miss}. Use the code that trained that version, and keep in buffers whatever "
+                "differs between processes. If the difference is meant, give check_forward=False"
+            )
 
     def predict(self, data: Any, **reading: Any) -> NDArray[np.float32]:
         """The probability of each label: (rows,), or (rows, labels) if there are several."""
@@ -46,6 +57,7 @@ class Scorer:
 
         `data` and the keywords are as for `nightjar.Model.predict`. A damaged line gets NaN.
         """
+        self._model.serve(self._published)
         parts: list[Tensor] = []
 
         def visit(step: _core.ModuleBatch) -> None:
@@ -57,6 +69,9 @@ class Scorer:
         return np.insert(results, damaged, np.nan, axis=0) if damaged else results
 
 
-def load(model: str | PathLike[str], make: Maker) -> Scorer:
-    """Makes the module as its job did, and gives it the weights of a folder's current version."""
-    return Scorer(model, make)
+def load(model: str | PathLike[str], make: Maker, *, check_forward: bool = True) -> Scorer:
+    """Makes the module as its job did, and gives it the weights of a folder's current version.
+
+    With `check_forward`, it must score some made-up rows as it did when the job ended.
+    """
+    return Scorer(model, make, check_forward=check_forward)

@@ -1,131 +1,12 @@
-"""How each parameter and buffer of a module is kept on the servers, as a matrix of floats."""
+"""Finds a module's tensors, and decides how each is kept."""
 
-from typing import Any
-
-import numpy as np
 import torch
 from torch import Tensor, nn
 
 from nightjar import _core
-
-_CONSTANT_WIDTH = 1024
-_LEAST_VARIANCE = 1e-30
-
-
-class Stored:
-    """One tensor. `values` is always its matrix, flattened."""
-
-    role: str
-
-    def __init__(self, name: str, owner: nn.Module, attribute: str) -> None:
-        self.name = name
-        self._owner = owner
-        self._attribute = attribute
-
-    @property
-    def tensor(self) -> Tensor:
-        return getattr(self._owner, self._attribute)
-
-    def describe(self) -> dict[str, Any]:
-        rows, width = self._shape()
-        kind = f"{str(self.tensor.dtype).removeprefix('torch.')}{list(self.tensor.shape)}"
-        return {"name": self.name, "role": self.role, "type": kind, "rows": rows, "width": width}
-
-    def _shape(self) -> tuple[int, int]:
-        rows = self.tensor.shape[0] if self.tensor.dim() > 1 else 1
-        return rows, self.tensor.numel() // rows
-
-    def encode(self) -> Tensor:
-        return self.tensor.detach().flatten().float()
-
-    def load(self, values: Tensor) -> None:
-        self.tensor.detach().copy_(values.view(self.tensor.shape))
-
-    def push(self, values: Tensor, share: float) -> None:
-        """Replaces the loaded `values` with what to push. The step has this share of the rows that
-        are being trained at once."""
-        raise NotImplementedError
-
-
-class Trained(Stored):
-    role = "TRAINED"
-
-    def load(self, values: Tensor) -> None:
-        super().load(values)
-        self.tensor.grad = None
-
-    def push(self, values: Tensor, share: float) -> None:
-        tensor = self.tensor
-        # The tensor's version counter would miss a change through `.data`.
-        if not np.array_equal(self.encode(), values.to(tensor.dtype).float()):
-            raise _core.Error(
-                f"the module changed its parameter '{self.name}', which only the servers' "
-                "optimizer can do"
-            )
-        if tensor.grad is None:
-            values.zero_()
-        else:
-            values.view(tensor.shape).copy_(tensor.grad.to_dense())
-
-
-class RunningMean(Stored):
-    """Steps that run at once all move it from the same value, so each counts only by its share."""
-
-    role = "SUMMED"
-
-    def push(self, values: Tensor, share: float) -> None:
-        values.copy_((self.encode() - values) * share)
-
-
-class RunningVariance(RunningMean):
-    """It is stored as its logarithm, which no late push can make negative."""
-
-    def encode(self) -> Tensor:
-        return super().encode().clamp(min=_LEAST_VARIANCE).log()
-
-    def load(self, values: Tensor) -> None:
-        super().load(values.exp())
-
-
-class RunningCount(RunningMean):
-    def push(self, values: Tensor, share: float) -> None:
-        super().push(values, 1)
-
-
-class Constant(Stored):
-    """A frozen parameter, or any other tensor. No rule says how workers' changes would combine."""
-
-    role = "CONSTANT"
-
-    def _bytes(self) -> Tensor:
-        return self.tensor.detach().contiguous().view(-1).view(torch.uint8)
-
-    def _shape(self) -> tuple[int, int]:
-        size = len(self._bytes())
-        return -(-size // _CONSTANT_WIDTH), min(size, _CONSTANT_WIDTH)
-
-    def encode(self) -> Tensor:
-        rows, width = self._shape()
-        return nn.functional.pad(self._bytes().float(), (0, rows * width - len(self._bytes())))
-
-    def load(self, values: Tensor) -> None:
-        self._loaded = values[: len(self._bytes())].to(torch.uint8)
-        self.tensor.data = self._loaded.clone().view(self.tensor.dtype).view(self.tensor.shape)
-
-    def push(self, values: Tensor, share: float) -> None:
-        if not torch.equal(self._bytes(), self._loaded):
-            raise _core.Error(
-                f"the module changed '{self.name}' in training. Only the running statistics of "
-                "BatchNorm and InstanceNorm can be merged between workers: make it constant, or a "
-                "trained parameter"
-            )
-
-
-_STATISTICS: dict[str, type[Stored]] = {
-    "running_mean": RunningMean,
-    "running_var": RunningVariance,
-    "num_batches_tracked": RunningCount,
-}
+from nightjar.torch._inputs import Table
+from nightjar.torch._statistics import STATISTICS, is_norm
+from nightjar.torch._stored import Constant, Follower, Stored, Trained
 
 
 def plain_name(name: str) -> str:
@@ -135,8 +16,11 @@ def plain_name(name: str) -> str:
 
 def _named_tensors(module: nn.Module) -> list[tuple[str, Tensor]]:
     """Parameters and buffers, and tensors in plain attributes, which each process might otherwise
-    make differently. One that views or is computed from a trained parameter follows that."""
-    found = [*module.named_parameters(), *module.named_buffers()]
+    make differently. One that views a trained parameter follows that. One that is computed from it
+    may be computed again in each step, so it is left to _attributes.py."""
+    handles = {id(part.handle) for part in module.modules() if isinstance(part, Table)}
+    registered = [*module.named_parameters(), *module.named_buffers()]
+    found = [(name, tensor) for name, tensor in registered if id(tensor) not in handles]
     for name, tensor in found:
         _check(name, tensor)
     storages = {tensor.untyped_storage().data_ptr() for _, tensor in found if tensor.requires_grad}
@@ -157,20 +41,55 @@ def _check(name: str, tensor: Tensor) -> None:
         raise _core.Error(f"'{name}' must be a dense, real tensor on the CPU")
 
 
+def _tie(group: list[Stored]) -> list[Stored]:
+    """Of tensors in one storage, the largest that changes is kept, and those within it follow."""
+    if len(group) == 1 or all(isinstance(stored, Constant) for stored in group):
+        return group
+    group = sorted(group, key=lambda each: (isinstance(each, Constant), -each.tensor.numel()))
+    unit = min(stored.tensor.element_size() for stored in group)
+    size = group[0].tensor.untyped_storage().nbytes() // unit
+    owners, places = torch.full([size], -1), torch.zeros(size, dtype=torch.int64)
+    kept: list[Stored] = []
+    for number, stored in enumerate(group):
+        tensor = stored.tensor
+        scale = tensor.element_size() // unit
+        strides = [scale * stride for stride in tensor.stride()]
+        layout = [*tensor.shape, scale], [*strides, 1], scale * tensor.storage_offset()
+        cells = torch.arange(size).as_strided(*layout).flatten()
+        claims = owners[cells].unique().tolist()
+        owner = group[claims[-1]]
+        if claims == [-1]:
+            kept.append(stored)
+            if not isinstance(stored, Constant):
+                owners[cells], places[cells] = number, torch.arange(len(cells)) // scale
+        elif len(claims) == 1 and isinstance(stored, Constant):
+            kept.append(Follower(stored.name, stored._owner, stored._attribute))
+        elif len(claims) == 1 and isinstance(owner, Trained) and isinstance(stored, Trained):
+            owner.tied.append((tensor, places[cells[::scale]]))
+        else:
+            raise _core.Error(
+                f"'{stored.name}' shares some memory with '{owner.name}', but is no part of that "
+                "parameter: make it a view of one parameter, or give it its own with .clone()"
+            )
+    return kept
+
+
 def find_tensors(module: nn.Module) -> list[Stored]:
     """In the order of their names."""
     for name, part in module.named_modules():
         if type(part).get_extra_state is not nn.Module.get_extra_state:
             raise _core.Error(f"'{name}' has extra state, which cannot be kept: make it a buffer")
-    found = []
+    by_storage: dict[int, list[Stored]] = {}
     for name, tensor in _named_tensors(module):
         path, _, attribute = name.rpartition(".")
         owner = module.get_submodule(path)
         kind: type[Stored] = Constant
         if isinstance(tensor, nn.Parameter) and tensor.requires_grad:
             kind = Trained
-        elif isinstance(owner, nn.modules.batchnorm._NormBase):
-            kind = _STATISTICS.get(attribute, Constant)
+        elif is_norm(owner):
+            kind = STATISTICS.get(attribute, Constant)
         if tensor.numel() > 0:
-            found.append(kind(plain_name(name), owner, attribute))
+            stored = kind(plain_name(name), owner, attribute)
+            by_storage.setdefault(tensor.untyped_storage().data_ptr(), []).append(stored)
+    found = [stored for group in by_storage.values() for stored in _tie(group)]
     return sorted(found, key=lambda stored: stored.name)

@@ -21,14 +21,20 @@ constexpr char kNeedsTables[] =
     "a custom worker needs [[matrix]] tables in its job file, unless `run` is given a program that "
     "calls nightjar.torch.train";
 
-// A line of JSON, and then the initial values. The program's own output goes to our errors.
-absl::StatusOr<std::string> AskProgram(const JobRequest& request) {
+struct ModuleAnswer {
+  std::string identity;     // Stands for the module, and is the same in every release.
+  std::string description;  // A ModuleSpec in JSON.
+  std::string initial_values;
+};
+
+// The program's own output goes to our errors.
+absl::StatusOr<ModuleAnswer> AskProgram(const JobRequest& request, uint64_t seed) {
   const std::vector<std::string>& program = request.program;
   const Descriptor file(memfd_create("module", MFD_CLOEXEC));
   if (!file) return absl::ErrnoToStatus(errno, "cannot make a file for the program's answer");
   const std::string path = absl::StrCat("/proc/", getpid(), "/fd/", file.get());
   const nlohmann::json question{{"answer", path},
-                                {"seed", request.job.seed.value_or(kDefaultSeed)},
+                                {"seed", seed},
                                 {"params", request.job.params},
                                 {"stored_params", StoredParams(request.job)}};
   SpawnSpec spec{.arguments = program,
@@ -47,25 +53,37 @@ absl::StatusOr<std::string> AskProgram(const JobRequest& request) {
                      "[[matrix]] tables in its job file"));
   }
   if (answer.empty()) return absl::InvalidArgumentError(kNeedsTables);
-  return answer;
+  const auto take_line = [&] {
+    std::string line = answer.substr(0, answer.find('\n') + 1);
+    answer.erase(0, line.size());
+    return line;
+  };
+  ModuleAnswer parts{take_line(), take_line()};
+  parts.initial_values = std::move(answer);
+  return parts;
 }
 
 }  // namespace
 
 absl::Status DescribeModule(JobRequest& request) {
   if (request.program.empty()) return absl::InvalidArgumentError(kNeedsTables);
-  NJ_ASSIGN_OR_RETURN(std::string answer, AskProgram(request));
+  NJ_ASSIGN_OR_RETURN(ModuleAnswer answer,
+                      AskProgram(request, request.job.seed.value_or(kDefaultSeed)));
   JobOptions& job = request.job;
   if (job.data.empty()) return absl::InvalidArgumentError("--data is required");
-  const std::string description = answer.substr(0, answer.find('\n') + 1);
-  if (!google::protobuf::util::JsonStringToMessage(description, &job.module).ok()) {
+  if (!google::protobuf::util::JsonStringToMessage(answer.description, &job.module).ok()) {
     return absl::InvalidArgumentError(
         "the program's description of its module is unreadable: its Python package must be of the "
         "same release as this command");
   }
-  job.initial_values = std::move(answer.erase(0, description.size()));
+  job.construct_module = [asked = request](uint64_t seed) -> absl::StatusOr<std::string> {
+    NJ_ASSIGN_OR_RETURN(ModuleAnswer again, AskProgram(asked, seed));
+    return std::move(again.initial_values);
+  };
+  job.initial_values = std::move(answer.initial_values);
   // A mended program starts a new job, and does not resume the one that failed.
-  request.given["module"] = absl::StrCat(XXH3_64bits(description.data(), description.size()));
+  request.given["module"] =
+      absl::StrCat(XXH3_64bits(answer.identity.data(), answer.identity.size()));
   return AddModuleInput(job.module, job.input);
 }
 

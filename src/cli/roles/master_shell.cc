@@ -289,6 +289,9 @@ class MasterShell : public Node, public MasterHost {
     if (!*is_new) return absl::AlreadyExistsError(kAlreadyHeld);
     pb::JobSpec model = input_->job();
     if (publication.has_averages()) *model.mutable_averages() = publication.averages();
+    if (publication.eval().has_probe()) {
+      *model.mutable_module()->mutable_probe() = publication.eval().probe();
+    }
     // A store that is out of reach ends the wait: its caller knows what to do about that.
     absl::Status seated;
     uint32_t run = 0;

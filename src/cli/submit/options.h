@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/status.h"
 #include "job/job.pb.h"
 #include "learn/models/model_choices.h"
 
@@ -22,7 +24,9 @@ struct JobOptions : ModelChoices {
   pb::JobSpec::Model model = pb::JobSpec::LR;  // MF when the format is `ratings`, unless given.
   std::string out;
   std::string init;
-  std::string initial_values;    // Of `module`: see registry/model_io/initial_values.h.
+  std::string initial_values;  // Of `module`: see registry/model_io/initial_values.h.
+  // Gives those of a new process, under any seed.
+  std::function<absl::StatusOr<std::string>(uint64_t seed)> construct_module;
   bool first_night = false;      // `init` named `out`, and was dropped since that held no model.
   std::optional<uint32_t> keep;  // Earlier versions in `out`.
 

@@ -9,6 +9,7 @@
 #include "cli/submit/job_identity.h"
 #include "cli/submit/job_result.h"
 #include "cli/submit/learning_settings.h"
+#include "cli/submit/module_constants.h"
 #include "cli/submit/offer.h"
 #include "cli/submit/option_values.h"
 #include "cli/submit/outgrown.h"
@@ -380,6 +381,8 @@ class Submitter {
     job.set_snapshot_log_bytes(
         options.snapshot_log_bytes.value_or(DefaultSnapshotLogBytes(job, offer)));
     NJ_RETURN_IF_ERROR(PrepareModelFolders(job));
+    if (previous && job.has_module())
+      NJ_RETURN_IF_ERROR(CheckConstantsRemain(options, *previous, job));
     if (previous && KindOf(job.model()).traits().has_network && job.has_level_sample()) {
       *job.mutable_parent_sample()->mutable_model() = previous->index;
     }

@@ -161,6 +161,9 @@ pb::EvalSums Evaluate(Worker& worker, const pb::InputSpec& input, const pb::Spli
   });
   sums->set_tallies(tallies.Serialize());
   AddSums(scores, *sums);
+  if (!held_out && worker.job().has_module() && compare) {
+    result.MergeFromString(compare(split.purpose()));  // The module's probe.
+  }
   return result;
 }
 

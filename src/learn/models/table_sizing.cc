@@ -152,7 +152,10 @@ void SettleAges(const ModelRequest& request, pb::JobSpec& job) {
   for (auto heir = heirs.begin(); const pb::MatrixSpec& old : request.previous->matrices()) {
     if (const int matrix = *heir++;
         matrix != kNoHeir && HasStamps(old) && HasStamps(job.matrices(matrix))) {
-      job.mutable_matrices(matrix)->set_age(old.age() + (day > old.day() ? 1 : 0));
+      // Nothing stamps the rows of a module's frozen table, so they must not age.
+      const bool frozen =
+          matrix < job.module().tables_size() && job.module().tables(matrix).frozen();
+      job.mutable_matrices(matrix)->set_age(old.age() + (day > old.day() && !frozen ? 1 : 0));
     }
   }
 }

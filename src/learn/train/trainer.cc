@@ -262,7 +262,8 @@ class Trainer {
 
 }  // namespace
 
-void RunTrainer(Task& task, const BatchMaker& make_batch) {
+void RunTrainer(Task& task, const BatchMaker& make_batch,
+                const std::function<std::string()>& probe) {
   // Such a job computes on all cores of a machine at once. Only this thread and those that it
   // starts stand back, and not the one that serves the task's connections.
   if (SpecOf(task).standing_turns()) {
@@ -272,7 +273,10 @@ void RunTrainer(Task& task, const BatchMaker& make_batch) {
   const std::jthread extracting = trainer.StartExtracting();
   if (!task.retired()) trainer.Train();
   task.Finish([&](const RowSource& source) { return trainer.Evaluate(source); },
-              [&](int purpose) { return trainer.ScoreEarlierModel(purpose); });
+              [&](int purpose) {
+                return purpose == pb::Split::TRAINING_SAMPLE ? probe()
+                                                             : trainer.ScoreEarlierModel(purpose);
+              });
 }
 
 }  // namespace nightjar

@@ -30,8 +30,9 @@ constexpr uint32_t kLatestModelVersion = 5;  // Of the manifest. Version 1 had n
 // Readers ignore fields that they do not know. So a model has version 4 if a reader of version 3
 // would score it wrongly.
 uint32_t ModelVersionFor(const pb::JobSpec& job) {
-  // A reader of version 4 takes the packed keys of an embedding table's state for damage.
-  if (std::ranges::any_of(job.matrices(), IsEmbedding)) return 5;
+  // A reader of version 4 takes the packed keys of an embedding table's state for damage, and knows
+  // no averaged statistics of a module.
+  if (job.has_module() || std::ranges::any_of(job.matrices(), IsEmbedding)) return 5;
   const auto has_levels = [](const pb::ColumnAverage& own) { return !own.day_levels().empty(); };
   // That reader takes a scored 4.10 for 4.1. Any CSV column may hold such a value, even if no
   // trained row did. The categories of the other formats are ids.
@@ -53,8 +54,7 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
            (matrix.expire_after() > 0 && !may_expire) ||
            (matrix.init_scale() > 0 && job.model() != pb::JobSpec::MF);
   };
-  const bool is_misread = job.has_module() || job.input().distinct_items() ||
-                          job.input().sums_repeats() ||
+  const bool is_misread = job.input().distinct_items() || job.input().sums_repeats() ||
                           std::ranges::any_of(job.averages().columns(), has_levels) ||
                           std::ranges::any_of(job.input().encodings(), keeps_fractions) ||
                           std::ranges::any_of(job.input().encodings(), has_grown) ||

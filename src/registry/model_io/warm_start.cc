@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "job/model_base.h"
+#include "job/module.h"
 #include "job/shape.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/heirs.h"
@@ -39,6 +40,25 @@ std::string DescribeShape(const pb::MatrixSpec& matrix) {
                       matrix.width(), matrix.bfloat16() ? " in bfloat16" : "", " under ", rule);
 }
 
+bool IsAveraged(const pb::ModuleSpec& module, int matrix) {
+  const int tensor = matrix - module.tables_size();
+  return tensor >= 0 && tensor < module.tensors_size() &&
+         module.tensors(tensor).role() == pb::ModuleTensor::AVERAGED;
+}
+
+// A running statistic starts from the parent's result, and with empty sums. The parent's own sums
+// are of a network that tonight's steps will change.
+absl::Status RestartStatistic(const pb::JobSpec& old, const pb::JobSpec& job, ShardId shard,
+                              int matrix, std::span<const float> row, Weights& weights) {
+  constexpr Key kRow = 0;
+  if (ShardMap(job).ShardOf(job.matrices(matrix), kRow) != shard) return absl::OkStatus();
+  std::vector<float> values =
+      StatisticOf(old.module().tensors(matrix - old.module().tables_size()), row);
+  values.resize(job.matrices(matrix).width());
+  return weights.Import(Plane::kValues,
+                        {static_cast<MatrixId>(matrix), {&kRow, 1}, AsBytes<float>(values)});
+}
+
 absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
   const auto same = [&](const std::string& what, const auto& there, const auto& here) {
     if (there == here) return absl::OkStatus();
@@ -65,6 +85,7 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
     const bool extended = custom && !IsSparse(there) && here.rows() > there.rows();
     const bool moved = !MovedRows(old, job, i).empty();
     if (extended || moved || Doublings(there, here) > 0) here.set_rows(there.rows());
+    if (IsAveraged(job.module(), i)) here.set_width(there.width());
     NJ_RETURN_IF_ERROR(same("matrix " + there.name(), DescribeShape(there), DescribeShape(here)));
   }
   const auto before = MatrixOfEachColumn(old);
@@ -135,6 +156,11 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadParent(job));
   const pb::JobSpec& old = manifest.index.job();
   NJ_RETURN_IF_ERROR(CheckSuits(old, job));
+  for (int matrix = 0; matrix < job.matrices_size(); ++matrix) {
+    if (!IsAveraged(job.module(), matrix)) continue;
+    const std::vector<float> unstored(old.matrices(matrix).width());
+    NJ_RETURN_IF_ERROR(RestartStatistic(old, job, shard, matrix, unstored, *weights));
+  }
   RowImporter importer(old, job, shard, *weights);
   for (const PartKind kind : kPartKinds) {
     VersionRows parent(manifest.index, kind, FilesOfParent(job));
@@ -143,6 +169,10 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
   }
   for (const pb::ModelPart& part : manifest.index.parts()) {
     const auto import = [&](Plane plane, const RowBatch& rows) {
+      const auto matrix = static_cast<int>(rows.matrix);
+      if (IsAveraged(job.module(), matrix) && rows.keys.size() == 1) {
+        return RestartStatistic(old, job, shard, matrix, AsSpan<float>(rows.values), *weights);
+      }
       return importer.Import(part.shard(), plane, rows);
     };
     if (!importer.Needs(part.shard())) continue;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """BatchNorm with a small momentum, or none, is published with statistics that are far from the rows'.
 
 A module has nn.BatchNorm1d(1, momentum=0.01), which is Keras's default, on prices with a mean of
@@ -10,14 +9,6 @@ held-out loss is 4% higher. The job exits 0, with --eval too. With momentum=None
 exact from the first batch on, one job with --step-rows 128 published 87.4, and 1.63 times the clicks.
 
 Kind: wrong answer
-Cause: python/nightjar/torch/_tensors.py, RunningMean.push, scales each step's change by its share of
-  the rows in flight. The initial 0 and 1 then fade once a round trip, and not once a batch, and a job
-  has about 300 round trips: 0.99^300 is 5%. Under momentum=None the count still rises in full, so
-  what the first, overlapping steps get wrong hardly fades.
-Fix: the published statistics must not depend on their initial values or on the job's shape. Sum
-  the batches' statistics and their weights, and divide; or keep the initial values' remaining
-  weight, and correct for it. RunningVariance and InstanceNorm have the same mistake.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the default momentum of 0.1.
 """
 

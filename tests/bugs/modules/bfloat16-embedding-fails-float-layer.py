@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: it needs a processor with bfloat16 instructions.
 """With bfloat16=True, a module that works under PyTorch's own autocast crashes every worker.
 
 The module joins an embedding and a number with nn.Bilinear. Under autocast nn.Embedding gives float32,
@@ -8,9 +7,6 @@ the same dtype". `zeros[mask] = vectors[mask]` fails likewise. The manual says o
 autocast". It needs a processor with bfloat16 instructions, so such a module passes on the others.
 
 Kind: crash
-Cause: python/nightjar/torch/_inputs.py, Batch._gather, makes a plain lookup's vectors bfloat16.
-Fix: give float32, as nn.Embedding does, and leave conversions to autocast.
-Seen: 3 of 3 runs, control 3 of 3
 --control: forward makes the vectors float32, still with bfloat16=True.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A plain tensor that the constructor computes from a parameter is not published, so the scorer has another.
 
 A module keeps `self.start = self.bands.weight.clone()`, and NumPy drew that weight's first values. Each
@@ -7,10 +6,6 @@ worker and scorer then has a `start` of its own. The job exits 0 and reports a h
 nt.load gives 0.59 to 0.68 on the same rows, with no error. With `.detach()` after the clone they agree.
 
 Kind: wrong answer
-Cause: _named_tensors (python/nightjar/torch/_tensors.py) skips each attribute that has a grad_fn, as if it
-  followed its parameter. Only a view does. A clone, or `weight * 2`, keeps the constructor's values.
-Fix: decide by shared storage alone. Keep any other tensor as a constant, or refuse it by name.
-Seen: 3 of 3 runs, control 2 of 2
 --control: the copy is detached.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With bfloat16=False, training still sees every matrix rounded to bfloat16, and scoring does not.
 
 A module learns the places of two shops, as a float32 parameter of shape (2, 2), which starts at the
@@ -10,12 +9,6 @@ that of the same module with the same four numbers in a vector. A float64 matrix
 No page says that parameters are rounded.
 
 Kind: wrong answer
-Cause: src/learn/models/torch/module_batch.cc, ModuleBatch::Seal, pulls and pushes every trained
-  tensor with more than one row as bfloat16, whatever its type and the option.
-Fix: round only what the user has allowed: send parameters as float32 unless `bfloat16=True`. Any
-  matrix whose values are large beside their differences suffers: centres, bin edges, a LayerNorm
-  over two dimensions, a pretrained layer.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the parameter has the shape (4,), and `forward` views it as (2, 2).
 """
 

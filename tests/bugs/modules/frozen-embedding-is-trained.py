@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A tower that is frozen with requires_grad_(False) goes on changing, if it has an nt.Embedding.
 
 A module freezes its table for the second night, as in PyTorch: `self.site.requires_grad_(False)`.
@@ -7,11 +6,6 @@ That is how one keeps the vectors that a search index already holds. The call do
 nothing. The night exits 0, and the published vectors have moved. An nn.Embedding would have kept them.
 
 Kind: wrong answer
-Cause: python/nightjar/torch/_inputs.py. Table has no parameters for requires_grad_ to reach, and
-  Batch._gather gives every lookup a gradient.
-Fix: give Table an empty parameter whose requires_grad says whether it is trained, which a parent's
-  requires_grad_ and a loop over parameters() also reach. Or refuse a table that was frozen.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the module detaches the vectors in forward instead.
 """
 

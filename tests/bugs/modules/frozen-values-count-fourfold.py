@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A module with 5 million frozen values is refused for having "over 16777216 values".
 
 The manual allows 16 million. This module has a frozen, pretrained table of 50,000 by 100, and 101
@@ -8,10 +7,6 @@ step", and neither half is true: a frozen table travels once. The advice, a nigh
 cannot hold pretrained values. A trained vector of over 1,048,576 values is refused too, as "its width".
 
 Kind: false refusal
-Cause: src/learn/models/torch/kind.cc, CheckModuleOptions, counts the stored matrix, in which a
-  constant has one value for each of its bytes: 4 for float32, and 8 for int64.
-Fix: count the user's values, or state the limit for constants in bytes, in the message and manual.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the table has 10,000 rows.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A frozen weight that shares its memory with a trained one is silently untied, and stays noise.
 
 A module reads one small table twice, once without a gradient, through
@@ -10,11 +9,6 @@ If both are trained, as in `decoder.weight = nn.Parameter(encoder.weight.t())`, 
 fails with the untrue "the module changed its parameter 'encoder.weight'".
 
 Kind: wrong answer
-Cause: python/nightjar/torch/_tensors.py, _named_tensors, looks for shared storage only among plain
-  attributes. The frozen parameter becomes a Constant, and Constant.load gives it new memory.
-Fix: apply the rule for shared storage to every tensor. One that views a trained parameter follows
-  it, or the module is refused with both names. Buffers have the same mistake.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the two are tied as one Parameter object.
 """
 

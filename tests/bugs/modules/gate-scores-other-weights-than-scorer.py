@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The report and the gate score a module otherwise than nt.load does, if its eval() folds weights.
 
 A LoRA layer commonly adds its update into the frozen weight in train(False), and then skips the
@@ -9,12 +8,6 @@ still in eval mode, which undoes the folding. So the reported held-out loss is t
 layer: 0.60, where the published model has 0.53. The gate and --max-loss judge by that number.
 
 Kind: wrong answer
-Cause: python/nightjar/torch/_training.py, _Worker.score, calls load and then eval(), but never
-  train() before the next load.
-Fix: load weights only into a module in the mode in which they were saved: train(), load, eval().
-  A module that caches something in eval mode until train() has the same fault, and then scores the
-  previous model with tonight's cache. Nothing calls train() before training either.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the layer does not fold.
 """
 

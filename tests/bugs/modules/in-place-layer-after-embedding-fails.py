@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """An in-place operation on what nt.Embedding returns fails the job, though nn.Embedding allows it.
 
 The manual's module gets nn.Dropout(0.1, inplace=True) after its Flatten. Every worker crashes with
@@ -7,10 +6,6 @@ The manual's module gets nn.Dropout(0.1, inplace=True) after its Flatten. Every 
 exits 1. `x += positions`, `x *= scale`, `x[mask] = 0` and ReLU(inplace=True) are the same operation.
 
 Kind: false refusal
-Cause: python/nightjar/torch/_inputs.py, Batch._gather, hands out the leaf whose .grad it reads.
-Fix: hand out a tensor that is no leaf, such as the output of an autograd Function whose backward
-  scatters. Embedding.sequence and EmbeddingBag(mode="sum") have the same mistake.
-Seen: 3 of 3 runs, control 3 of 3
 --control: inplace=False.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: a second worker must take the turn that was out.
 """One killed server makes BatchNorm publish a running variance that is far too large.
 
 The module normalizes a price in cents, whose variance is 1e8, and its first step is slow, as under
@@ -10,11 +9,6 @@ trip, and a night of 20,000 rows publishes hundreds of times the true variance. 
 but ignores the price. The job exits 0. A longer night recovers, unless more steps overlap.
 
 Kind: wrong answer
-Cause: python/nightjar/torch/_tensors.py, RunningVariance, pushes a difference of logarithms, which is
-  sound only while the shares of overlapping steps add up to at most 1.
-Fix: merge statistics so that any overlap of steps gives a value between those that the workers saw,
-  for example as sums of the batches' statistics and of their weights.
-Seen: 3 of 3 runs, control 3 of 3
 --control: no server is killed.
 """
 

@@ -1,15 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A loss that changes its labels in place also changes the labels by which the job reports its loss.
 
 An own loss begins with `labels[labels == 0] = -1`, and is then the ordinary log loss. The model is
 as good as any. But the training loss that the gate judges and records is that of labels of -1.
 
 Kind: wrong answer
-Cause: python/nightjar/torch/_training.py, _Worker._labels, hands the loss a view of
-  ModuleBatch::targets_, which ModuleBatch::LearnRows reads again afterwards.
-Fix: give the user's code copies of whatever the trainer still reads.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the loss changes a copy.
 """
 

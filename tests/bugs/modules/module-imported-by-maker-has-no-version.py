@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Two versions of a PyTorch module train one model, if the function that makes it imports its file.
 
 `nt.train` may take a function. This one picks the network by a --param, and imports
@@ -8,11 +7,6 @@ Its successor runs the new `forward`, is not refused, and goes on with the old o
 The job exits 0. With the import at the top of the script, only the old version trains.
 
 Kind: wrong answer
-Cause: python/nightjar/torch/_training.py, train, calls join before `make`. The rule is to import
-  before `join`, but here the library chooses that order, and the user never calls `join`.
-Fix: the digest must cover what `make` loads. _describe has the same order, so such an edit also
-  resumes the failed job, and is not seen as other code by --no-worse.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the script also imports the file at its top.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """An embedded column stops being a category when nt.Numbers also reads it, and its values share rows.
 
 A module embeds `size`, a whole number from 1 to 400, and also reads its raw value. The job file
@@ -8,11 +7,6 @@ declares no type, so the manual says that the embedded column is a category. It 
 The job exits 0.
 
 Kind: wrong answer
-Cause: src/learn/models/torch/kind.cc, AddModuleInput, adds the columns of Numbers to the input's
-  `numeric`, which also changes what the tables get.
-Fix: one input module must not change what another gets. Read the raw value beside the column's own
-  type, or refuse a column that is in both unless the job file says `numeric`.
-Seen: 3 of 3 runs, control 3 of 3
 --control: Numbers reads a copy of the column under another name.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A module cannot be trained if a buffer is a slice with one value, such as a column of a one-row table.
 
 The module keeps its numeric columns' means and deviations in a table, and registers `table[:, 0]`
@@ -7,10 +6,6 @@ and `table[:, 1]` as buffers. With two columns it trains. With one, `run` exits 
 in Nightjar's own code: "self.stride(-1) must be 1 to view Float as Byte". No tensor is named.
 
 Kind: false refusal
-Cause: python/nightjar/torch/_tensors.py, Constant._bytes. A tensor of one value counts as contiguous
-  whatever its stride, so contiguous() leaves the stride at 2, and view(torch.uint8) throws.
-Fix: copy into a new flat tensor, as with clone(memory_format=torch.contiguous_format).
-Seen: 3 of 3 runs, control 3 of 3
 --control: the buffers are made from lists, and not from the table.
 """
 

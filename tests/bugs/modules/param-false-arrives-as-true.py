@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """--param NAME=false switches a module's option on, if the constructor takes it through **options.
 
 A subclass hands its keywords on: `def __init__(self, **options): super().__init__(**options)`. The
@@ -10,11 +9,6 @@ and to a TOML boolean under [param]. The manual says only "Each --param is an ar
 constructor", and its example gets an int.
 
 Kind: wrong answer
-Cause: python/nightjar/torch/_model.py, _arguments, falls back on str wherever the type's name is not
-  exactly int, float or bool.
-Fix: pass text only where the argument is known to be a str. Where the type is unknown, read true,
-  false and numbers as such, or refuse them and ask for an annotation.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the base class itself is trained.
 """
 

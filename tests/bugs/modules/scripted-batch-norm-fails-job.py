@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A BatchNorm inside a part that torch.jit.script has compiled fails the job.
 
 The module's tower is torch.jit.script(nn.Sequential(nn.BatchNorm1d(1), nn.Linear(1, 1))). The job
@@ -8,10 +7,6 @@ running statistics of BatchNorm and InstanceNorm can be merged". It is one of th
 without BatchNorm trains.
 
 Kind: false refusal
-Cause: python/nightjar/torch/_tensors.py, find_tensors, asks isinstance(owner, _NormBase), and a
-  scripted layer is a RecursiveScriptModule. _Worker._norms in _training.py has the same test.
-Fix: also know a layer by its `original_name`; or refuse scripted parts at submission, and say so.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the tower is not scripted.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A plain attribute that becomes a tensor in training is neither published nor refused.
 
 A module centres prices by a running mean: `self.mean = 0.0` in the constructor, and
@@ -10,12 +9,6 @@ nt.load has a mean of 0, and its loss on the same rows is ten times as high. Wit
 `self.mean = torch.zeros(())` the job fails, as it should.
 
 Kind: wrong answer
-Cause: python/nightjar/torch/_training.py, _Worker._tensor_names, lists only parameters and buffers.
-  _tensors._named_tensors also lists plain attributes, but runs only after the constructor.
-Fix: compare the names that _named_tensors gives, with those that have a grad_fn. Better, score the
-  held-out rows with a module that is made afresh from the servers' values, as nt.load does. The
-  gate then sees all state that is lost, in lists and NumPy arrays too.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the mean is the constant 100.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A PyTorch module that draws a NumPy array in its constructor passes the gate, and then serves noise.
 
 The module projects eight numbers through a fixed random matrix, made by numpy.random. Nightjar seeds
@@ -7,11 +6,6 @@ only PyTorch's generator, and keeps no array. So each worker and each scorer has
 The job exits 0 with a good held-out loss. `nt.load` gives the same rows a far worse one, with no error.
 
 Kind: wrong answer
-Cause: python/nightjar/torch runs the constructor in each process, and neither seeds NumPy and
-  `random` nor looks at attributes that are not tensors.
-Fix: seed those too, and refuse a module whose constructor gives other arrays or lists when it is run
-  again. Or have `load` check a few rows against the scores that training gave them.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the array is drawn from a generator with a seed.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """After a rollback, a PyTorch model is scored by other code than trained it, with no error.
 
 Version 1 divides a price by 100 in `forward`. The code is then edited to take its logarithm, and
@@ -7,11 +6,6 @@ version 2 is trained. The operator rolls back. `nt.load` with the deployed code 
 without a word, and its scores are far from those that version 1 gave.
 
 Kind: wrong answer
-Cause: nt.load (python/nightjar/torch/_scoring.py) checks tensors and columns, but nothing that
-  depends on `forward`.
-Fix: publish a few rows with the scores that training gave them, and have `load` refuse a module
-  that scores them otherwise.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the code is rolled back too.
 """
 

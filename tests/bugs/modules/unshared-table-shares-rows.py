@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A table with shared=False shares its rows, if another table of the module shares those columns.
 
 A wide and deep module has nt.Embedding(["home", "away"], 4, shared=True) for its vectors, and
@@ -8,13 +7,6 @@ home=x and away=x get one row in it. So the model cannot tell (x, y) from (y, x)
 with no note, and both pairs score the same, where the true chances are 0.85 and 0.02.
 
 Kind: wrong answer
-Cause: src/learn/models/torch/kind.cc, AddModuleInput, turns one table's `shared` into the input's
-  `shares`, which changes the columns' features for every table. ModuleBatch::AddColumn in
-  module_batch.cc then takes those features as the keys of the other table too.
-Fix: sharing belongs to a table. An unshared table must mix the column into the keys of a column
-  that has `encoding.table`, or the module must be refused. Shares also chain: with (a, b) and
-  (b, c) shared, an unshared table of a and c has the same fault.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the table of vectors is not shared either.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A warm start silently throws away tonight's value of a buffer, frozen parameter or plain tensor.
 
 A module caps a price at `self.cap = torch.tensor(cap)`. The first night has --param cap=100. The
@@ -10,10 +9,6 @@ code, and for a frozen table that the constructor reads from a newer file. In Py
 load_state_dict leaves a plain tensor and a buffer with persistent=False as the constructor made them.
 
 Kind: wrong answer
-Cause: src/job/module.cc, ModuleChange, compares only a constant's type and shape. With --init,
-  src/cli/submit/submit.cc drops the described values, and InitialWeights imports the parent's.
-Fix: record a checksum of each constant. If it differs, take tonight's value, or refuse and name it.
-Seen: 3 of 3 runs, control 3 of 3
 --control: the cap is a Python float, and not a tensor.
 """
 

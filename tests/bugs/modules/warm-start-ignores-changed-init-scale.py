@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A warm start silently ignores a module's new init_scale.
 
 The first night has nt.Embedding("site", 1, init_scale=0.5), so unseen sites score as noise. The user
@@ -8,10 +7,6 @@ report's module says init_scale 0. But new and unseen sites still get noise of d
 training and in nt.load, and so on every later night. For a [[matrix]] the same change is refused.
 
 Kind: wrong answer
-Cause: src/learn/models/inherited_matrices.cc, SettleNoise, refuses another scale only for CUSTOM,
-  and puts the parent's in its place for all others. src/job/module.cc, ModuleChange, leaves it out.
-Fix: refuse it for every job whose scale the user chose, and name the table.
-Seen: 3 of 3 runs, control 3 of 3
 --control: both nights have init_scale=0.
 """
 

@@ -4,19 +4,26 @@
 #include "data/input/encode/kept_text.h"
 
 namespace nightjar {
+namespace {
+
+bool HasRawNumber(const pb::InputSpec& spec, int column) {
+  return spec.encodings(column).type() == pb::ColumnEncoding::NUMBER ||
+         std::ranges::count(spec.numbered_categories(), spec.columns(column)) > 0;
+}
+
+}  // namespace
 
 std::vector<std::string> NumericColumns(const pb::InputSpec& spec) {
   std::vector<std::string> names;
   for (int column = 0; column < spec.encodings_size(); ++column) {
-    if (spec.encodings(column).type() != pb::ColumnEncoding::NUMBER) continue;
-    names.push_back(spec.columns(column));
+    if (HasRawNumber(spec, column)) names.push_back(spec.columns(column));
   }
   return names;
 }
 
 pb::InputSpec WithRawNumbers(pb::InputSpec spec) {
   for (int column = 0, plain = PlainColumns(spec); column < plain; ++column) {
-    if (spec.encodings(column).type() != pb::ColumnEncoding::NUMBER) continue;
+    if (!HasRawNumber(spec, column)) continue;
     pb::ColumnEncoding& raw = *spec.mutable_encodings(AddTextOfColumn(column, spec));
     raw.set_raw_number(true);
     raw.set_comma(spec.encodings(column).comma());

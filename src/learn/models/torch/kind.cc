@@ -15,6 +15,53 @@
 namespace nightjar {
 namespace {
 
+absl::Status CheckModuleContinues(const pb::JobSpec& parent, const pb::ModuleSpec& module,
+                                  const pb::JobSpec& job) {
+  const auto refuse = [&](const auto&... reason) {
+    return absl::InvalidArgumentError(absl::StrCat("cannot start from ", job.init(), reason...));
+  };
+  if (!CheckModuleFits(parent).ok()) return refuse(", which holds no PyTorch module");
+  if (const std::optional<std::string> change = ModuleChange(parent.module(), module)) {
+    return refuse(", since the module has changed: ", *change,
+                  ". Train a new model, without --init");
+  }
+  for (int matrix = 0; const pb::ModuleTable& table : module.tables()) {
+    const float scale = parent.matrices(matrix++).init_scale();
+    if (table.init_scale() == scale) continue;
+    return refuse(": '", table.name(), "' has init_scale ", scale, " there, but ",
+                  table.init_scale(),
+                  " here. Its noise is part of the model, so keep that value, "
+                  "or train a new model, without --init");
+  }
+  const std::optional<std::string> redrawn = OtherSketch(parent.module(), module);
+  if (!redrawn || parent.seed() == job.seed()) return absl::OkStatus();
+  return refuse(": '", *redrawn, "' had other values under its --seed ", parent.seed(),
+                ". Keep that seed, or train a new model, without --init");
+}
+
+// A table would want buckets of a price, and a row for each shoe size. Only the user knows which.
+absl::Status CheckEmbeddedNumbers(const pb::ModuleSpec& module, const pb::InputSpec& input) {
+  if (input.format() != pb::InputSpec::CSV) return absl::OkStatus();
+  const NameIndex categories({input.categorical().begin(), input.categorical().end()});
+  const auto is_category = [&](const std::string& name) {
+    return categories.Find(name).has_value();
+  };
+  // AddModuleInput has appended the others to those that the user declared.
+  const auto added = module.numbers_size() - std::ranges::count_if(module.numbers(), is_category);
+  const NameIndex declared({input.numeric().begin(), input.numeric().end() - added});
+  const NameIndex raw({input.numeric().end() - added, input.numeric().end()});
+  for (const pb::ModuleTable& table : module.tables()) {
+    for (const std::string& name : table.columns()) {
+      if (!raw.Find(name) || declared.Find(name)) continue;
+      return absl::InvalidArgumentError(absl::StrCat(
+          "'", table.name(), "' embeds the column ", Excerpt(name),
+          ", which Numbers reads too. In the job file, list it under 'categorical' for a row for "
+          "each value, or under 'numeric' for a row for each range of values"));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CheckModuleOptions(const ModelRequest& request, const pb::JobSpec& job) {
   const ModelChoices& options = request.options;
   if (options.weights || options.matrices || options.width || !options.layers.empty() ||
@@ -23,25 +70,43 @@ absl::Status CheckModuleOptions(const ModelRequest& request, const pb::JobSpec& 
         "--weights, --matrices, --width, --layers, --cross-layers and --l1 are not for a PyTorch "
         "module, which has its own shape. Its constructor gets each --param");
   }
-  uint64_t weights = 0;
+  uint64_t values = 0;
   for (const pb::ModuleTensor& tensor : options.module.tensors()) {
-    weights += tensor.rows() * tensor.width();
-    if (weights <= kMostNetworkWeights) continue;
+    if (tensor.follows()) continue;
+    values += tensor.rows() * tensor.width() / std::max(tensor.value_bytes(), 1U);
+    if (values <= kMostNetworkWeights) continue;
     return absl::InvalidArgumentError(absl::StrCat(
         "with '", tensor.name(), "', the module has over ", kMostNetworkWeights,
-        " values, which all travel in each step. Keep large tables in a nightjar.torch.Embedding"));
+        " values, which every worker holds. Keep large tables in a nightjar.torch.Embedding"));
   }
-  if (request.previous == nullptr) return absl::OkStatus();
-  if (!CheckModuleFits(*request.previous).ok()) {
-    return absl::InvalidArgumentError("cannot start from " + job.init() +
-                                      ", which holds no PyTorch module");
+  return request.previous != nullptr ? CheckModuleContinues(*request.previous, options.module, job)
+                                     : CheckEmbeddedNumbers(options.module, job.input());
+}
+
+// The input's own names for the categories that the module also reads as numbers.
+void NoteNumberedCategories(const pb::ModuleSpec& module, pb::InputSpec& input) {
+  const NameIndex columns({input.columns().begin(), input.columns().end()});
+  const NameIndex categories({input.categorical().begin(), input.categorical().end()});
+  for (const std::string& name : module.numbers()) {
+    const std::optional<uint32_t> place = columns.Find(name);
+    if (place && categories.Find(name)) input.add_numbered_categories(columns.names()[*place]);
   }
-  const std::optional<std::string> change =
-      ModuleChange(request.previous->module(), options.module);
-  if (!change) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrCat("cannot start from ", job.init(),
-                                                 ", since the module has changed: ", *change,
-                                                 ". Train a new model, without --init"));
+}
+
+// Adds what the first night of a series settles for all later ones.
+void SettleModuleSeries(const ModelRequest& request, uint64_t seed, pb::ModuleSpec& module) {
+  if (request.previous == nullptr) {
+    module.set_base_odds(InitialBias(request.input.sample));
+    module.set_first_seed(seed);
+    for (pb::ModuleTable& table : *module.mutable_tables()) table.set_parts_columns(true);
+    return;
+  }
+  const pb::ModuleSpec& parent = request.previous->module();
+  module.set_base_odds(parent.base_odds());
+  if (parent.has_first_seed()) module.set_first_seed(parent.first_seed());
+  for (int table = 0; table < module.tables_size(); ++table) {
+    module.mutable_tables(table)->set_parts_columns(parent.tables(table).parts_columns());
+  }
 }
 
 // The sampled ids of the table's columns, without the items of lists.
@@ -71,6 +136,10 @@ void AddModuleTable(const ModelRequest& request, const pb::ModuleTable& table, p
   pb::RateSchedule& schedule = *matrix.mutable_schedule() = LinearSchedule(request, job);
   schedule.set_falling_rows(schedule.job_rows() / 4);
   SetExpiry(request, matrix);
+  // A shorter time would take rows from a frozen table.
+  if (request.previous != nullptr && (table.frozen() || !request.options.expire_after)) {
+    matrix.set_expire_after(request.previous->matrices(job.matrices_size() - 1).expire_after());
+  }
   PlanAdmission(request, SampleOfTable(request.input, table),
                 table.min_count() > 0 ? table.min_count() : request.options.min_count, job);
 }
@@ -100,8 +169,8 @@ class Torch : public ModelKind {
   absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
     NJ_RETURN_IF_ERROR(CheckModuleOptions(request, job));
     pb::ModuleSpec& module = *job.mutable_module() = request.options.module;
-    module.set_base_odds(request.previous != nullptr ? request.previous->module().base_odds()
-                                                     : InitialBias(request.input.sample));
+    SettleModuleSeries(request, job.seed(), module);
+    NoteNumberedCategories(module, *job.mutable_input());
     job.mutable_series()->set_weight_unit(UnitOfSeries(request));
     for (const pb::ModuleTable& table : module.tables()) {
       AddModuleTable(request, table, job);
@@ -158,7 +227,10 @@ absl::Status AddModuleInput(const pb::ModuleSpec& module, pb::InputSpec& input) 
     input.add_ignore(label);
   }
   if (!has_names) return absl::OkStatus();
-  input.mutable_numeric()->Add(module.numbers().begin(), module.numbers().end());
+  const NameIndex categories({input.categorical().begin(), input.categorical().end()});
+  for (const std::string& name : module.numbers()) {
+    if (!categories.Find(name)) input.add_numeric(name);
+  }
   // So that scored rows need no other column. Those of a cross are the user's to choose.
   if (input.features().empty() && input.crosses().empty()) {
     input.mutable_features()->Add(read.begin(), read.end());

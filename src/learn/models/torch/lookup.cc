@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/numbers.h"
 #include "base/vectorize.h"
 
 namespace nightjar {
@@ -34,20 +33,8 @@ NJ_VECTORIZED void SumIntoFloats(const EmbeddingLookup& lookup, const float* row
   ForEachUsedValue(lookup, rows, [=](size_t to, size_t from) { tensor[to] += rows[from]; });
 }
 
-NJ_VECTORIZED void CopyAsHalves(const EmbeddingLookup& lookup, const float* rows,
-                                uint16_t* tensor) {
-  ForEachUsedValue(lookup, rows,
-                   [=](size_t to, size_t from) { tensor[to] = ToBfloat16(rows[from]); });
-}
-
 NJ_VECTORIZED void SumFromFloats(const EmbeddingLookup& lookup, const float* tensor, float* rows) {
   ForEachUsedValue(lookup, rows, [=](size_t from, size_t to) { rows[to] += tensor[from]; });
-}
-
-NJ_VECTORIZED void SumFromHalves(const EmbeddingLookup& lookup, const uint16_t* tensor,
-                                 float* rows) {
-  ForEachUsedValue(lookup, rows,
-                   [=](size_t from, size_t to) { rows[to] += FromBfloat16(tensor[from]); });
 }
 
 }  // namespace
@@ -57,16 +44,8 @@ void GatherRows(const EmbeddingLookup& lookup, const float* rows, float* tensor)
   SumIntoFloats(lookup, rows, tensor);
 }
 
-void GatherRows(const EmbeddingLookup& lookup, const float* rows, uint16_t* tensor) {
-  CopyAsHalves(lookup, rows, tensor);
-}
-
 void AddToRows(const EmbeddingLookup& lookup, const float* tensor, float* rows) {
   SumFromFloats(lookup, tensor, rows);
-}
-
-void AddToRows(const EmbeddingLookup& lookup, const uint16_t* tensor, float* rows) {
-  SumFromHalves(lookup, tensor, rows);
 }
 
 }  // namespace nightjar

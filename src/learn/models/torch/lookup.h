@@ -14,14 +14,9 @@ struct EmbeddingLookup {
   std::vector<uint32_t> ids;  // Of each use: its place among the step's distinct rows.
   // Of each use: the vector that it is added to. Empty if use i is all of vector i.
   std::vector<uint32_t> slots;
-
-  bool is_plain() const { return slots.empty() && ids.size() == slot_count; }
 };
 
-// A tensor of uint16_t holds bfloat16, and is only for a plain lookup.
 void GatherRows(const EmbeddingLookup& lookup, const float* rows, float* tensor);
-void GatherRows(const EmbeddingLookup& lookup, const float* rows, uint16_t* tensor);
 void AddToRows(const EmbeddingLookup& lookup, const float* tensor, float* rows);
-void AddToRows(const EmbeddingLookup& lookup, const uint16_t* tensor, float* rows);
 
 }  // namespace nightjar

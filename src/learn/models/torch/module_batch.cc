@@ -28,7 +28,8 @@ bool MatricesFitModule(const pb::JobSpec& job) {
   return std::ranges::all_of(module.tables(),
                              [&](const auto& table) { return next_is(0, table.width()); }) &&
          std::ranges::all_of(module.tensors(), [&](const auto& tensor) {
-           return next_is(tensor.rows(), tensor.width());
+           return next_is(tensor.rows(), tensor.width()) &&
+                  (tensor.role() != pb::ModuleTensor::AVERAGED || tensor.width() > 2);
          });
 }
 
@@ -71,19 +72,36 @@ absl::Status CheckModuleFits(const pb::JobSpec& job) {
   return CheckListsAreApart(input);
 }
 
-ModuleBatch::ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic)
-    : job_(job), arithmetic_(std::move(arithmetic)), values_(job.matrices_size()) {
+std::vector<uint32_t> ListsOfTable(const pb::JobSpec& job, uint32_t table) {
+  const NameIndex columns({job.input().columns().begin(), job.input().columns().end()});
+  std::vector<uint32_t> lists;
+  for (uint32_t number = 0;
+       const std::string& name : job.module().tables().at(static_cast<int>(table)).columns()) {
+    const auto place = static_cast<int>(columns.Find(name).value());
+    if (job.input().encodings(place).tags_items()) lists.push_back(number);
+    ++number;
+  }
+  return lists;
+}
+
+ModuleBatch::ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic, Puller pull)
+    : job_(job),
+      arithmetic_(std::move(arithmetic)),
+      pull_(std::move(pull)),
+      values_(job.matrices_size()) {
   const pb::ModuleSpec& module = job.module();
   const pb::InputSpec& input = job.input();
   const NameIndex columns({input.columns().begin(), input.columns().end()});
   for (const pb::ModuleTable& spec : module.tables()) {
     Table& table = tables_.emplace_back(Table{GroupedIds(spec.columns_size())});
     table.shared = spec.shared();
+    table.lists = ListsOfTable(job, tables_.size() - 1);
     for (const std::string& name : spec.columns()) {
       Column& column = table.columns.emplace_back(Column{columns.Find(name).value(), {}});
-      if (!input.encodings(static_cast<int>(column.place)).tags_items()) continue;
-      column.tag = TagOfColumn(ColumnSeed(columns.names()[column.place]));
-      table.lists.push_back(table.columns.size() - 1);
+      const pb::ColumnEncoding& encoding = input.encodings(static_cast<int>(column.place));
+      const uint64_t seed = ColumnSeed(columns.names()[column.place]);
+      if (spec.parts_columns() && !spec.shared() && !encoding.table().empty()) column.salt = seed;
+      if (encoding.tags_items()) column.tag = TagOfColumn(seed);
     }
   }
   for (int tensor = 0; tensor < module.tensors_size(); ++tensor) {
@@ -138,6 +156,11 @@ void ModuleBatch::AddColumn(const Rows& rows, Table& table, size_t number) {
     const std::vector<Feature>& more = rows.columns[column.place];
     features.insert(features.end(), more.begin(), more.end());
   }
+  if (column.salt) {
+    for (Feature& feature : std::span(features).subspan(known)) {
+      feature = HashWord(*column.salt, feature);
+    }
+  }
   if (!table.shared) return;
   // Equal values of a shared table differ only by their lists' tags.
   for (Feature& feature : std::span(features).subspan(known)) feature = TagItem(0, feature);
@@ -177,10 +200,11 @@ std::vector<KeyedValues> ModuleBatch::Seal() {
     const pb::MatrixSpec& spec = job_.matrices(static_cast<int>(matrix));
     KeyedValues& part = parts.emplace_back(KeyedValues{.matrix = matrix});
     // A step without rows pushes nothing, or the optimizer would take its zeros for a gradient.
-    if (targets_.size() == 0 || (has_constants_ && IsConstant(matrix))) continue;
-    // A vector, such as a norm's scales, is small, and its rounding errors do not average out.
+    if (targets_.size() == 0 || ((has_constants_ || pull_) && IsConstant(matrix))) continue;
+    // Only gradients are rounded: training must see the values that will be served. A vector, such
+    // as a norm's scales, is small, and its rounding errors do not average out.
     if (spec.rule() != pb::MatrixSpec::FLOAT_SUM && spec.rows() > 1) {
-      part.precision = Precision::kBfloat16;
+      part.push_precision = Precision::kBfloat16;
     }
     part.keys = std::span(tensor_keys_).first(spec.rows());
     part.values = std::span(values_[matrix]);
@@ -188,8 +212,22 @@ std::vector<KeyedValues> ModuleBatch::Seal() {
   return parts;
 }
 
+void ModuleBatch::PullConstants() {
+  constexpr size_t kValuesInRead = 1 << 22;
+  for (MatrixId matrix = 0; matrix < values_.size(); ++matrix) {
+    if (!IsConstant(matrix)) continue;
+    const pb::MatrixSpec& spec = job_.matrices(static_cast<int>(matrix));
+    for (size_t row = 0, count = 0; row < spec.rows(); row += count) {
+      count = std::min(kValuesInRead / spec.width(), spec.rows() - row);
+      pull_(matrix, std::span(tensor_keys_).subspan(row, count),
+            values(matrix).subspan(row * spec.width(), count * spec.width()));
+    }
+  }
+}
+
 void ModuleBatch::Compute(RowRange rows, bool learns) {
   if (rows.count == 0) return;
+  if (pull_ && !has_constants_) PullConstants();
   current_ = rows;
   arithmetic_(*this, learns);
   has_constants_ = true;
@@ -226,7 +264,9 @@ double ModuleBatch::Learn(const StepContext& /*step*/) {
 }
 
 std::optional<KeyedValues> ModuleBatch::NarrowedPush(MatrixId matrix) {
-  return IsConstant(matrix) ? std::optional(KeyedValues{.matrix = matrix}) : std::nullopt;
+  const bool frozen =
+      matrix < tables_.size() && job_.module().tables(static_cast<int>(matrix)).frozen();
+  return frozen || IsConstant(matrix) ? std::optional(KeyedValues{.matrix = matrix}) : std::nullopt;
 }
 
 std::span<const float> ModuleBatch::Score() {

@@ -13,14 +13,20 @@ namespace nightjar {
 // Refuses, in words for the user, a job whose input or matrices do not fit its module.
 absl::Status CheckModuleFits(const pb::JobSpec& job);
 
+// Those of a table's columns that hold lists. `job` must pass CheckModuleFits.
+std::vector<uint32_t> ListsOfTable(const pb::JobSpec& job, uint32_t table);
+
 class ModuleBatch final : public Batch {
  public:
   // Fills the margins of the current rows. If it learns, it also adds to the tables' gradients, and
   // replaces the values of each tensor but the constants with what to push.
   using Arithmetic = std::function<void(ModuleBatch&, bool learns)>;
 
-  // `job` must pass CheckModuleFits.
-  ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic);
+  using Puller = std::function<void(MatrixId, std::span<const Key>, std::span<float> values)>;
+
+  // `job` must pass CheckModuleFits. With `pull`, the constants come through that, in pieces, and
+  // not through Seal's parts: together they may be too large for one read.
+  ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic, Puller pull = nullptr);
 
   void Clear() override;
   void Add(const Rows& rows) override;
@@ -57,8 +63,9 @@ class ModuleBatch final : public Batch {
 
  private:
   struct Column {
-    uint32_t place;               // In Rows::columns.
-    std::optional<uint16_t> tag;  // Of a list's items.
+    uint32_t place;                     // In Rows::columns.
+    std::optional<uint16_t> tag;        // Of a list's items.
+    std::optional<uint64_t> salt = {};  // Parts it from the columns that another table shares.
     PlainVector<uint32_t> ids = {};
     std::vector<size_t> starts = {0};  // Of a list: each row's first id, and then their number.
 
@@ -78,10 +85,12 @@ class ModuleBatch final : public Batch {
   static void AddColumn(const Rows& rows, Table& table, size_t number);
   void SealTable(MatrixId matrix, std::vector<KeyedValues>& parts);
   bool IsConstant(MatrixId matrix) const;
+  void PullConstants();
   void Compute(RowRange rows, bool learns);
 
   const pb::JobSpec& job_;
   Arithmetic arithmetic_;
+  Puller pull_;
   std::vector<uint32_t> number_places_;  // Of `numbers_`, in Rows::numbers.
   std::vector<Table> tables_;
   std::vector<Key> tensor_keys_;            // From 0 up, for the tensor with the most rows.

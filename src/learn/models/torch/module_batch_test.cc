@@ -4,9 +4,9 @@
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <map>
 
-#include "base/numbers.h"
 #include "data/input/encode/column_encoder.h"
 #include "job/module.h"
 
@@ -76,8 +76,7 @@ class ModuleBatchTest : public testing::Test {
   ModuleBatch batch_{job_, [](ModuleBatch& batch, bool /*learns*/) {
                        const size_t size = batch.current().count * kModuleWidth;
                        AddToRows(batch.FindColumns(0, std::array{0U}, batch.current()),
-                                 std::vector(size, ToBfloat16(1)).data(),
-                                 batch.gradients(0).data());
+                                 std::vector(size, 1.0F).data(), batch.gradients(0).data());
                        AddToRows(batch.FindColumns(0, std::array{1U}, batch.current()),
                                  std::vector(size, 1.0F).data(), batch.gradients(0).data());
                      }};
@@ -119,6 +118,17 @@ TEST_F(ModuleBatchTest, AConstantIsPulledUntilItIsUsedAndNeverPushed) {
   EXPECT_THAT(batch_.NarrowedPush(1),
               testing::Optional(testing::Field(&KeyedValues::keys, testing::IsEmpty())));
   EXPECT_TRUE(batch_.Seal()[2].keys.empty());
+}
+
+TEST(ModuleSpec, AStatisticLiesBetweenItsStartAndItsBatches) {
+  pb::ModuleTensor tensor;
+  tensor.set_name("norm.running_var");
+  tensor.set_role(pb::ModuleTensor::AVERAGED);
+  EXPECT_THAT(StatisticOf(tensor, std::vector<float>{3, 0, 0, 0}), testing::ElementsAre(3));
+  EXPECT_FLOAT_EQ(StatisticOf(tensor, std::vector<float>{3, 50, 10, std::log(0.5F)})[0], 4);
+  EXPECT_FLOAT_EQ(StatisticOf(tensor, std::vector<float>{3, 50, 10, -1e6})[0], 5);
+  tensor.set_role(pb::ModuleTensor::SUMMED);
+  EXPECT_THAT(StatisticOf(tensor, std::vector<float>{0, 0}), testing::ElementsAre(1, 1));
 }
 
 TEST(ModuleSpec, AChangeOrAMisfitIsNamed) {
