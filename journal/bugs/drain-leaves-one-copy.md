@@ -8,6 +8,6 @@
 
 **Cost.** A server's machine drains for as long as the copy takes, with any number of replicas, and for its whole notice if a shard stays short of a replica.
 
-**Limit.** The disk proves itself by what the other replica reports once it is alone. If that replica's machine is lost for good between its last report before the move and its first after it, the job is still lost.
+**Since then.** The job was still lost if the other replica's machine went just as the move began. A server now [runs on until its disk is proven](../ending-a-server.md).
 
 **Tests.** `tests/bugs/handover/drain-leaves-one-copy.py`, `Recovery.DrainedDiskStandsInUntilItsSuccessorHasTheShard`.

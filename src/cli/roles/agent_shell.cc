@@ -136,6 +136,9 @@ class AgentShell : public Node, public AgentHost {
         code_.Join(job);
       }
     }
+    std::erase_if(notes_,
+                  [&](const auto& kept) { return FindJobRecord(job, kept.first) == nullptr; });
+    setup.notes = &notes_[job.job()];
     handover_.OnJoin(job.job());
     loop_->Run(
         kParcelLane, [this, id = job.job()] { RemoveHalfCopies(setup_.folder, id); }, [] {});
@@ -366,6 +369,7 @@ class AgentShell : public Node, public AgentHost {
   Handover handover_{setup_.folder, store_, machine_.name()};
   CodeSupply code_{setup_.folder, store_, *loop_};
   std::jthread warmer_;
+  std::map<std::string, ServerNotes> notes_;  // By job. One that is resumed needs them again.
   std::optional<Children> children_;
   pb::CurrentJob joined_;  // As the children were made.
   Time next_measure_;

@@ -13,11 +13,15 @@
 
 namespace nightjar {
 
+// By server: see core/replica/sync_note.h.
+using ServerNotes = std::map<uint32_t, Descriptor>;
+
 struct ChildSetup {
   StateFolder folder;
   pb::Assignment common;             // The secret, where to listen, and the store.
   std::vector<std::string> program;  // The custom worker, if any.
   CodeSupply* code = nullptr;        // Takes its place, if the job brings its own.
+  ServerNotes* notes = nullptr;
   int folder_lock = -1;  // Servers hold it too, so the next agent waits until they are gone.
   uint32_t cores = 1;
   uint32_t worker_spares = 0;
@@ -87,7 +91,6 @@ class Children : public Launcher {
   double cpu_quota_ = 0;
   uint32_t spares_made_ = 0;
   std::vector<uint32_t> server_disks_;
-  std::map<uint32_t, Descriptor> server_notes_;  // See core/replica/sync_note.h.
   Lanes remover_;
 };
 

@@ -82,7 +82,6 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   }
   void LeaveJob() override {
     for (const auto& [pid, child] : children_) child->process->Kill();
-    sync_notes_ = std::make_shared<SyncNotes>();
   }
   absl::StatusOr<CurrentRecord> ReadCurrent() override {
     NJ_RETURN_IF_ERROR(ReachStore({}));
@@ -231,20 +230,20 @@ class SimAgent : public Node, public AgentHost, public Launcher {
       audit.level.Shifted(shard.settlement);
       return audit.Export(shard.id, shard.weights);
     };
-    ServerSetup setup{
-        .job = job_->scenario.job,
-        .id = id.id(),
-        .attempt = id.attempt(),
-        .address = process.name(),
-        .seed = stage_.world.random().Next(),
-        .initial_weights = std::bind_front(create, std::cref(job_->scenario.job)),
-        .export_part = export_part,
-        .storage_progress = [exported] { return *exported; },
-        .create_weights = create,
-        .sync_note = [notes = sync_notes_, server = id.id()](ShardId shard) -> SyncNote& {
-          return (*notes)[{server, shard}];
-        },
-        .limits = job_->scenario.limits};
+    ServerSetup setup{.job = job_->scenario.job,
+                      .id = id.id(),
+                      .attempt = id.attempt(),
+                      .address = process.name(),
+                      .seed = stage_.world.random().Next(),
+                      .initial_weights = std::bind_front(create, std::cref(job_->scenario.job)),
+                      .export_part = export_part,
+                      .storage_progress = [exported] { return *exported; },
+                      .create_weights = create,
+                      .sync_note = [notes = sync_notes_, server = job_->first_folder + id.id()](
+                                       ShardId shard) -> SyncNote& {
+                        return (*notes)[{server, shard}];
+                      },
+                      .limits = job_->scenario.limits};
     // Now and then a successor cannot read the model that the job started from.
     if (id.attempt() > 1 && stage_.scenario.weather == Weather::kStorm &&
         stage_.world.random().OneIn(16)) {

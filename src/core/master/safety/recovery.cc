@@ -279,12 +279,14 @@ void UpdateCommitBound(StateEditor& state, ShardId shard) {
       state.LowerCommitBound(shard, replica->commit_limit());
     }
   }
-  if (MayCommit(config)) return;
   // One that has ended speaks through its successor.
   for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
     const pb::ReplicaReport* heir = cluster.ReplicaOf(shard, disk.server());
-    if (heir != nullptr && heir->has_predecessor() &&
-        heir->predecessor().attempt() == disk.withdrawn_attempt()) {
+    if (heir == nullptr || !heir->has_predecessor()) continue;
+    pb::Member ended = cluster.Newest(disk.server());
+    ended.set_attempt(heir->predecessor().attempt());
+    if (MayCommit(config) ? Contains(config.in_sync(), ended)
+                          : ended.attempt() == disk.withdrawn_attempt()) {
       state.LowerCommitBound(shard, heir->predecessor().position());
     }
   }
