@@ -463,6 +463,47 @@ TEST_F(SetAside, AServerIsReplacedIfItStaysSilentOnAMachineThatWakes) {
   EXPECT_EQ(attempt(), 2);
 }
 
+// No peer misses a withdrawn server, and with most servers silent the master doubts its hearing.
+TEST(Recovery, WithdrawnServersAreReplacedAfterAChangeOfMasterOrAPause) {
+  for (const bool master_changes : {true, false}) {
+    RunningCluster cluster({.servers = 3});
+    const std::vector<size_t> machines = ServerMachines(cluster);
+    cluster.Freeze(machines[1]);
+    cluster.Freeze(machines[2]);
+    ASSERT_LT(cluster.RunUntil([&] { return cluster.Config(0).in_sync_size() == 1; }), 5s);
+    ASSERT_EQ(cluster.Replaced(), 0);
+    cluster.edit = [&](pb::Control& message) {
+      if (!message.has_server_report() || !cluster.Config(0).joining().empty()) return;
+      pb::ServerReport& report = *message.mutable_server_report();
+      report.clear_silent_servers();
+      // More was committed after the last reports of the lost servers.
+      for (auto& replica : *report.mutable_replicas()) replica.mutable_commit_limit()->set_index(2);
+    };
+    master_changes ? cluster.StopMaster() : cluster.Freeze(machines[0]);
+    cluster.Run(3s);
+    master_changes ? cluster.StartMaster() : cluster.Freeze(machines[0], false);
+    EXPECT_LT(TimeToBeWhole(cluster), 15s) << master_changes;
+  }
+}
+
+// No member reports, so the shard keeps a configuration that looks as if it could commit.
+TEST(Recovery, ASyncNoteProvesADiskWhileTheOtherReplicaIsSilent) {
+  for (const uint64_t noted : {1, 2}) {
+    RunningCluster cluster({.servers = 2, .replicas = 2});
+    cluster.StopMaster();
+    cluster.Freeze(cluster.Server(1).machine);
+    cluster.Exit(cluster.Server(0), SIGKILL);
+    EditReplicas(cluster, [&](pb::ReplicaReport& replica) {
+      replica.mutable_predecessor()->set_attempt(1);
+      replica.mutable_predecessor()->mutable_position()->set_index(noted);
+    });
+    cluster.StartMaster();
+    cluster.Run(20s);
+    const bool disk_is_whole = noted == 1;
+    EXPECT_EQ(cluster.Config(0).primary().attempt() == 2, disk_is_whole);
+  }
+}
+
 TEST(Recovery, AllReplicasGoneFailsTheJob) {
   for (const bool machines_return : {true, false}) {
     RunningCluster cluster;

@@ -1,12 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With two replicas, the machine of the master and one server is lost, and the other server is killed
 a second later. Its agent runs on, and its successor reports the sync note that proves the disk whole.
-Yet the job waits five minutes for the lost disk, and fails.
+So the job must go on without the lost disk.
 
-Kind: loss
-Cause: UpdateCommitBound reads no note while the configuration may commit. ReviewShard keeps that
-  configuration while none of its members reports, and without a bound the lost server is never given up.
 --control: the other server is not killed.
 """
 

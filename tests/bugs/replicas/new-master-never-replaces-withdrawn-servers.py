@@ -1,12 +1,7 @@
 #!/usr/bin/python3
-# Open in some runs: the master must die between two of its saves.
 """Two of three servers' machines are lost, and the master dies just after it has withdrawn those
-servers. The job then stands still for good with one copy, beside two free machines.
+servers. No peer misses them any more, yet they must be replaced on the two free machines.
 
-Kind: stall
-Cause: the verdict on a withdrawn server is only in the master's memory (Attempts::pending_). No peer
-  misses such a server, and while most servers are silent Liveness::Survey excuses every silence that
-  no peer confirms. ReviewServer also drops the verdict when the third server is silent for a moment.
 --pause: the master lives, and the third machine pauses for 3 s just before the verdict.
 --control: the master lives, and nothing pauses.
 """

@@ -105,7 +105,7 @@ void Liveness::Survey() {
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     const ServerView& server = cluster_.servers[id];
     if (!cluster_.Responsive(server)) {
-      if (server.set_aside || HasStandIn(cluster_, id)) continue;
+      if (IsLeftOut(cluster_, id) || HasStandIn(cluster_, id)) continue;
       // One that never started says nothing about the master's hearing.
       silent_servers += cluster_.draft.servers(static_cast<int>(id)).address().empty() ? 0 : 1;
       continue;
@@ -206,7 +206,7 @@ std::optional<Verdict> Liveness::JudgeExit(Slot slot) const {
 
 bool Liveness::Corroborated(Slot slot) const {
   const Duration enough = PatienceWith(slot) / (cluster_.view(slot).heard ? 2 : 1);
-  if (slot.is_server()) return missed_servers_[slot.id] >= enough || IsSetAside(slot);
+  if (slot.is_server()) return missed_servers_[slot.id] >= enough || IsLeftOut(cluster_, slot.id);
   if (WasSentToLostMachine(slot)) return true;
   // Servers also miss a worker that is still making its first connections.
   const WorkerView& worker = cluster_.workers[slot.id];

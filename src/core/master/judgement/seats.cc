@@ -15,9 +15,7 @@ bool IsSoundFor(const Cluster& cluster, const MachineView& machine, Slot slot) {
 
 bool NeedsAnotherMachine(const Cluster& cluster, ServerId server) {
   const MachineView* machine = cluster.MachineOf(Slot::Server(server));
-  const auto has_left = [&](ShardId shard) { return cluster.IsWithdrawn(shard, server); };
-  return machine == nullptr || machine->report.draining() || cluster.servers[server].set_aside ||
-         std::ranges::any_of(cluster.map.ShardsOf(server), has_left);
+  return machine == nullptr || machine->report.draining() || IsLeftOut(cluster, server);
 }
 
 uint32_t CountSeats(const Cluster& cluster, const MachineView& machine, uint32_t taken,

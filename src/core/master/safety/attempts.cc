@@ -88,11 +88,8 @@ void Attempts::ReviewServer(ServerId id) {
   std::optional<Decision> decision = DecideOnServer(cluster_, liveness_, id);
   state_.SetAside(id, decision && decision->sets_aside);
   const auto pending = pending_.find(id);
-  // No peer misses a silent server once it is withdrawn, so that verdict stands until it reports.
-  const bool is_silent = !cluster_.Responsive(cluster_.servers[id]);
   if (!decision && pending != pending_.end() && pending->second.withdrawn &&
-      (is_silent || NeedsMembership(pending->second.decision.verdict)) &&
-      EachShardHasAnother(cluster_, id)) {
+      NeedsMembership(pending->second.decision.verdict) && EachShardHasAnother(cluster_, id)) {
     decision = pending->second.decision;
   }
   if (!decision || decision->sets_aside) {

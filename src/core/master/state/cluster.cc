@@ -181,6 +181,12 @@ bool CanSpare(const Cluster& cluster, ServerId server) {
   });
 }
 
+bool IsLeftOut(const Cluster& cluster, ServerId server) {
+  const auto is_withdrawn = [&](ShardId shard) { return cluster.IsWithdrawn(shard, server); };
+  return cluster.servers[server].set_aside ||
+         std::ranges::any_of(cluster.map.ShardsOf(server), is_withdrawn);
+}
+
 bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
   const Members& in_sync = cluster.config(shard).in_sync();
   return std::any_of(in_sync.begin(), in_sync.end(), [&](const pb::Member& member) {

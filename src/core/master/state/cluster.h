@@ -158,6 +158,8 @@ inline uint64_t UngrantedSplits(const Cluster& cluster) {
 
 // Each of the server's shards has two other replicas in sync, and so commits without it.
 bool CanSpare(const Cluster& cluster, ServerId server);
+// The server is set aside or withdrawn, so its peers no longer expect to hear from it.
+bool IsLeftOut(const Cluster& cluster, ServerId server);
 // Whether any in-sync replica of the shard reports on time, and has not failed.
 bool AnyMemberReports(const Cluster& cluster, ShardId shard);
 
