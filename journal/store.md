@@ -68,7 +68,7 @@ The 300 logins are 24 s of that core by themselves. No client can beat that: onl
 | Plain waiting for each answer | A follower holds a request that a dead leader has lost for 7 s, so an election would tie up every member. The `Grpc-Timeout` header has etcd end it sooner, on the same connection. |
 | Using a late answer for the next call | A read that was sent before the call began is not linearizable. |
 
-A connection is closed only when the member's kernel is silent for 5 s, or after two minutes without an answer. A login holds up the other members [for 8 s](bugs/paused-member-holds-login.md).
+A connection is closed only when the member's kernel is silent for 5 s, or [when its request seems lost](bugs/lost-etcd-request-stalls-two-minutes.md). A login holds up the other members [for 8 s](bugs/paused-member-holds-login.md).
 
 ## Is etcd full?
 

@@ -99,7 +99,7 @@ absl::Status MasterSeat::Beat(const std::function<void(pb::CurrentJob&)>& change
   const std::lock_guard lock(mutex_);
   return Retry([&] {
     bool deleted = false;
-    absl::Status status = store_.UpdateCurrent([&](pb::CurrentJob& current) {
+    absl::Status status = beats_.UpdateCurrent([&](pb::CurrentJob& current) {
       deleted = current.job().empty();
       pb::CurrentJob* own = RenewClaim(current, job_, attempt_);
       if (own == nullptr) return false;

@@ -15,9 +15,11 @@ namespace nightjar {
 // taken over. Beat may run beside the other calls.
 class MasterSeat {
  public:
-  // `local` is the state folder of an embedded store.
-  MasterSeat(JobStore store, std::string job, uint32_t attempt, std::optional<StateFolder> local)
+  // `beats` is a client of the same store. `local` is the state folder of an embedded one.
+  MasterSeat(JobStore store, JobStore beats, std::string job, uint32_t attempt,
+             std::optional<StateFolder> local)
       : store_(std::move(store)),
+        beats_(std::move(beats)),
         job_(std::move(job)),
         attempt_(attempt),
         local_(std::move(local)) {}
@@ -44,6 +46,7 @@ class MasterSeat {
   absl::Status RestoreCurrent() const;
 
   const JobStore store_;
+  const JobStore beats_;
   const std::string job_;
   const uint32_t attempt_;
   const std::optional<StateFolder> local_;

@@ -19,7 +19,7 @@ class MasterSeatTest : public testing::Test {
     record.mutable_spec()->set_servers(1);
     ASSERT_TRUE(store_.WriteJob(record, plan).ok());
   }
-  MasterSeat Seat(uint32_t attempt) const { return {store_, job_, attempt, folder_}; }
+  MasterSeat Seat(uint32_t attempt) const { return {store_, store_, job_, attempt, folder_}; }
 
   static pb::MasterState StateSaying(const std::string& word) {
     pb::MasterState state;

@@ -73,10 +73,11 @@ void ForgetSavedReadBack(pb::MasterState& state) {
 
 class MasterShell : public Node, public MasterHost {
  public:
-  MasterShell(const pb::Assignment& assignment, JobStore store, Descriptor page_socket)
+  MasterShell(const pb::Assignment& assignment, JobStore store, JobStore beats,
+              Descriptor page_socket)
       : assignment_(assignment),
         loop_(EventLoop::Create(assignment.secret())),
-        seat_(std::move(store), assignment.launch().job().id(),
+        seat_(std::move(store), std::move(beats), assignment.launch().job().id(),
               assignment.launch().process().attempt(), LocalFolder(assignment)),
         page_socket_(std::move(page_socket)) {}
 
@@ -340,10 +341,16 @@ class MasterShell : public Node, public MasterHost {
 
 absl::Status RunMaster(const pb::Assignment& assignment, Descriptor page_socket,
                        const std::function<void()>& announced) {
-  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(assignment.store_url(), assignment.secret(),
-                                                     assignment.store_access()));
-  store.NeverDeferLogins();  // The whole job waits for this one.
-  return MasterShell(assignment, std::move(store), std::move(page_socket)).Run(announced);
+  const auto open = [&] {
+    return JobStore::Open(assignment.store_url(), assignment.secret(), assignment.store_access());
+  };
+  NJ_ASSIGN_OR_RETURN(const JobStore store, open());
+  // A client of etcd makes one call at a time. If etcd is slow, the saves would crowd out the
+  // beats.
+  NJ_ASSIGN_OR_RETURN(const JobStore beats, LocalFolder(assignment) ? store : open());
+  store.NeverDeferLogins();  // The whole job waits for these.
+  beats.NeverDeferLogins();
+  return MasterShell(assignment, store, beats, std::move(page_socket)).Run(announced);
 }
 
 }  // namespace nightjar

@@ -264,7 +264,7 @@ void Agent::OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer) {
   reading_ = false;
   next_read_ = now + jitter_.Around(kReadInterval);
   if (!answer.ok()) {
-    election_.StoreFailed();
+    election_.StoreFailed(now);
     if (!member_ && !absl::IsUnavailable(answer.status())) exit_ = answer.status();
     // A record that cannot be read is no job. The agents must still hear that the store answers.
     if (member_ && current_.version == 0) member_->OnCurrent(now, /*is_mine=*/false);

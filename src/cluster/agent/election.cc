@@ -5,9 +5,7 @@
 namespace nightjar {
 namespace {
 
-constexpr Duration kLongestGap = 1500ms;  // Between reads. Beyond it, this agent was paused.
 constexpr Duration kPatience = 4s;
-constexpr Duration kSlowRead = 1s;
 // Patience grows while claims yield no lasting master, in case masters are starved. But they may
 // have been preempted in a row, and then the wait and the recovery must still fit in 30 s.
 constexpr Duration kLongestPatience = 12s;
@@ -18,11 +16,10 @@ constexpr Duration kOwnMasterPatience = 20s;
 
 std::optional<pb::CurrentJob> Election::Observe(const Observation& seen) {
   const pb::CurrentJob& current = seen.current.job;
-  const bool slow = seen.answered - seen.asked > kSlowRead && !IsVacant();
-  if (std::exchange(store_failed_, false) || slow || seen.current.version != last_.version) {
-    unchanged_for_ = {};
+  if (seen.current.version != last_.version) {
+    unchanged_ = {};
   } else {
-    unchanged_for_ += std::min(seen.answered - last_answer_, kLongestGap);
+    unchanged_.OnRead(seen.asked - last_answer_, seen.answered - seen.asked);
   }
   if (current.job() != last_.job.job() || current.attempt() != last_.job.attempt()) {
     claim_seen_ = seen.answered;
@@ -60,11 +57,11 @@ bool Election::ShouldClaim(const Observation& seen) const {
   // Masters die with their agent, so an earlier boot's is gone too. But a master could not hear its
   // agents in time while they all shake hands with its machine, so another delegate goes first.
   if (current.agent() == agent_ && seen.own_master == Observation::kNone) {
-    return IsMine(current) || !seen.lacks_links || unchanged_for_ >= Patience() + kPatience;
+    return IsMine(current) || !seen.lacks_links || unchanged_.lasted() >= Patience() + kPatience;
   }
   const Duration patience =
       seen.own_master == Observation::kRunning ? kOwnMasterPatience : Patience();
-  return unchanged_for_ >= patience;
+  return unchanged_.lasted() >= patience;
 }
 
 }  // namespace nightjar

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "cluster/agent/host.h"
+#include "cluster/agent/vigil.h"
 
 namespace nightjar {
 
@@ -29,8 +30,10 @@ class Election {
 
   // Returns the record to swap in, if it is time to claim.
   std::optional<pb::CurrentJob> Observe(const Observation& seen);
-  // A master cannot beat while the store is down, so that time does not count against it.
-  void StoreFailed() { store_failed_ = true; }
+  void StoreFailed(Time now) {
+    unchanged_.OnStoreFailed();
+    last_answer_ = now;
+  }
 
   bool IsMine(const pb::CurrentJob& current) const {
     return current.agent() == agent_ && current.agent_boot() == boot_;
@@ -45,9 +48,8 @@ class Election {
   const uint64_t boot_;
   CurrentRecord last_;
   Time last_answer_;
-  Time claim_seen_;           // When the attempt in `last_` first showed.
-  Duration unchanged_for_{};  // Only time in which this agent ran and the store answered.
-  bool store_failed_ = false;
+  Time claim_seen_;  // When the attempt in `last_` first showed.
+  Vigil unchanged_;
 };
 
 }  // namespace nightjar

@@ -82,11 +82,25 @@ TEST_F(ElectionTest, ItsOwnPauseDoesNotCountAgainstTheMaster) {
   EXPECT_FALSE(ReadAfter(40s));
 }
 
-TEST_F(ElectionTest, ASlowOrFailingStoreDoesNotCountAgainstTheMaster) {
-  for (int read = 0; read < 100; ++read) ASSERT_FALSE(ReadAfter(200ms, 2s));
+TEST_F(ElectionTest, ASlowStoreLeavesTheMasterTimeForASaveAndABeat) {
   for (int read = 0; read < 100; ++read) {
-    election_.StoreFailed();
-    ASSERT_FALSE(ReadAfter(200ms));
+    seen_.current.version += read % 10 == 9 ? 1 : 0;
+    ASSERT_FALSE(ReadAfter(200ms, 2s));
+  }
+  for (int read = 1; read <= 10; ++read) EXPECT_EQ(ReadAfter(200ms, 2s).has_value(), read == 10);
+}
+
+TEST_F(ElectionTest, AfterAnOutageOfTheStoreTheMasterHasAllItsTimeAgain) {
+  for (int read = 0; read < 15; ++read) ASSERT_FALSE(ReadAfter(200ms));
+  for (int read = 0; read < 100; ++read) election_.StoreFailed(seen_.answered += 6s);
+  EXPECT_GT(TimeUntilClaim(), 4s);
+}
+
+TEST_F(ElectionTest, AStoreThatKeepsFailingDoesNotSaveASilentMaster) {
+  ReadAfter(0s);
+  for (int read = 1; read <= 20; ++read) {
+    election_.StoreFailed(seen_.answered += 6s);
+    EXPECT_EQ(ReadAfter(200ms).has_value(), read == 20);
   }
 }
 

@@ -11,7 +11,6 @@ using Contact = Uplinks::Contact;
 constexpr Duration kSeatPoll = 700ms;
 constexpr Duration kChallengePatience = 4s;
 constexpr Duration kChallengeInterval = 5s;
-constexpr Duration kSlowSeatRead = 1s;
 // A new delegate takes a while to be found by all agents.
 constexpr Duration kCountSettles = 1min;
 
@@ -103,14 +102,12 @@ void Seating::NoteAnswer(Time asked, Time now) {
 void Seating::StoreFailed(Time asked, Time now) {
   NoteAnswer(asked, now);
   store_works_ = false;
-  unanswered_.clear();
+  for (auto& [seat, vigil] : unanswered_) vigil.OnStoreFailed();
 }
 
 std::optional<pb::Delegates> Seating::Observe(Time asked, Time now, size_t followers,
                                               bool stranded) {
-  // Only time in which this agent ran, and the store answered, counts against a seat.
-  const Duration observed = std::min(now - answered_, 2 * kSeatPoll);
-  if (now - asked > kSlowSeatRead) unanswered_.clear();
+  for (auto& [seat, vigil] : unanswered_) vigil.OnRead(asked - answered_, now - asked);
   NoteAnswer(asked, now);
   store_works_ = true;
 
@@ -129,7 +126,7 @@ std::optional<pb::Delegates> Seating::Observe(Time asked, Time now, size_t follo
   } else if (own != seats.end()) {
     Keep(now, followers, stranded, *own, next);
   } else {
-    if (!HasFreeSeat(next)) Challenge(now, observed, next);
+    if (!HasFreeSeat(next)) Challenge(now, next);
     if (HasFreeSeat(next)) {
       pb::Seat& seat = *seats.Add();
       seat.set_agent(name());
@@ -154,7 +151,7 @@ void Seating::Keep(Time now, size_t followers, bool stranded, pb::Seat& seat, pb
   if (shrank || agents > next.agents() + next.agents() / 8) next.set_agents(agents);
 }
 
-void Seating::Challenge(Time now, Duration observed, pb::Delegates& next) {
+void Seating::Challenge(Time now, pb::Delegates& next) {
   const auto before = std::exchange(unanswered_, {});
   const bool may_challenge = now >= next_challenge_;
   auto& seats = *next.mutable_seats();
@@ -164,10 +161,10 @@ void Seating::Challenge(Time now, Duration observed, pb::Delegates& next) {
   if (may_challenge && before.empty() && !is_under_way) own_challenge_ = jitter_.Next() | 1;
   for (auto seat = seats.begin(); seat != seats.end();) {
     const std::pair key(seat->agent(), seat->challenge());
-    const Duration waited = before.contains(key) ? before.at(key) + observed : Duration{};
+    const Vigil waited = before.contains(key) ? before.at(key) : Vigil();
     if (!Misses(now, *seat)) {
       ++seat;
-    } else if (waited >= kChallengePatience) {
+    } else if (waited.lasted() >= kChallengePatience) {
       seat = seats.erase(seat);
     } else {
       if (seat->challenge() != 0) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "cluster/agent/uplinks.h"
+#include "cluster/agent/vigil.h"
 
 namespace nightjar {
 
@@ -46,7 +47,7 @@ class Seating {
   bool IsNeededReserve(Time now) const;
   Duration LookupDelay(Time now);
   void Keep(Time now, size_t followers, bool stranded, pb::Seat& seat, pb::Delegates& next);
-  void Challenge(Time now, Duration observed, pb::Delegates& next);
+  void Challenge(Time now, pb::Delegates& next);
   void NoteAnswer(Time asked, Time now);
 
   const pb::Greeting& own_;
@@ -70,7 +71,7 @@ class Seating {
   bool challenging_ = false;
   Time next_challenge_;
   // For how long each challenged seat has gone unanswered, by its agent and the challenge.
-  std::map<std::pair<std::string, uint64_t>, Duration> unanswered_;
+  std::map<std::pair<std::string, uint64_t>, Vigil> unanswered_;
 };
 
 }  // namespace nightjar

@@ -25,10 +25,18 @@ constexpr Duration kMostPatience = kCallLimit / 2;
 constexpr Duration kFirstBackoff = 200ms;
 constexpr Duration kLongestBackoff = 2s;
 constexpr Duration kPromptAnswer = 50ms;
-// A login may take as long as it likes, but after this its member may have been paused.
+// A login may take longer, but after this its member may have been paused.
 constexpr Duration kLoginPatience = 8s;
-// For a request that a proxy has lost.
-constexpr std::chrono::seconds kRequestLife = 2min;
+// A proxy may lose a request, so one that outlasts its own timeout by a grace is dropped with its
+// connection. That would add to a swamped etcd's work. So the grace is short only where the
+// member's last answer was quick, and longest at first, when thousands of agents may be starting.
+constexpr Duration kFirstGrace = 24s;
+constexpr Duration kShortestGrace = 2s;
+constexpr Duration kLongestGrace = 12s;
+constexpr int kAnswersInGrace = 8;
+// A login has no timeout. Its life doubles with each that is dropped.
+constexpr Duration kFirstLoginLife = 15s;
+constexpr Duration kLongestLoginLife = 2min;
 
 absl::StatusOr<std::string> LoginRequest(const EtcdAddress& address) {
   std::string login = PercentDecoded(address.escaped_login);
@@ -56,12 +64,23 @@ struct EtcdGateway::Member {
     rests_until = Time::clock::now() + Duration(pause);
     backoff = std::min(2 * backoff, kLongestBackoff);
   }
+  void LearnLives(CURLcode code, bool succeeded, Duration took) {
+    if (succeeded) {
+      grace = std::clamp(kAnswersInGrace * took, kShortestGrace, kLongestGrace);
+      if (asked == Asked::kLogin) login_life = kFirstLoginLife;
+    } else if (code == CURLE_OPERATION_TIMEDOUT) {
+      grace = std::min(2 * grace, kLongestGrace);
+      if (asked == Asked::kLogin) login_life = std::min(2 * login_life, kLongestLoginLife);
+    }
+  }
   bool IsAsked(Asked kind) const { return transfer && asked == kind; }
 
   std::optional<EtcdTransfer> transfer;
   Asked asked = Asked::kRequest;
   Time rests_until;
   Duration backoff = kFirstBackoff;
+  Duration grace = kFirstGrace;
+  Duration login_life = kFirstLoginLife;
 };
 
 // One call, from its first request to its result. Its thread holds call_mutex_.
@@ -132,7 +151,8 @@ class EtcdGateway::Exchange {
       // answers sooner, and the connection lives on.
       Send(index, Asked::kRequest, method_, body_,
            gateway_.doubt_ == Doubt::kTryWithout ? "" : gateway_.token_,
-           absl::StrCat("Grpc-Timeout: ", 2 * patience / 1ms, "m"));
+           absl::StrCat("Grpc-Timeout: ", 2 * patience / 1ms, "m"),
+           2 * patience + members_[index].grace);
       next_ = index + 1;
       timed_out_ = false;
       return ask_next_at_ = now + patience;
@@ -141,11 +161,10 @@ class EtcdGateway::Exchange {
   }
 
   void Send(size_t index, Asked kind, const char* method, const std::string& body,
-            const std::string& token, const std::string& header) {
+            const std::string& token, const std::string& header, Duration life) {
     members_[index].asked = kind;
     members_[index].transfer.emplace(gateway_.multi_, gateway_.address_.files,
-                                     gateway_.BaseUrl(index) + method, body, token, header,
-                                     kRequestLife);
+                                     gateway_.BaseUrl(index) + method, body, token, header, life);
   }
 
   void Collect() {
@@ -164,8 +183,9 @@ class EtcdGateway::Exchange {
     absl::StatusOr<json> reply = Read(*member.transfer, code);
     if (code == CURLE_OK && member.asked != Asked::kLogin)
       JudgeToken(*member.transfer, reply.status());
-    if (member.asked == Asked::kAbandoned) return member.transfer.reset();
     const Duration took = Time::clock::now() - member.transfer->began;
+    member.LearnLives(code, reply.ok(), took);
+    if (member.asked == Asked::kAbandoned) return member.transfer.reset();
     const std::string token = member.transfer->token;
     const Duration answered_in = member.transfer->AnsweredIn();
     // Without a token, etcd takes a client for the common name of its own gateway's certificate.
@@ -219,7 +239,7 @@ class EtcdGateway::Exchange {
   }
 
   // Only when etcd asks: at first, and whenever the token has expired. A login costs etcd as much
-  // as a hundred reads, so it has no time limit of its own, and serves whichever call comes next.
+  // as a hundred reads, so it outlasts its call, and serves whichever call comes next.
   void LogIn(size_t index, const absl::Status& demand) {
     if (Time::clock::now() < LoginAwaitedUntil()) return;
     // This member may not have heard of the new token yet.
@@ -231,7 +251,8 @@ class EtcdGateway::Exchange {
       return;
     }
     error_ = At(index, absl::UnavailableError("it has yet to check the password"));
-    Send(index, Asked::kLogin, "auth/authenticate", *request, "", "Grpc-Timeout:");
+    Send(index, Asked::kLogin, "auth/authenticate", *request, "",
+         "Grpc-Timeout:", members_[index].login_life);
   }
 
   void Fail(size_t index, const absl::Status& cause) {

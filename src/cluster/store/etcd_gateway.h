@@ -2,7 +2,8 @@
 //
 // A slow etcd must not get more work for being slow. So a process makes one call at a time, and
 // keeps one connection to each member. A request that outlasts its call stays in flight, and that
-// member is asked nothing more until it has answered. See journal/store.md.
+// member is asked nothing more until it has answered, or the request seems lost. See
+// journal/store.md.
 #pragma once
 
 #include <atomic>

@@ -138,7 +138,7 @@ absl::Status TransportError(CURLcode result, const std::string& detail) {
 
 EtcdTransfer::EtcdTransfer(CURLM* multi, const pb::StoreAccess& files, const std::string& url,
                            const std::string& body, const std::string& token,
-                           const std::string& header, std::chrono::seconds life)
+                           const std::string& header, Duration life)
     : multi(multi),
       url(url),
       token(token),
@@ -154,7 +154,7 @@ EtcdTransfer::EtcdTransfer(CURLM* multi, const pb::StoreAccess& files, const std
   curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(curl, CURLOPT_NOPROXY, "*");
-  curl_easy_setopt(curl, CURLOPT_TIMEOUT, static_cast<long>(life.count()));
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(life / 1ms));
   curl_easy_setopt(curl, CURLOPT_SOCKOPTFUNCTION, LimitSilence);
   curl_easy_setopt(curl, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(curl, CURLOPT_TCP_KEEPIDLE, static_cast<long>(kMachineSilence.count()));

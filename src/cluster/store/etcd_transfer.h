@@ -21,7 +21,7 @@ inline constexpr char kEtcdMetrics[] = "../metrics";
 struct EtcdTransfer {
   EtcdTransfer(CURLM* multi, const pb::StoreAccess& files, const std::string& url,
                const std::string& body, const std::string& token, const std::string& header,
-               std::chrono::seconds life);
+               Duration life);
   EtcdTransfer(const EtcdTransfer&) = delete;
   ~EtcdTransfer() { curl_multi_remove_handle(multi, handle.get()); }
 

@@ -98,7 +98,10 @@ class MasterImpl final : public Master {
   void SetTime(Time now) {
     if (!started_) started_ = reviewed_ = now;
     observed_.seconds = Seconds(now - *started_ + job_age_);
-    observed_.clock.Advance(now, store_.Waiting(now) < kStoreOutage && host_.HearsAgents(now));
+    using Ability = ListeningClock::Ability;
+    observed_.clock.Advance(now, !host_.HearsAgents(now)               ? Ability::kDeaf
+                                 : store_.Waiting(now) >= kStoreOutage ? Ability::kAwaitsStore
+                                                                       : Ability::kActs);
   }
 
   // False for a message that no master should get.

@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The agents reach etcd through one address, such as a load balancer's. That proxy forgets its open
 connections once, without closing them. New connections work at once. Ten
 seconds later a worker is killed. Nobody replaces it, and every task stands still for another 111 s.
 
 Kind: hang
-Cause: src/cluster/store/etcd_gateway.cc. A call gives up after 6 s, but its request stays with its member
-  as kAbandoned for kRequestLife, 2 minutes. Exchange::AskNext skips a member that has a request. With one
-  address, the master and every delegate thus send nothing at all for 2 minutes.
-Fix: drop an abandoned request, and its connection, soon after its own Grpc-Timeout, or whenever no other
-  member is free. A login that is lost in this way holds its member as long.
-Seen: 4 of 4 runs, control 2 of 2. If only the master's connection is lost, it is replaced in 5 s.
 --control: the proxy forgets nothing.
 """
 

@@ -1,18 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """etcd keeps its quorum, but answers each request after 0.6 s. The job trains on, and the master saves.
 Then the link between two servers is cut. The master never replaces either, so the job stands still beside
 a free machine. In a job's first 256 saves, 0.2 s a request was enough (one run, on a busy machine).
 
 Kind: hang
-Cause: src/core/master/master.cc, SetTime, takes a save of over kStoreOutage (1 s) for an outage, and a save
-  is two requests, or four while MasterLog's slot is new. ListeningClock::Advance then moves `awake_since`,
-  and Reports::Hear every `steady_since`, at each save. Links::BlameAmongServers and Links::Complaints time
-  a cut from `steady_since`, so it never gets older than a second.
-Fix: a slow save should stop the listening clock, and not void what was heard before it; or add up the time
-  witnessed, as Progress::Follow does. IsSteady (moves), Liveness::Survey (`in_touch`) and
-  AgentsAreStillArriving (a job's start) also count from `steady_since`.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the relay to etcd adds no delay.
 """
 

@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """etcd keeps its quorum, but answers each request after 1.1 s. The job trains on. Then the master's machine
 is lost. Nobody ever claims the master, so the job stands still beside three healthy machines for as long as
 etcd stays slow. At 0.5 s a request the tasks went on after 45 s, and at 0.8 s after 77 s (one run each).
 
 Kind: hang
-Cause: src/cluster/agent/election.cc, Election::Observe, sets `unchanged_for_` to zero after every read that
-  took over kSlowRead, so the patience never runs out. Seating::Observe does the same for a dead delegate.
-Fix: let a slow store lengthen the patience, by a few times its answer time, and never start it over. Or give
-  the limit on etcd's speed with promise 5.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the relay to etcd adds no delay.
 """
 

@@ -18,6 +18,10 @@ constexpr Duration kStoreLeastPatience = 700ms;
 constexpr Duration kStorePromptAnswer = 50ms;
 constexpr Duration kStoreFirstBackoff = 200ms;
 constexpr Duration kStoreLongestBackoff = 2s;
+constexpr Duration kStoreShortestGrace = 2s;
+constexpr Duration kStoreLongestGrace = 12s;
+constexpr int kStoreAnswersInGrace = 8;
+constexpr Duration kStoreLongestLoginLife = 2min;
 
 }  // namespace
 
@@ -46,6 +50,16 @@ bool FiniteStore::Reaches(MachineId machine) const {
 }
 
 void FiniteStore::Serve(size_t member, const Request& request, Answer answer) {
+  if (trouble.loses_one_in > 0 && world_.random().OneIn(trouble.loses_one_in)) return;
+  if (trouble.most_delay == Duration{}) return Enqueue(member, request, std::move(answer));
+  const Duration delay = world_.random().Between(trouble.least_delay, trouble.most_delay);
+  world_.After(delay, [=, this] {
+    Enqueue(member, request,
+            [=](std::optional<Duration> took) { answer(took ? *took + delay : took); });
+  });
+}
+
+void FiniteStore::Enqueue(size_t member, const Request& request, Answer answer) {
   const auto refuse = [this, answer](Duration wait) {
     world_.After(wait, [=] { answer(std::nullopt); });
   };
@@ -119,8 +133,26 @@ void StoreClient::Ask(size_t index, bool login) {
   logging_in_ |= login;
   world_.processor(request.from)
       .Spend(world_.costs()->OfBytes(request.written_bytes), request.new_connection ? 10 : 4);
+  const auto is_under_way = [&member = members_[index], number = ++members_[index].requests] {
+    return member.asked_for && member.requests == number;
+  };
   store_.Serve(index, request, [=, this, &process = process_](std::optional<Duration> took) {
-    process.Post([=, this] { OnAnswer(index, request, took); });
+    process.Post([=, this] {
+      if (is_under_way()) OnAnswer(index, request, took);
+    });
+  });
+  const Duration life = login ? members_[index].login_life : 2 * patience_ + members_[index].grace;
+  world_.After(life, [=, this, &process = process_] {
+    if (!process.alive() || !is_under_way()) return;
+    process.Post([=, this] {
+      if (!is_under_way()) return;
+      Member& member = members_[index];
+      member.grace = std::min(2 * member.grace, kStoreLongestGrace);
+      if (login) member.login_life = std::min(2 * member.login_life, kStoreLongestLoginLife);
+      member.connected = false;
+      world_.Trace(process_.name(), " drops a request to the store after ", life / 1ms, " ms");
+      OnAnswer(index, request, std::nullopt);
+    });
   });
 }
 
@@ -130,6 +162,10 @@ void StoreClient::OnAnswer(size_t index, const FiniteStore::Request& request,
   const uint64_t id = *std::exchange(member.asked_for, std::nullopt);
   const bool wanted = !calls_.empty() && calls_.front().id == id;
   logging_in_ &= !request.login;
+  if (took && request.has_token)
+    member.grace =
+        std::clamp(kStoreAnswersInGrace * *took, kStoreShortestGrace, kStoreLongestGrace);
+  if (took && request.login) member.login_life = kFirstLoginLife;
   if (wanted || request.login) ask_next_at_ = {};
   // A member that is slow to answer gets few logins.
   const bool wants_login = wanted && !request.login && !logged_in_ && !logging_in_;

@@ -35,7 +35,15 @@ class FiniteStore {
   uint32_t logins() const { return logins_; }
   uint32_t longest_queue() const { return longest_queue_; }
 
+  // What a proxy in front of all members does to each request.
+  struct Trouble {
+    Duration least_delay{};
+    Duration most_delay{};
+    uint32_t loses_one_in = 0;
+  } trouble;
+
  private:
+  void Enqueue(size_t member, const Request& request, Answer answer);
   void CheckHeartbeats();
   bool Reaches(MachineId machine) const;
 
@@ -70,11 +78,17 @@ class StoreClient : public Background {
   void Run(uint32_t lane, std::function<void()> work, std::function<void()> done) override;
 
  private:
+  static constexpr Duration kFirstGrace = 24s;
+  static constexpr Duration kFirstLoginLife = 15s;
+
   struct Member {
     bool connected = false;
     std::optional<uint64_t> asked_for;  // The call whose request is under way.
     Time rests_until;
     Duration backoff{};
+    uint64_t requests = 0;
+    Duration grace = kFirstGrace;
+    Duration login_life = kFirstLoginLife;
   };
   struct Waiting {
     uint64_t id;

@@ -7,6 +7,10 @@
 namespace nightjar::sim {
 namespace {
 constexpr Duration kStoreRetry = 300ms;
+// As MasterSeat makes them while the slots of its log are new. Later a save takes two.
+constexpr uint32_t kCallsToTakeOver = 9;
+constexpr uint32_t kCallsToSave = 4;
+constexpr uint32_t kCallsToBeat = 2;
 }  // namespace
 
 class Masters::Host : public Node, public MasterHost {
@@ -19,7 +23,7 @@ class Masters::Host : public Node, public MasterHost {
         pid_(static_cast<uint32_t>(masters.hosts_.size() + 1)),
         listens_(std::move(listens)),
         heartbeat_(stage_.world.now()) {
-    AtStore([this] { TakeOver(); });
+    AtStore(client_, kCallsToTakeOver, [this] { TakeOver(); });
   }
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
@@ -39,7 +43,7 @@ class Masters::Host : public Node, public MasterHost {
     const auto outcome = master_ ? master_->outcome() : std::nullopt;
     if (const std::optional<Beat> beat = heartbeat_.Poll(now, outcome)) {
       if (outcome) Show(*outcome, *job_.audit.shown());
-      AtStore([this, beat = *beat] { Write(beat); });
+      AtStore(beats_client_, kCallsToBeat, [this, beat = *beat] { Write(beat); });
     }
     return std::min(next, heartbeat_.wake(now));
   }
@@ -55,7 +59,7 @@ class Masters::Host : public Node, public MasterHost {
       done(saved);
     };
     const Time previous = std::exchange(save_began_, stage_.world.now());
-    AfterCalls({.reads = 0, .written_bytes = bytes.size()},
+    AfterCalls(client_, {.reads = kCallsToSave - 1, .written_bytes = bytes.size()},
                [=, this] { Swap(masters_, self_, version_, bytes, previous, finish); });
   }
 
@@ -89,18 +93,21 @@ class Masters::Host : public Node, public MasterHost {
     const Time start_ = std::chrono::steady_clock::now();
   };
 
-  void AfterCalls(StoreClient::Calls calls, const std::function<void()>& action) {
-    client_.Call(calls, [=, this](bool answered) {
-      answered ? action() : self_.Post([=, this] { AfterCalls(calls, action); }, kStoreRetry);
+  void AfterCalls(StoreClient& client, StoreClient::Calls calls,
+                  const std::function<void()>& action) {
+    client.Call(calls, [=, this, &client](bool answered) {
+      if (answered) return action();
+      self_.Post([=, this, &client] { AfterCalls(client, calls, action); }, kStoreRetry);
     });
   }
 
   // Waits until this machine reaches the store.
-  void AtStore(const std::function<void()>& action, Duration wait = 0s) {
-    const auto arrive = [this, action] {
-      stage_.ReachesStore(self_.machine()) ? action() : AtStore(action, kStoreRetry);
+  void AtStore(StoreClient& client, uint32_t calls, const std::function<void()>& action,
+               Duration wait = 0s) {
+    const auto arrive = [=, this, &client] {
+      stage_.ReachesStore(self_.machine()) ? action() : AtStore(client, calls, action, kStoreRetry);
     };
-    AfterCalls({.written_bytes = 1}, [=, this] {
+    AfterCalls(client, {.reads = calls - 1, .written_bytes = 1}, [=, this] {
       self_.Post(arrive, wait + stage_.world.random().Around(stage_.scenario.store_delay));
     });
   }
@@ -202,6 +209,7 @@ class Masters::Host : public Node, public MasterHost {
   StagedJob& job_ = masters_.job_;
   Process& self_;
   StoreClient client_{stage_.world, stage_.scenario, stage_.store_load, self_};
+  StoreClient beats_client_{stage_.world, stage_.scenario, stage_.store_load, self_};
   const AttemptNumber attempt_;
   const uint32_t pid_;
   std::function<void()> listens_;

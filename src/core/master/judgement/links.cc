@@ -92,7 +92,7 @@ std::vector<Blame> Links::BlameAmongServers() {
       const ServerView& peer = cluster_.servers[other];
       const bool lenient = silence.first_contact() || !CommitsNeedLink(cluster_, id, other);
       const Duration limit = Limit(Slot::Server(id), Slot::Server(other), lenient) - 2 * kTick;
-      Moment began = server.last_heard - Millis(silence.ms());
+      Moment began = cluster_.clock.Before(server.last_heard, Millis(silence.ms()));
       if (!lenient && silence.packets_for_ms() > 0 && cluster_.clock.Since(began) >= limit) {
         began = ExcuseCongestion(id, other, began, Millis(silence.packets_for_ms()));
       }
@@ -132,7 +132,7 @@ std::vector<Links::Complaint> Links::Complaints() {
       const ServerId server = cluster_.config(wait.shard()).primary().server();
       const ServerView& primary = cluster_.servers[server];
       if (!shard.calm_since || !cluster_.Responsive(primary)) continue;
-      const Moment began = worker.last_heard - Millis(wait.ms());
+      const Moment began = cluster_.clock.Before(worker.last_heard, Millis(wait.ms()));
       // While others are still getting through for the first time, this one's turn may yet come.
       const Moment queued = wait.first_contact() ? shard.welcomed : Moment{};
       const Moment since =

@@ -86,14 +86,14 @@ void Liveness::Survey() {
   // A server that was itself out of touch is no witness to that time.
   const auto gather = [&](const ServerView& witness, const auto& silences, pb::ProcessId::Role role,
                           std::vector<Duration>& missed) {
-    const Duration in_touch = witness.last_heard - witness.steady_since;
     for (const pb::Silence& silence : silences) {
       const Slot slot{role, silence.id()};
       if (slot.id >= missed.size() || cluster_.attempt(slot).number() != silence.attempt())
         continue;
       // A hint is not enough against one whose first packets to a new master may just be slow.
       if (silence.early() && !cluster_.view(slot).heard) continue;
-      Duration length = std::min(Millis(silence.ms()), in_touch);
+      const Moment began = cluster_.clock.Before(witness.last_heard, Millis(silence.ms()));
+      Duration length = witness.last_heard - std::max(began, witness.steady_since);
       // A peer speaks up as soon as it misses a server. The verdict need not wait for it to repeat
       // that.
       if (slot.is_server() && cluster_.view(slot).heard)

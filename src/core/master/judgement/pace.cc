@@ -313,7 +313,7 @@ bool PaceSurvey::Survey() {
   tasks_.resize(cluster_.workers.size());
   present_ = tasks_.size() - std::ranges::count_if(cluster_.draft.tasks(), HasLeft);
   // The processes' totals grew while the master's clock stood still.
-  if (cluster_.clock.awake_since() >= last_sample) {
+  if (cluster_.clock.running_since() >= last_sample) {
     std::ranges::fill(shards_, ShardWaits{});
     std::ranges::fill(tasks_, TaskWaits{});
   }

@@ -157,9 +157,16 @@ void Progress::Follow(Slot slot) {
     const Contact& witness =
         view.heard ? static_cast<const Contact&>(view) : *cluster_.MachineOf(slot);
     now.heard = witness.last_heard;
+    now.rested = witness.rested;
     const Moment since = std::max(witness.steady_since, goes_on ? before.heard : Moment{});
-    now.witnessed = std::min(now.stall->lasted, (goes_on ? before.witnessed : Duration{}) +
-                                                    std::max(Duration{}, now.heard - since));
+    Duration added = std::max(Duration{}, now.heard - since);
+    // The user's timeouts run on while the master waits for the store. The others are so short
+    // that a disk which stalls under both the store and the job would set them off.
+    if (goes_on && witness.steady_since < before.heard &&
+        IsUsersWork(cluster_.job, slot, now.stall->activity)) {
+      added += now.rested - before.rested;
+    }
+    now.witnessed = std::min(now.stall->lasted, (goes_on ? before.witnessed : Duration{}) + added);
   }
   if (!was_stalled || goes_on || !view.heard) return;
   const Stall::Activity activity = before.stall->activity;

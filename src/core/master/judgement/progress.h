@@ -39,6 +39,7 @@ class Progress {
     std::optional<Stall> stall;
     Duration witnessed{};  // The part of it in which the process reported on time.
     Moment heard{};
+    Duration rested{};      // As in Contact, then.
     bool on_trial = false;  // Its predecessor was found hung, and it has made no progress yet.
     bool has_work = false;  // Only then can its trial show anything.
     Duration longest_in_start{};  // Of a worker's stalls before it warmed up.

@@ -10,13 +10,31 @@ constexpr Duration kOutage = kPromise / 2;  // A longer gap is no delay.
 
 }  // namespace
 
-void ListeningClock::Advance(Time now, bool able_to_act) {
+void ListeningClock::Advance(Time now, Ability ability) {
   const Duration gap = last_ == Time::min() ? Duration{} : now - last_;
   last_ = now;
-  if (!able_to_act || gap >= kWitnessedLimit) awake_since_ = now_;
-  if (!able_to_act) return;
-  // A master that was held up has unread reports waiting, so little of that time counts.
-  now_ += gap <= 2 * kTick ? gap : kTick / 2;
+  if (ability == Ability::kDeaf || gap >= kWitnessedLimit) awake_since_ = now_;
+  if (ability == Ability::kActs) {
+    // A master that was held up has unread reports waiting, so little of that time counts.
+    now_ += gap <= 2 * kTick ? gap : kTick / 2;
+  } else if (ability == Ability::kAwaitsStore) {
+    if (rests_.empty() || rests_.back().at < now_) rests_.push_back({now_, {}});
+    rests_.back().length += gap;
+    rested_ += gap;
+    while (Since(rests_.front().at) > 2 * kPromise) rests_.pop_front();
+  }
+}
+
+Moment ListeningClock::running_since() const {
+  return rests_.empty() ? awake_since_ : std::max(awake_since_, rests_.back().at);
+}
+
+Moment ListeningClock::Before(Moment heard, Duration lasted) const {
+  Moment began = heard - lasted;
+  for (auto rest = rests_.rbegin(); rest != rests_.rend() && began < rest->at; ++rest) {
+    if (rest->at <= heard) began = std::min(began + rest->length, rest->at);
+  }
+  return began;
 }
 
 void ListeningClock::ObserveGap(Duration gap, RecentMaximum& sender) {

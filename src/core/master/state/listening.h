@@ -1,6 +1,7 @@
 // Time as the failure detector counts it.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "core/master/state/timeouts.h"
@@ -57,13 +58,22 @@ class ListeningClock {
  public:
   explicit ListeningClock(Duration report_interval) : report_interval_(report_interval) {}
 
-  void Advance(Time now, bool able_to_act);
+  // While it only waits for the store, the master hears on. The clock then rests, and what was
+  // heard before still counts afterwards.
+  enum class Ability { kActs, kAwaitsStore, kDeaf };
+  void Advance(Time now, Ability ability);
   // Two reports in a row came this far apart, from a process that turned out to be alive.
   void ObserveGap(Duration gap, RecentMaximum& sender);
 
   Moment now() const { return now_; }
-  // When it last went on after standing still. What others timed before then cannot be checked.
+  // When the master was last deaf or paused. What others timed before then cannot be checked.
   Moment awake_since() const { return awake_since_; }
+  // When the clock last stood still, for that cause or for the store.
+  Moment running_since() const;
+  // For how long it has rested in all.
+  Duration rested() const { return rested_; }
+  // When something began, if a report that was `heard` then says that it has `lasted` so long.
+  Moment Before(Moment heard, Duration lasted) const;
   Duration Since(Moment moment) const { return now_ - moment; }
   // Of servers, and of every machine in a small cluster. The limits below assume it.
   Duration report_interval() const { return report_interval_; }
@@ -76,10 +86,17 @@ class ListeningClock {
   Duration lateness() const { return lateness_.At(now_); }
 
  private:
+  struct Rest {
+    Moment at;
+    Duration length;
+  };
+
   Duration report_interval_;
   Time last_ = Time::min();
   Moment now_{};
   Moment awake_since_{};
+  std::deque<Rest> rests_;  // Those that are recent enough to matter to a limit.
+  Duration rested_{};
   RecentMaximum lateness_;
 };
 

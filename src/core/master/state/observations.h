@@ -49,7 +49,8 @@ struct Contact {
   bool heard = false;
   Moment first_heard{};
   Moment last_heard{};    // Until it is heard: when the master began to expect it.
-  Moment steady_since{};  // No report has been overdue since.
+  Moment steady_since{};  // No report has been overdue since, even while the clock rested.
+  Duration rested{};      // The clock's total, when it was last heard.
   // When the master made the latest roll call that it has answered.
   Moment call_answered{};
   // How much later than the clock's report interval its next report is due, on its machine.

@@ -100,7 +100,10 @@ Reports::Reports(StateEditor& state, Observations& observations, Outbox& outbox)
 void Reports::Hear(Contact& contact, const MachineView& machine, bool typical) {
   ListeningClock& clock = observed_.clock;
   const bool first = !contact.heard || contact.connection != machine.connection;
-  if (first || !cluster_.Responsive(contact)) contact.steady_since = clock.now();
+  const Duration rested = clock.rested() - std::exchange(contact.rested, clock.rested());
+  if (first || cluster_.Silence(contact) + rested > clock.overdue()) {
+    contact.steady_since = clock.now();
+  }
   contact.steady_since = std::max(contact.steady_since, clock.awake_since());
   if (first) state_.RequestReview();
   if (!first && typical) clock.ObserveGap(cluster_.Silence(contact), contact.lateness);
