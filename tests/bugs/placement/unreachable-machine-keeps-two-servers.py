@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Six servers run on four machines, and the workers on a fifth. One link is cut: that from the workers'
 machine to a machine with two servers. The master blames the workers, and restarts them in the same place
 every 9 s, for ever. The job stands still, though the other three machines could run all the servers.
 
 Kind: hang
-Cause: src/core/master/judgement/links.cc, Links::BlameBetweenWorkersAndServers, counts a complaint against a
-  server, and asks NoWorkerCanReach, only if the task misses exactly one server (`missing[task].size() == 1`).
-  A machine with two primaries always makes it two. Isolated needs two complaining machines.
-Fix: count the machines that a worker misses, and not the servers. Keep `history_` and `cut_from` by machine.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the job has four servers, so that machine has one. The server is then moved, in about 10 s.
 """
 

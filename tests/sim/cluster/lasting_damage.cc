@@ -111,6 +111,8 @@ class Wrecker {
     const std::vector<MachineId> others = random_.OneIn(3) ? servers : Running("worker");
     if (random_.OneIn(2)) return Cut(victim, random_.Pick(others));
     for (const MachineId other : others) Cut(victim, other);
+    // The workers' only machine may miss a second one.
+    if (others.size() == 1 && random_.OneIn(3)) Cut(random_.Pick(servers), others[0]);
   }
 
   // Idle machines join, which either reach only the masters and each other, or lack the input.

@@ -32,11 +32,37 @@ bool CommitsNeedLink(const Cluster& cluster, ServerId server, ServerId peer) {
   });
 }
 
-// Each machine that runs workers has already lost one for it, so another move would be in vain.
-bool NoWorkerCanReach(const Cluster& cluster, ServerId server) {
+// Each machine that could run the task has already lost a worker for one of the `missed` machines,
+// so another move would be in vain.
+bool NoWorkerCanReach(const Cluster& cluster, TaskIndex task, const std::set<MachineId>& missed) {
+  const Slot slot = Slot::Worker(task);
+  const Needs needs(cluster.job);
+  const auto is_missed = [&](ServerId server) {
+    const pb::AttemptState& attempt = cluster.attempt(Slot::Server(server));
+    return attempt.has_machine() && missed.contains(attempt.machine());
+  };
   return std::ranges::all_of(cluster.machines, [&](const MachineView& machine) {
-    return !Accepts(cluster, machine, Slot::Worker(0)) || machine.cut_from == server;
+    const bool has_room = &machine == cluster.MachineOf(slot) ||
+                          HasRoom(machine, slot, Occupancy(cluster.job, machine).With(slot), needs);
+    return !Accepts(cluster, machine, slot) || !has_room ||
+           (machine.cut_from && is_missed(*machine.cut_from));
   });
+}
+
+// The worker waits for no shard of some other machine that leads one, so its own is not cut off.
+bool ReachesAnotherMachine(const Cluster& cluster, TaskIndex task) {
+  const auto leader = [&](ShardId shard) {
+    return cluster.MachineOf(Slot::Server(cluster.config(shard).primary().server()));
+  };
+  std::set<const MachineView*> reached;
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    if (cluster.PrimaryReport(shard) != nullptr) reached.insert(leader(shard));
+  }
+  reached.erase(cluster.MachineOf(Slot::Worker(task)));
+  for (const pb::ShardWait& wait : cluster.workers[task].report.shard_waits()) {
+    if (wait.shard() < cluster.shards.size()) reached.erase(leader(wait.shard()));
+  }
+  return !reached.empty();
 }
 
 }  // namespace
@@ -141,17 +167,17 @@ std::vector<Links::Complaint> Links::Complaints() {
       // A busy primary may be late for anyone, but not for long. An idle one has no excuse.
       const Duration excused = cluster_.IsIdle(wait.shard()) ? Duration{} : kOneFault;
       complaints.push_back(
-          {task, server,
-           Confirm(Slot::Worker(task), Slot::Server(server), since + excused, limit)});
+          {task, server, Confirm(Slot::Worker(task), Slot::Server(server), since + excused, limit),
+           wait.first_contact()});
     }
   }
   return complaints;
 }
 
-bool Links::Isolated(ServerId server, const std::set<MachineId>& complaining) const {
+bool Links::Isolated(const History& history, const std::set<MachineId>& complaining) const {
   const auto with_workers = std::ranges::count_if(
       cluster_.machines, [](const MachineView& machine) { return machine.workers > 0; });
-  return history_[server].machines.size() >= kMachinesAgainstServer ||
+  return history.machines.size() >= kMachinesAgainstServer ||
          (complaining.size() >= 2 && std::cmp_greater(2 * complaining.size(), with_workers));
 }
 
@@ -166,33 +192,47 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
   const std::vector<Complaint> complaints = Complaints();
   if (std::ranges::none_of(complaints, &Complaint::proven)) return {};
   const auto machine_of = [&](TaskIndex task) { return cluster_.task(task).attempt().machine(); };
-  std::map<ServerId, std::set<MachineId>> complaining;
-  std::map<TaskIndex, std::set<ServerId>> missing;
+  const auto site_of = [&](ServerId id) { return cluster_.server(id).attempt().machine(); };
+  // A link joins two machines, however many servers and workers they run.
+  std::map<MachineId, std::set<MachineId>> complaining;
+  std::map<MachineId, std::set<ServerId>> unreached;
+  std::map<TaskIndex, std::set<MachineId>> missing;
   for (const Complaint& complaint : complaints) {
-    complaining[complaint.server].insert(machine_of(complaint.task));
-    missing[complaint.task].insert(complaint.server);
-  }
-  std::map<TaskIndex, ServerId> cut_off;
-  for (const auto& [task, server, proven] : complaints) {
-    if (!proven) continue;
-    History& history = history_[server];
-    if (cluster_.clock.Since(history.last) > kHistoryLasts) history.machines.clear();
-    history.last = cluster_.clock.now();
-    if (missing[task].size() == 1) history.machines.insert(machine_of(task));
-    if (Isolated(server, complaining[server]) ||
-        (missing[task].size() == 1 && NoWorkerCanReach(cluster_, server))) {
-      history.machines.clear();
-      return {{Slot::Server(server), {pb::Replacement::UNREACHABLE, "workers could not reach it"}}};
-    }
-    cut_off[task] = server;
+    const MachineId site = site_of(complaint.server);
+    complaining[site].insert(machine_of(complaint.task));
+    unreached[site].insert(complaint.server);
+    missing[complaint.task].insert(site);
   }
   std::vector<Blame> blames;
+  std::map<TaskIndex, Complaint> cut_off;
+  for (const Complaint& complaint : complaints) {
+    if (!complaint.proven) continue;
+    const TaskIndex task = complaint.task;
+    const MachineId site = site_of(complaint.server);
+    History& history = history_[site];
+    if (cluster_.clock.Since(history.last) > kHistoryLasts) history = {};
+    history.last = cluster_.clock.now();
+    if (missing[task].size() == 1) history.machines.insert(machine_of(task));
+    const bool is_new = cut_off.insert_or_assign(task, complaint).second;
+    if (Isolated(history, complaining[site]) ||
+        history.blamed > cluster_.servers[complaint.server].placed ||
+        (is_new && NoWorkerCanReach(cluster_, task, missing[task]) &&
+         (missing[task].size() == 1 || ReachesAnotherMachine(cluster_, task)))) {
+      history.machines.clear();
+      history.blamed = cluster_.clock.now();
+      for (const ServerId server : unreached[site]) {
+        blames.push_back(
+            {Slot::Server(server), {pb::Replacement::UNREACHABLE, "workers could not reach it"}});
+      }
+      return blames;
+    }
+  }
   blames.reserve(cut_off.size());
-  for (const auto& [task, server] : cut_off) {
+  for (const auto& [task, complaint] : cut_off) {
     blames.push_back({Slot::Worker(task),
                       {.cause = pb::Replacement::UNREACHABLE,
-                       .detail = absl::StrCat("it could not reach server ", server),
-                       .cut_from = server}});
+                       .detail = absl::StrCat("it could not reach server ", complaint.server),
+                       .cut_from = complaint.server}});
   }
   return blames;
 }

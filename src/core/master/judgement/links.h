@@ -15,11 +15,11 @@ struct Blame {
 
 class Links {
  public:
-  explicit Links(const Cluster& cluster) : cluster_(cluster), history_(cluster.servers.size()) {}
+  explicit Links(const Cluster& cluster) : cluster_(cluster) {}
 
   // Servers of which replacing any one would help, likeliest first.
   std::vector<Blame> BlameAmongServers();
-  // Workers that cannot reach a primary, or the primary that too many of them cannot reach.
+  // Workers that cannot reach a primary, or the primaries of a machine that too many cannot reach.
   std::vector<Blame> BlameBetweenWorkersAndServers();
   // Machines that must answer a call before their links can be judged.
   std::set<MachineId> TakeUnconfirmed() { return std::exchange(unconfirmed_, {}); }
@@ -29,11 +29,13 @@ class Links {
     TaskIndex task;
     ServerId server;
     bool proven;  // Else it only shows how widely a fault is felt.
+    bool first_contact;
   };
-  // Machines whose workers were moved because of this server alone.
+  // Machines whose workers were moved because of one machine's servers alone.
   struct History {
     std::set<MachineId> machines;
     Moment last{};
+    std::optional<Moment> blamed;  // When one of those servers last was.
   };
 
   // `lenient`: the link is new, or the job does not wait for it.
@@ -42,10 +44,10 @@ class Links {
   // When a silence between two servers counts from.
   Moment ExcuseCongestion(ServerId a, ServerId b, Moment began, Duration packets_for);
   std::vector<Complaint> Complaints();
-  bool Isolated(ServerId server, const std::set<MachineId>& complaining) const;
+  bool Isolated(const History& history, const std::set<MachineId>& complaining) const;
 
   const Cluster& cluster_;
-  std::vector<History> history_;
+  std::map<MachineId, History> history_;
   std::map<std::pair<MachineId, MachineId>, Moment> congested_since_;
   std::set<MachineId> unconfirmed_;
   Moment last_hearing_{};

@@ -76,6 +76,8 @@ struct MachineView : Contact {
   std::optional<Moment> trouble;     // When an attempt here last lost its disk or its peers.
   std::optional<ServerId> cut_from;  // Until its agent has reached that server.
   std::optional<ServerId> trying;    // The server of its latest link trial.
+  bool missed_by_workers =
+      false;  // A server here was once replaced because they could not reach it.
   std::optional<Moment> disk_failed;
   std::array<std::optional<Moment>, 2> launch_failed;  // By role, until a launch works.
   bool ran_worker = false;                             // One has reported from here to this master.
@@ -121,7 +123,8 @@ struct ServerView : ProcessView {
   std::optional<Moment> disk_answered;  // To its agent, while its own write was overdue.
   Moment caught_up_more{};              // As a joiner, it last wrote something that a primary sent.
   std::optional<Moment> whole_since;    // In sync for all its shards.
-  // It was moved to another domain by choice, and no worker's agent has reached it there yet.
+  // It was moved to another domain by choice, or workers have missed its machine, and no worker's
+  // agent has reached it since.
   bool untried_by_workers = false;
   bool set_aside = false;  // See Decision::sets_aside.
 };

@@ -187,6 +187,7 @@ void StateEditor::Assign(Slot slot, MachineId id) {
   if (slot.is_server()) {
     machine.servers.push_back(slot.id);
     observed_.servers[slot.id].placed = cluster_.clock.now();
+    if (machine.missed_by_workers) AwaitLinkTrial(slot.id);
   } else {
     ++machine.workers;
   }
@@ -299,7 +300,12 @@ void StateEditor::NoteOutgrown(MachineId id) {
 void StateEditor::BlameMachine(MachineId id, const Verdict& verdict) {
   MachineView& machine = observed_.machines[id];
   machine.trouble = cluster_.clock.now();
-  if (verdict.cut_from) machine.cut_from = verdict.cut_from;
+  if (verdict.cut_from) {
+    machine.cut_from = verdict.cut_from;
+  } else if (verdict.cause == pb::Replacement::UNREACHABLE) {
+    machine.missed_by_workers = true;
+    for (const ServerId server : machine.servers) AwaitLinkTrial(server);
+  }
   if (verdict.cause == pb::Replacement::DISK_FAILED) machine.disk_failed = cluster_.clock.now();
 }
 
