@@ -1,17 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Ten idle machines reach the master, but not the servers, as behind a wrong firewall rule. A `deep` job
 loses one worker's machine. The master tries the task on each of the ten in turn, for 9 s each, before it
 uses the machine that is known to work. Every task stands still for 92 s, and for longer with more of them.
 
 Kind: hang
-Cause: Placer::CostForWorker (src/core/master/judgement/placement.cc). Only `cannot_join_waiting_workers`
-  steers a successor to a machine with a proven path, and it is always true for a worker with several
-  threads. An `unreachable` verdict marks one machine, and Reports::TryLinks tests only that one.
-  Links::Limit gives each attempt the whole first-contact time; unlike hangs, these verdicts share no deadline.
-Fix: after an `unreachable` verdict, place the successor where a worker is in touch with the servers, or
-  first have all candidates try the link at once.
-Seen: 3 of 3 runs (89 to 94 s), control 2 of 2.
 --control: no link is cut.
 """
 

@@ -102,6 +102,7 @@ Moment Links::ExcuseCongestion(ServerId a, ServerId b, Moment began, Duration pa
 std::vector<Blame> Links::BlameAmongServers() {
   std::map<ServerId, std::set<ServerId>> cut_from;
   std::map<ServerId, ServerId> suspects;
+  std::set<ServerId> never_met;
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     const ServerView& server = cluster_.servers[id];
     if (!cluster_.Responsive(server)) continue;
@@ -128,6 +129,7 @@ std::vector<Blame> Links::BlameAmongServers() {
       if (Confirm(Slot::Server(id), Slot::Server(other), since, limit)) {
         suspects[id] = other;
         suspects[other] = id;
+        if (silence.first_contact()) never_met.insert({id, other});
       }
     }
   }
@@ -137,7 +139,8 @@ std::vector<Blame> Links::BlameAmongServers() {
     blames.push_back({Slot::Server(id),
                       {.cause = pb::Replacement::UNREACHABLE,
                        .detail = absl::StrCat("it lost contact with server ", other),
-                       .cut_from = other}});
+                       .cut_from = other,
+                       .at_first_contact = never_met.contains(id)}});
   }
   // The server with the most broken links goes, and of equals the one that holds the least.
   const auto guilt = [&](const Blame& blame) {
@@ -232,7 +235,8 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
     blames.push_back({Slot::Worker(task),
                       {.cause = pb::Replacement::UNREACHABLE,
                        .detail = absl::StrCat("it could not reach server ", complaint.server),
-                       .cut_from = complaint.server}});
+                       .cut_from = complaint.server,
+                       .at_first_contact = complaint.first_contact}});
   }
   return blames;
 }

@@ -20,6 +20,7 @@ struct ServerCost {
   bool holds_peers_files;               // The server would keep that peer from returning to them.
   std::optional<Moment> launch_failed;  // The longer ago, the likelier that it has been mended.
   bool in_trouble;
+  std::optional<Moment> cut_off;      // See CutOffAt.
   std::optional<Moment> disk_failed;  // Likewise. Set only while the machine is in trouble.
   bool lacks_room;                    // See FitsAsMeasured.
   bool outgrown;
@@ -72,6 +73,12 @@ bool IsPresent(const Cluster& cluster, const MachineView& machine) {
 Duration UnheardAtLastLoss(const Cluster& cluster, const MachineView& machine) {
   const Duration unheard = cluster.observed.last_machine_loss - machine.last_heard;
   return machine.report.runs_workers() ? std::max(unheard, kWitnessedLimit) : kWitnessedLimit;
+}
+
+// Set while the machine's agent has yet to reach a server: when an attempt there last failed to.
+// The longer ago, the likelier that the link works.
+std::optional<Moment> CutOffAt(const MachineView& machine) {
+  return machine.cut_from ? std::optional(machine.trouble.value_or(Moment{})) : std::nullopt;
 }
 
 // The disk is at hand, and its server may be started there. A draining agent stays for that.
@@ -174,6 +181,11 @@ bool FitsAsMeasured(const Cluster& cluster, MachineId id, Slot server, const Nee
          HasRoom(machine, server, Occupancy(cluster.job, machine).With(server), measured);
 }
 
+// A server that its shards can spare waits rather than start where it would only be replaced again.
+bool SuitsSpare(const Cluster& cluster, MachineId id, Slot server, const Needs& measured) {
+  return !cluster.machines[id].cut_from && FitsAsMeasured(cluster, id, server, measured);
+}
+
 bool AnyMachineTakes(const Cluster& cluster, Slot slot,
                      const std::function<bool(const MachineView&)>& suits) {
   const auto peers = slot.is_server() ? std::optional(PeerSites(cluster, slot.id)) : std::nullopt;
@@ -182,7 +194,7 @@ bool AnyMachineTakes(const Cluster& cluster, Slot slot,
   const bool is_spare = slot.is_server() && CanSpare(cluster, slot.id);
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     const MachineView& machine = cluster.machines[id];
-    if (is_spare && !FitsAsMeasured(cluster, id, slot, measured)) continue;
+    if (is_spare && !SuitsSpare(cluster, id, slot, measured)) continue;
     if (suits(machine) && Accepts(cluster, machine, slot) && !(peers && peers->Excludes(id)) &&
         HasRoom(machine, slot, Occupancy(cluster.job, machine).With(slot), needs)) {
       return true;
@@ -335,6 +347,7 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
     return ServerCost{.holds_peers_files = peers.HoldsFiles(id),
                       .launch_failed = machine.launch_failed[slot.role],
                       .in_trouble = in_trouble,
+                      .cut_off = CutOffAt(machine),
                       .disk_failed = in_trouble ? machine.disk_failed : std::nullopt,
                       .lacks_room = !FitsAsMeasured(cluster_, id, slot, measured_),
                       .outgrown = IsOutgrown(cluster_, id),
@@ -361,7 +374,7 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
     if (!Accepts(cluster_, machine, slot) || peers.Excludes(id)) continue;
     const Occupancy after = Occupancy(cluster_.job, machine).With(slot);
     if (!HasRoom(machine, slot, after, needs_) || ArePortsPromised(cluster_, id, after)) continue;
-    if (is_spare && !FitsAsMeasured(cluster_, id, slot, measured_)) continue;
+    if (is_spare && !SuitsSpare(cluster_, id, slot, measured_)) continue;
     if (!sound && IsSound(cluster_, machine)) sound = id;
     if (const auto cost = cost_of(id, after); !lowest || cost < *lowest) {
       lowest = cost;
@@ -425,6 +438,7 @@ std::optional<WorkerCost> Placer::CostForWorker(Slot slot, MachineId id) const {
   return WorkerCost{.launch_failed = machine.launch_failed[slot.role],
                     .lacks_room = !HasRoom(machine, slot, after, measured_),
                     .in_trouble = InTrouble(cluster_, machine),
+                    .cut_off = CutOffAt(machine),
                     .found_slow = FoundSlow(cluster_, machine),
                     .cannot_join_waiting_workers =
                         after.threads > 1 || !WorkersFit(machine, after.workers, kShareToJoin),

@@ -75,6 +75,7 @@ struct WorkerCost {
   std::optional<Moment> launch_failed;  // The longer ago, the likelier that it has been mended.
   bool lacks_room;                      // Beside its servers, at their measured size.
   bool in_trouble;
+  std::optional<Moment> cut_off;  // See CutOffAt.
   bool found_slow;
   // It is idle, or its workers are too busy to share. A machine that is at work has a path to every
   // server, where an idle one's first packets can take seconds, while the job may be waiting.

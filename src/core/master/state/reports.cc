@@ -258,6 +258,12 @@ void Reports::TryLinks(MachineView& machine) {
     observed_.servers[*machine.trying].untried_by_workers = false;
     if (machine.cut_from == machine.trying) machine.cut_from.reset();
   }
+  // A server without a machine would never answer, so the primary of its shard stands in.
+  if (machine.cut_from && (cluster_.MachineOf(Slot::Server(*machine.cut_from)) == nullptr ||
+                           cluster_.servers[*machine.cut_from].set_aside)) {
+    const pb::ShardConfig& config = cluster_.config(cluster_.map.ShardsOf(*machine.cut_from)[0]);
+    if (config.has_primary()) machine.cut_from = config.primary().server();
+  }
   machine.trying = machine.cut_from ? machine.cut_from : UntriedServer(cluster_, machine);
   if (machine.trying) outbox_.OrderLinkTrial(machine.connection, *machine.trying);
 }

@@ -302,6 +302,12 @@ void StateEditor::BlameMachine(MachineId id, const Verdict& verdict) {
   machine.trouble = cluster_.clock.now();
   if (verdict.cut_from) {
     machine.cut_from = verdict.cut_from;
+    // Other idle machines may be behind the same cut. Their agents can all try the link at once,
+    // whereas a successor would take seconds for each.
+    for (MachineView& other : observed_.machines) {
+      if (verdict.at_first_contact && other.load() == 0 && !other.cut_from)
+        other.cut_from = verdict.cut_from;
+    }
   } else if (verdict.cause == pb::Replacement::UNREACHABLE) {
     machine.missed_by_workers = true;
     for (const ServerId server : machine.servers) AwaitLinkTrial(server);
