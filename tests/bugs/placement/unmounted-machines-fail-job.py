@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: each attempt must land on another new machine.
 """Twelve machines join a healthy job before their share is mounted, and the job fails.
 
 Three sound machines are training, and could have finished. The master moves a worker to a new
@@ -7,10 +6,6 @@ machine, where it finds no input. Each next attempt goes to another of the new m
 fourth failure ends the job.
 
 Kind: crash
-Cause: a task's failures count against the job although the same task ran well on a machine that is
-  still there, and placement prefers the idle machines.
-Fix: before a task fails the job, try it on a machine where a worker has made progress.
-Seen: 10 of 10 runs, control 3 of 3. With five new machines, 3 of 4.
 --control: the new machines have their mount. Needs root and etcd.
 """
 

@@ -435,10 +435,12 @@ std::optional<WorkerCost> Placer::CostForWorker(Slot slot, MachineId id) const {
   const MachineView& machine = cluster_.machines[id];
   const Occupancy after = Occupancy(cluster_.job, machine).With(slot);
   if (!Accepts(cluster_, machine, slot) || !HasRoom(machine, slot, after, needs_)) return {};
+  const bool is_unproven = !machine.trained && !cluster_.observed.unproven_crashes.empty();
   return WorkerCost{.launch_failed = machine.launch_failed[slot.role],
                     .lacks_room = !HasRoom(machine, slot, after, measured_),
                     .in_trouble = InTrouble(cluster_, machine),
                     .cut_off = CutOffAt(machine),
+                    .unproven = LastTroubleIf(is_unproven, machine),
                     .found_slow = FoundSlow(cluster_, machine),
                     .cannot_join_waiting_workers =
                         after.threads > 1 || !WorkersFit(machine, after.workers, kShareToJoin),
@@ -481,6 +483,18 @@ bool CanPlaceElsewhere(const Cluster& cluster, Slot slot) {
 bool HasUntriedMachine(const Cluster& cluster, Slot slot) {
   return AnyMachineTakes(cluster, slot, [&](const MachineView& machine) {
     return &machine != cluster.MachineOf(slot) && !machine.launch_failed[slot.role];
+  });
+}
+
+bool IsOnUnprovenMachine(const Cluster& cluster, Slot slot) {
+  return !slot.is_server() && !cluster.MachineOf(slot)->trained &&
+         std::ranges::any_of(cluster.machines, &MachineView::trained);
+}
+
+bool HasBlamelessMachine(const Cluster& cluster, Slot slot) {
+  return AnyMachineTakes(cluster, slot, [&](const MachineView& machine) {
+    return &machine != cluster.MachineOf(slot) && !machine.trouble && !machine.cut_from &&
+           !machine.launch_failed[slot.role];
   });
 }
 

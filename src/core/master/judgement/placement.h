@@ -76,6 +76,9 @@ struct WorkerCost {
   bool lacks_room;                      // Beside its servers, at their measured size.
   bool in_trouble;
   std::optional<Moment> cut_off;  // See CutOffAt.
+  // Set if a task has just crashed on a machine where none had trained, and this is another such:
+  // when it was last in trouble.
+  std::optional<Moment> unproven;
   bool found_slow;
   // It is idle, or its workers are too busy to share. A machine that is at work has a path to every
   // server, where an idle one's first packets can take seconds, while the job may be waiting.
@@ -121,6 +124,10 @@ bool CanPlace(const Cluster& cluster, Slot slot);
 bool CanPlaceElsewhere(const Cluster& cluster, Slot slot);
 // Whether such a machine may, on which no launch has failed.
 bool HasUntriedMachine(const Cluster& cluster, Slot slot);
+// The worker is on a machine where none has trained, though one has elsewhere.
+bool IsOnUnprovenMachine(const Cluster& cluster, Slot slot);
+// Whether a machine besides its own may take it, that has never been in trouble.
+bool HasBlamelessMachine(const Cluster& cluster, Slot slot);
 // The job cannot go on with the machines that this master hears.
 bool IsStranded(const Cluster& cluster);
 // The server is left out of one of its shards, because its machine runs another server of that

@@ -78,6 +78,13 @@ Moment ArrivalOf(const Cluster& cluster, const MachineView& machine) {
   return cluster.draft.opened() ? machine.first_heard : machine.steady_since;
 }
 
+// This crash and all before it may be the fault of machines that lack something, such as a mount.
+bool OnlyUnprovenMachinesFailed(const Cluster& cluster, Slot slot) {
+  const auto before = cluster.observed.unproven_crashes.find(slot.id);
+  return IsOnUnprovenMachine(cluster, slot) && before != cluster.observed.unproven_crashes.end() &&
+         before->second + 1 >= cluster.attempt(slot).crashes();
+}
+
 Decision Move(const char* why, std::optional<MachineId> to = std::nullopt) {
   return {{pb::Replacement::MOVED, why}, to};
 }
@@ -264,7 +271,7 @@ bool BlamesMachine(const Cluster& cluster, Slot slot, const Verdict& verdict) {
   // machine's trial.
   if (verdict.cause == pb::Replacement::CRASHED)
     return cluster.attempt(slot).crashes() >= 2 || verdict.never_ran ||
-           cluster.MachineOf(slot)->trouble;
+           cluster.MachineOf(slot)->trouble || IsOnUnprovenMachine(cluster, slot);
   if (verdict.cause == pb::Replacement::KILLED)
     return cluster.attempt(slot).kills() > kKillsByChance;
   // Its disk has just taken the agent's write, and holds replicas that its shards may need.
@@ -281,6 +288,7 @@ bool CrashedTooOften(const Cluster& cluster, Slot slot, const Verdict& verdict) 
   const bool started = cluster.phase() != pb::JobStatus::STARTING;
   const uint32_t limit = slot.is_server() && started ? kRunningServerCrashLimit : kCrashLimit;
   if (slot.is_server() && CanSpare(cluster, slot.id)) return false;
+  if (OnlyUnprovenMachinesFailed(cluster, slot) && HasBlamelessMachine(cluster, slot)) return false;
   const bool bad_machine =
       verdict.cause == pb::Replacement::DISK_FAILED || (slot.is_server() && verdict.never_ran);
   return cluster.attempt(slot).crashes() >= limit &&

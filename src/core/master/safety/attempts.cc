@@ -193,6 +193,8 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   if (verdict.cause == pb::Replacement::KILLED) state_.CountKill(slot);
   if (verdict.never_ran) state_.NoteFailedLaunch(slot);
   if (BlamesMachine(cluster_, slot, verdict)) state_.BlameMachine(attempt.machine(), verdict);
+  if (verdict.cause == pb::Replacement::CRASHED && IsOnUnprovenMachine(cluster_, slot))
+    state_.CountUnprovenCrash(slot.id);
   if (verdict.cause == pb::Replacement::MACHINE_LOST) state_.NoteLostMachine();
   const bool finished = !slot.is_server() && cluster_.task(slot.id).done();
   const bool stalled = verdict.stalled > Duration{};

@@ -81,6 +81,7 @@ struct MachineView : Contact {
   std::optional<Moment> disk_failed;
   std::array<std::optional<Moment>, 2> launch_failed;  // By role, until a launch works.
   bool ran_worker = false;                             // One has reported from here to this master.
+  bool trained = false;                                // One has saved a step here, likewise.
   std::optional<Moment> found_slow;
   double slow_share = 0;  // For how much of its time the job then waited for this machine.
 
@@ -184,6 +185,8 @@ struct Observations {
   Moment publishing_advanced{};
   std::vector<Moment> task_advanced;  // When each was last seen to save a step, in any attempt.
   std::map<TaskIndex, std::pair<uint64_t, uint64_t>> task_places;  // Saved split and record.
+  // By task, since its last progress: its crashes on machines where no worker had trained.
+  std::map<TaskIndex, uint32_t> unproven_crashes;
   std::optional<PaceSetter> pace_setter;
 
   std::vector<Slot> slots;  // Servers, then workers.

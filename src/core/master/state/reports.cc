@@ -467,6 +467,8 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
   if (const pb::WorkerReport& before = observed_.workers[id].report;
       before.joined() && report.saved_steps() > before.saved_steps()) {
     observed_.task_advanced[id] = cluster_.clock.now();
+    observed_.machines[cluster_.task(id).attempt().machine()].trained |=
+        report.saved_steps() > report.seeking_steps();
   }
   AddStepTimes(observed_.workers[id].report, report, observed_.step_times);
   if (const pb::WorkerReport& before = observed_.workers[id].report;

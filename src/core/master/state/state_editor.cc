@@ -471,7 +471,10 @@ void StateEditor::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
       // It got past the point where it hung, though the row that it crashes on may still be ahead.
       attempt(Slot::Worker(id)).clear_stalls();
       attempt(Slot::Worker(id)).clear_kills();
-      if (moved) ForgiveCrashes(Slot::Worker(id));
+      if (moved) {
+        ForgiveCrashes(Slot::Worker(id));
+        observed_.unproven_crashes.erase(id);
+      }
     }
   }
   for (int matrix = 0; matrix < std::min(report.clocks_size(), task.clocks_size()); ++matrix) {

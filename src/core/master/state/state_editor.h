@@ -58,6 +58,7 @@ class StateEditor {
   // Adds the slot's current attempt to the record that users see.
   void RecordReplacement(Slot slot, const Verdict& verdict);
   void NoteFailedLaunch(Slot slot);
+  void CountUnprovenCrash(TaskIndex id) { ++observed_.unproven_crashes[id]; }
   void CountCrash(Slot slot);
   void CountKill(Slot slot) { attempt(slot).set_kills(attempt(slot).kills() + 1); }
   // Its attempt is about to be replaced as hung. The successor gets more time.
