@@ -170,7 +170,7 @@ void SetUpForDamage(Scenario& scenario, Random& random) {
   job.clear_start_timeout_ms();
   job.set_report_interval_ms(1000);
   scenario.reports_per_second = kOtherReportsPerSecond;
-  scenario.step_time = 1500ms;
+  scenario.step_time = 600ms;
   scenario.job_limit = 1h;
   scenario.one_machine = scenario.shards_grow = false;
   scenario.limits = {};

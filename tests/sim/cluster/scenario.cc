@@ -111,7 +111,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   }
 
   const uint64_t steps = overrides.steps.value_or(
-      overrides.weather == Weather::kLasting ? 100 : random.OneOf({1, 20, 40, 40, 80, 80}));
+      overrides.weather == Weather::kLasting ? 250 : random.OneOf({1, 20, 40, 40, 80, 80}));
   const uint32_t split_records = job.step_rows() * random.Between(1, 4);
   while (records * job.epochs() * 2 < steps * job.workers() * job.step_rows()) {
     const uint64_t begin = std::exchange(records, records + random.Between(0, split_records));

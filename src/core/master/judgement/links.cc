@@ -99,10 +99,44 @@ Moment Links::ExcuseCongestion(ServerId a, ServerId b, Moment began, Duration pa
   return std::max(began, std::min(began + packets_for, first + kNewLink));
 }
 
+// A new link is about to be given up. Other machines may be behind the same cut, and the successor
+// should go to none of them.
+void Links::SurveyLinksTo(ServerId server, Moment missed_since) {
+  if (cluster_.clock.Since(missed_since) < kNewLink ||
+      (surveyed_ && cluster_.clock.Since(*surveyed_) < kNewLink)) {
+    return;
+  }
+  surveyed_ = cluster_.clock.now();
+  for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+    const MachineView& machine = cluster_.machines[id];
+    const bool is_training = machine.workers > 0 && machine.trained;
+    if (!is_training && &machine != cluster_.MachineOf(Slot::Server(server)) &&
+        (machine.report.runs_workers() || machine.report.runs_servers())) {
+      doubts_[id] = server;
+    }
+  }
+}
+
+// Two servers that miss only each other look equally guilty, unless one misses a third too.
+void Links::TryEndsOnBystander(ServerId a, ServerId b) {
+  const auto [tried, is_new] = ends_tried_.try_emplace(std::minmax(a, b));
+  if (!is_new && cluster_.clock.Since(tried->second) < kNewLink) return;
+  tried->second = cluster_.clock.now();
+  for (ServerId third = 0; third < cluster_.servers.size(); ++third) {
+    if (third == a || third == b || cluster_.ShareMachine(third, a) ||
+        cluster_.ShareMachine(third, b) || !cluster_.servers[third].whole_since ||
+        !cluster_.servers[third].report.silent_servers().empty() ||
+        !cluster_.Responsive(cluster_.servers[third])) {
+      continue;
+    }
+    for (const ServerId end : {a, b}) doubts_[cluster_.server(end).attempt().machine()] = third;
+    return;
+  }
+}
+
 std::vector<Blame> Links::BlameAmongServers() {
   std::map<ServerId, std::set<ServerId>> cut_from;
   std::map<ServerId, ServerId> suspects;
-  std::set<ServerId> never_met;
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     const ServerView& server = cluster_.servers[id];
     if (!cluster_.Responsive(server)) continue;
@@ -126,10 +160,11 @@ std::vector<Blame> Links::BlameAmongServers() {
       // Catching up can take all of a joiner's link and processor.
       const Moment since = std::max({began, peer.steady_since, server.steady_since,
                                      peer.caught_up_more, server.caught_up_more});
+      if (silence.first_contact()) SurveyLinksTo(peer.placed < server.placed ? other : id, since);
+      if (cluster_.job.replicas() == 2 && !lenient) TryEndsOnBystander(id, other);
       if (Confirm(Slot::Server(id), Slot::Server(other), since, limit)) {
         suspects[id] = other;
         suspects[other] = id;
-        if (silence.first_contact()) never_met.insert({id, other});
       }
     }
   }
@@ -139,12 +174,13 @@ std::vector<Blame> Links::BlameAmongServers() {
     blames.push_back({Slot::Server(id),
                       {.cause = pb::Replacement::UNREACHABLE,
                        .detail = absl::StrCat("it lost contact with server ", other),
-                       .cut_from = other,
-                       .at_first_contact = never_met.contains(id)}});
+                       .cut_from = other}});
   }
   // The server with the most broken links goes, and of equals the one that holds the least.
   const auto guilt = [&](const Blame& blame) {
-    return std::tuple(cut_from[blame.slot.id].size(), !cluster_.servers[blame.slot.id].whole_since);
+    return std::tuple(
+        cut_from[blame.slot.id].size() + (cluster_.MachineOf(blame.slot)->MayBeCutOff() ? 1 : 0),
+        !cluster_.servers[blame.slot.id].whole_since);
   };
   std::ranges::stable_sort(blames, std::greater(), guilt);
   return blames;
@@ -169,6 +205,7 @@ std::vector<Links::Complaint> Links::Complaints() {
       const Duration limit = Limit(Slot::Worker(task), Slot::Server(server), wait.first_contact());
       // A busy primary may be late for anyone, but not for long. An idle one has no excuse.
       const Duration excused = cluster_.IsIdle(wait.shard()) ? Duration{} : kOneFault;
+      if (wait.first_contact()) SurveyLinksTo(server, since);
       complaints.push_back(
           {task, server, Confirm(Slot::Worker(task), Slot::Server(server), since + excused, limit),
            wait.first_contact()});
@@ -202,12 +239,23 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
   std::map<TaskIndex, std::set<MachineId>> missing;
   for (const Complaint& complaint : complaints) {
     const MachineId site = site_of(complaint.server);
-    complaining[site].insert(machine_of(complaint.task));
     unreached[site].insert(complaint.server);
     missing[complaint.task].insert(site);
   }
+  const auto is_in_touch = [&](TaskIndex task) {
+    return missing[task].size() == 1 || ReachesAnotherMachine(cluster_, task);
+  };
+  // New workers that reach no server at all may share a cut rack, however many they are.
+  std::map<TaskIndex, bool> is_newcomer;
+  for (const Complaint& complaint : complaints) {
+    is_newcomer.try_emplace(complaint.task, true).first->second &= complaint.first_contact;
+  }
+  for (const auto& [task, sites] : missing) {
+    if (is_newcomer[task] && !is_in_touch(task)) continue;
+    for (const MachineId site : sites) complaining[site].insert(machine_of(task));
+  }
   std::vector<Blame> blames;
-  std::map<TaskIndex, Complaint> cut_off;
+  std::map<TaskIndex, ServerId> cut_off;
   for (const Complaint& complaint : complaints) {
     if (!complaint.proven) continue;
     const TaskIndex task = complaint.task;
@@ -216,13 +264,16 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
     if (cluster_.clock.Since(history.last) > kHistoryLasts) history = {};
     history.last = cluster_.clock.now();
     if (missing[task].size() == 1) history.machines.insert(machine_of(task));
-    const bool is_new = cut_off.insert_or_assign(task, complaint).second;
+    const bool is_new = cut_off.insert_or_assign(task, complaint.server).second;
+    const bool is_cornered =
+        is_new && NoWorkerCanReach(cluster_, task, missing[task]) && is_in_touch(task);
     if (Isolated(history, complaining[site]) ||
-        history.blamed > cluster_.servers[complaint.server].placed ||
-        (is_new && NoWorkerCanReach(cluster_, task, missing[task]) &&
-         (missing[task].size() == 1 || ReachesAnotherMachine(cluster_, task)))) {
+        history.blamed > cluster_.servers[complaint.server].placed || is_cornered) {
       history.machines.clear();
       history.blamed = cluster_.clock.now();
+      if (is_cornered) {
+        for (const MachineId other : missing[task]) history_[other] = history;
+      }
       for (const ServerId server : unreached[site]) {
         blames.push_back(
             {Slot::Server(server), {pb::Replacement::UNREACHABLE, "workers could not reach it"}});
@@ -231,12 +282,11 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
     }
   }
   blames.reserve(cut_off.size());
-  for (const auto& [task, complaint] : cut_off) {
+  for (const auto& [task, server] : cut_off) {
     blames.push_back({Slot::Worker(task),
                       {.cause = pb::Replacement::UNREACHABLE,
-                       .detail = absl::StrCat("it could not reach server ", complaint.server),
-                       .cut_from = complaint.server,
-                       .at_first_contact = complaint.first_contact}});
+                       .detail = absl::StrCat("it could not reach server ", server),
+                       .cut_from = server}});
   }
   return blames;
 }

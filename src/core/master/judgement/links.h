@@ -23,6 +23,9 @@ class Links {
   std::vector<Blame> BlameBetweenWorkersAndServers();
   // Machines that must answer a call before their links can be judged.
   std::set<MachineId> TakeUnconfirmed() { return std::exchange(unconfirmed_, {}); }
+  // Machines whose agents should try to reach a server. They can all do that at once, whereas a
+  // successor would take seconds for each.
+  std::map<MachineId, ServerId> TakeDoubts() { return std::exchange(doubts_, {}); }
 
  private:
   struct Complaint {
@@ -43,6 +46,8 @@ class Links {
   bool Confirm(Slot a, Slot b, Moment since, Duration limit);
   // When a silence between two servers counts from.
   Moment ExcuseCongestion(ServerId a, ServerId b, Moment began, Duration packets_for);
+  void SurveyLinksTo(ServerId server, Moment missed_since);
+  void TryEndsOnBystander(ServerId a, ServerId b);
   std::vector<Complaint> Complaints();
   bool Isolated(const History& history, const std::set<MachineId>& complaining) const;
 
@@ -50,7 +55,10 @@ class Links {
   std::map<MachineId, History> history_;
   std::map<std::pair<MachineId, MachineId>, Moment> congested_since_;
   std::set<MachineId> unconfirmed_;
+  std::map<MachineId, ServerId> doubts_;
   Moment last_hearing_{};
+  std::optional<Moment> surveyed_;
+  std::map<std::pair<ServerId, ServerId>, Moment> ends_tried_;
 };
 
 }  // namespace nightjar

@@ -19,8 +19,8 @@ constexpr double kShareToStay = 0.7;
 struct ServerCost {
   bool holds_peers_files;               // The server would keep that peer from returning to them.
   std::optional<Moment> launch_failed;  // The longer ago, the likelier that it has been mended.
+  std::optional<Moment> cut_off;        // Its agent has yet to reach a server: its last trouble.
   bool in_trouble;
-  std::optional<Moment> cut_off;      // See CutOffAt.
   std::optional<Moment> disk_failed;  // Likewise. Set only while the machine is in trouble.
   bool lacks_room;                    // See FitsAsMeasured.
   bool outgrown;
@@ -75,10 +75,10 @@ Duration UnheardAtLastLoss(const Cluster& cluster, const MachineView& machine) {
   return machine.report.runs_workers() ? std::max(unheard, kWitnessedLimit) : kWitnessedLimit;
 }
 
-// Set while the machine's agent has yet to reach a server: when an attempt there last failed to.
-// The longer ago, the likelier that the link works.
-std::optional<Moment> CutOffAt(const MachineView& machine) {
-  return machine.cut_from ? std::optional(machine.trouble.value_or(Moment{})) : std::nullopt;
+// A cost for machines that may all share a fault. The one that has gone longest without showing it
+// is tried first.
+std::optional<Moment> LastTroubleIf(bool is_suspect, const MachineView& machine) {
+  return is_suspect ? std::optional(machine.trouble.value_or(Moment{})) : std::nullopt;
 }
 
 // The disk is at hand, and its server may be started there. A draining agent stays for that.
@@ -183,7 +183,10 @@ bool FitsAsMeasured(const Cluster& cluster, MachineId id, Slot server, const Nee
 
 // A server that its shards can spare waits rather than start where it would only be replaced again.
 bool SuitsSpare(const Cluster& cluster, MachineId id, Slot server, const Needs& measured) {
-  return !cluster.machines[id].cut_from && FitsAsMeasured(cluster, id, server, measured);
+  const MachineView& machine = cluster.machines[id];
+  const bool may_miss_peer =
+      machine.doubted_link && cluster.map.ArePeers(server.id, *machine.doubted_link);
+  return !machine.cut_from && !may_miss_peer && FitsAsMeasured(cluster, id, server, measured);
 }
 
 bool AnyMachineTakes(const Cluster& cluster, Slot slot,
@@ -346,8 +349,8 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
         peers.IsWrongKind(id) || (cluster_.map.spread() && after.servers > (may_share ? 2 : 1));
     return ServerCost{.holds_peers_files = peers.HoldsFiles(id),
                       .launch_failed = machine.launch_failed[slot.role],
+                      .cut_off = LastTroubleIf(machine.MayBeCutOff(), machine),
                       .in_trouble = in_trouble,
-                      .cut_off = CutOffAt(machine),
                       .disk_failed = in_trouble ? machine.disk_failed : std::nullopt,
                       .lacks_room = !FitsAsMeasured(cluster_, id, slot, measured_),
                       .outgrown = IsOutgrown(cluster_, id),
@@ -438,8 +441,8 @@ std::optional<WorkerCost> Placer::CostForWorker(Slot slot, MachineId id) const {
   const bool is_unproven = !machine.trained && !cluster_.observed.unproven_crashes.empty();
   return WorkerCost{.launch_failed = machine.launch_failed[slot.role],
                     .lacks_room = !HasRoom(machine, slot, after, measured_),
+                    .cut_off = LastTroubleIf(machine.MayBeCutOff(), machine),
                     .in_trouble = InTrouble(cluster_, machine),
-                    .cut_off = CutOffAt(machine),
                     .unproven = LastTroubleIf(is_unproven, machine),
                     .found_slow = FoundSlow(cluster_, machine),
                     .cannot_join_waiting_workers =
@@ -585,7 +588,7 @@ bool WorkersMostlyWait(const MachineView& machine) {
 
 bool InTrouble(const Cluster& cluster, const MachineView& machine) {
   if (machine.report.whole_cluster()) return false;
-  return machine.cut_from ||
+  return machine.cut_from || (machine.doubted_link && machine.load() == 0) ||
          (machine.trouble && cluster.clock.Since(*machine.trouble) < kTroubleLasts);
 }
 

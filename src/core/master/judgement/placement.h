@@ -74,8 +74,8 @@ class PeerSites {
 struct WorkerCost {
   std::optional<Moment> launch_failed;  // The longer ago, the likelier that it has been mended.
   bool lacks_room;                      // Beside its servers, at their measured size.
+  std::optional<Moment> cut_off;        // Its agent has yet to reach a server: its last trouble.
   bool in_trouble;
-  std::optional<Moment> cut_off;  // See CutOffAt.
   // Set if a task has just crashed on a machine where none had trained, and this is another such:
   // when it was last in trouble.
   std::optional<Moment> unproven;

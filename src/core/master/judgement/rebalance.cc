@@ -337,7 +337,7 @@ bool Rebalancer::IsInDoubt(MachineId id) const {
 
 bool Rebalancer::MayTry(MachineId id) const {
   const MachineView& machine = cluster_.machines[id];
-  if (machine.cut_from) return false;
+  if (machine.MayBeCutOff()) return false;
   if (!IsInDoubt(id)) return true;
   const int failed = FailedTries(id, *machine.trouble);
   return cluster_.clock.Since(*machine.trouble) >= kFirstTrial * (1 << 2 * std::min(failed, 4));

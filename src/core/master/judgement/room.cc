@@ -88,7 +88,7 @@ class Clearing {
         mover.is_server() ? std::optional(PeerSites(cluster_, mover.id)) : std::nullopt;
     for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
       const MachineView& there = cluster_.machines[id];
-      if (id == plan_.machine || !Accepts(cluster_, there, mover) || there.cut_from ||
+      if (id == plan_.machine || !Accepts(cluster_, there, mover) || there.MayBeCutOff() ||
           there.launch_failed[mover.role] || (peers && peers->Excludes(id)) ||
           !MakeRoom(id, mover, spares_yield)) {
         continue;

@@ -63,6 +63,7 @@ void Attempts::Replace(size_t scorers_wanted) {
     if (decision) Apply(Slot::Worker(id), *decision);
   }
   MendLinks();
+  for (const auto& [machine, server] : links_.TakeDoubts()) state_.DoubtLink(machine, server);
   KeepScorers(scorers_wanted);
   LeaveSlowMachine();
   if (gathering_) return;

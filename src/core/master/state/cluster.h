@@ -35,7 +35,6 @@ struct Verdict {
   bool certain = false;  // The process is known to be gone.
   Duration stalled{};    // For how long it reported without getting anywhere, if that is the cause.
   std::optional<ServerId> cut_from;  // The server that it could not reach.
-  bool at_first_contact = false;     // It had never reached that server.
   bool in_export = false;            // That is where it stalled.
   bool never_ran = false;            // Its machine could not start the program.
   bool out_of_memory = false;

@@ -73,9 +73,10 @@ struct MachineView : Contact {
   bool hosts_master = false;
   RecentShare busy_cores{10};
 
-  std::optional<Moment> trouble;     // When an attempt here last lost its disk or its peers.
-  std::optional<ServerId> cut_from;  // Until its agent has reached that server.
-  std::optional<ServerId> trying;    // The server of its latest link trial.
+  std::optional<Moment> trouble;         // When an attempt here last lost its disk or its peers.
+  std::optional<ServerId> cut_from;      // Until its agent has reached that server.
+  std::optional<ServerId> doubted_link;  // Likewise, but nothing here has failed to reach it.
+  std::optional<ServerId> trying;        // The server of its latest link trial.
   bool missed_by_workers =
       false;  // A server here was once replaced because they could not reach it.
   std::optional<Moment> disk_failed;
@@ -86,6 +87,7 @@ struct MachineView : Contact {
   double slow_share = 0;  // For how much of its time the job then waited for this machine.
 
   uint32_t load() const { return workers + static_cast<uint32_t>(servers.size()); }
+  bool MayBeCutOff() const { return cut_from || doubted_link; }
   bool HasDisk(ServerId server) const;
   uint32_t cores() const { return std::max(report.cores(), 1U); }
   // The processor time that it may use, in cores.
@@ -187,6 +189,7 @@ struct Observations {
   std::map<TaskIndex, std::pair<uint64_t, uint64_t>> task_places;  // Saved split and record.
   // By task, since its last progress: its crashes on machines where no worker had trained.
   std::map<TaskIndex, uint32_t> unproven_crashes;
+  std::set<MachineId> unordered_trials;  // Their agents have yet to hear of a doubted link.
   std::optional<PaceSetter> pace_setter;
 
   std::vector<Slot> slots;  // Servers, then workers.

@@ -151,6 +151,8 @@ void Reports::SendSchedules() {
   for (const auto& [agent, schedule] : std::exchange(unsent_schedules_, {})) {
     outbox_.SetSchedule(agent, schedule.first, schedule.second);
   }
+  for (const MachineId id : std::exchange(observed_.unordered_trials, {}))
+    OrderLinkTrial(observed_.machines[id]);
   store_witnesses_.SendMark();
 }
 
@@ -257,15 +259,22 @@ void Reports::TryLinks(MachineView& machine) {
   if (machine.report.link_answered() && machine.trying) {
     observed_.servers[*machine.trying].untried_by_workers = false;
     if (machine.cut_from == machine.trying) machine.cut_from.reset();
+    if (machine.doubted_link == machine.trying) machine.doubted_link.reset();
   }
+  OrderLinkTrial(machine);
+}
+
+void Reports::OrderLinkTrial(MachineView& machine) {
+  std::optional<ServerId>& missed = machine.cut_from ? machine.cut_from : machine.doubted_link;
   // A server without a machine would never answer, so the primary of its shard stands in.
-  if (machine.cut_from && (cluster_.MachineOf(Slot::Server(*machine.cut_from)) == nullptr ||
-                           cluster_.servers[*machine.cut_from].set_aside)) {
-    const pb::ShardConfig& config = cluster_.config(cluster_.map.ShardsOf(*machine.cut_from)[0]);
-    if (config.has_primary()) machine.cut_from = config.primary().server();
+  if (missed && (cluster_.MachineOf(Slot::Server(*missed)) == nullptr ||
+                 cluster_.servers[*missed].set_aside)) {
+    const pb::ShardConfig& config = cluster_.config(cluster_.map.ShardsOf(*missed)[0]);
+    if (config.has_primary()) missed = config.primary().server();
   }
-  machine.trying = machine.cut_from ? machine.cut_from : UntriedServer(cluster_, machine);
-  if (machine.trying) outbox_.OrderLinkTrial(machine.connection, *machine.trying);
+  machine.trying = missed ? missed : UntriedServer(cluster_, machine);
+  if (machine.trying && machine.connection != 0)
+    outbox_.OrderLinkTrial(machine.connection, *machine.trying);
 }
 
 void Reports::CheckDisks(const pb::AgentReport& report) {

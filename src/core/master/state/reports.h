@@ -44,6 +44,7 @@ class Reports {
   void SetSchedule(MachineView& machine);
   void NoteMachine(MachineId id, pb::AgentReport report);
   void TryLinks(MachineView& machine);
+  void OrderLinkTrial(MachineView& machine);
   void NoteProcesses(MachineId id);
   void NoteProcess(MachineId id, const pb::ProcessReport& process);
   void CheckDisks(const pb::AgentReport& report);

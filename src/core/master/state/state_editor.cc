@@ -297,17 +297,20 @@ void StateEditor::NoteOutgrown(MachineId id) {
       ->set_outgrown_memory(cluster_.machines[id].report.memory_bytes());
 }
 
+void StateEditor::DoubtLink(MachineId id, ServerId server) {
+  observed_.machines[id].doubted_link = server;
+  observed_.unordered_trials.insert(id);
+}
+
 void StateEditor::BlameMachine(MachineId id, const Verdict& verdict) {
   MachineView& machine = observed_.machines[id];
   machine.trouble = cluster_.clock.now();
   if (verdict.cut_from) {
     machine.cut_from = verdict.cut_from;
-    // Other idle machines may be behind the same cut. Their agents can all try the link at once,
-    // whereas a successor would take seconds for each.
-    for (MachineView& other : observed_.machines) {
-      if (verdict.at_first_contact && other.load() == 0 && !other.cut_from)
-        other.cut_from = verdict.cut_from;
-    }
+    // A successor at the link's other end would miss the servers here.
+    const pb::AttemptState& other = attempt(Slot::Server(*verdict.cut_from));
+    if (other.has_machine() && !machine.servers.empty())
+      DoubtLink(other.machine(), machine.servers[0]);
   } else if (verdict.cause == pb::Replacement::UNREACHABLE) {
     machine.missed_by_workers = true;
     for (const ServerId server : machine.servers) AwaitLinkTrial(server);

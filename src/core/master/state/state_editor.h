@@ -81,6 +81,7 @@ class StateEditor {
   // New attempts avoid the machine for a while.
   void AwaitLinkTrial(ServerId id) { observed_.servers[id].untried_by_workers = true; }
   void NoteOutgrown(MachineId id);
+  void DoubtLink(MachineId id, ServerId server);
   void BlameMachine(MachineId id, const Verdict& verdict);
   void NoteSlowMachine(MachineId id, double share) {
     observed_.machines[id].found_slow = cluster_.clock.now();
