@@ -35,6 +35,6 @@ Real jobs, before and after, as predicted over true clicks on new rows. One run 
 **Cost.** No loss of `lr` above rose by more than 0.03%.
 
 **What remains.** Features whose value is not 1, and alike columns whose gradients are scaled, get the replay alone.
-A warm start with such settings still scores 20% too high, as `second-night-of-epochs-scores-high.py` shows. By reading, the replay takes the parent's squares for tonight's rows.
+Warm starts needed [a further fix](second-night-of-epochs-scores-high.md).
 
 **Tests.** `tests/bugs/learning/penalised-epochs-miscalibrate.py` and `tests/cluster/test_new_rows.py`.

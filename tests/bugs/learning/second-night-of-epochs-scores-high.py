@@ -1,13 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The second night of a series with several epochs scores new rows a fifth too high, with exit 0.
 
 Both nights are those of penalised-epochs-miscalibrate.py: one in eight unclicked rows is kept, with
 --weight, and `lr` trains for 7 epochs with --l2 3. The first is calibrated. The warm start is not.
 
 Kind: wrong answer.
-Cause: probably src/learn/models/lr/replay_errors.cc, whose trial weights all start from nothing.
-Seen: 3 of 3 runs (1.207), control 2 of 2 (1.009).
 --control: the second night starts from nothing too.
 """
 

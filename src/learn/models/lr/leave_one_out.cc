@@ -22,9 +22,11 @@ void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
   const auto is_plain = [&](size_t place, float x) {
     return x == 1 && weights[place].gradient_scale == 1;
   };
+  TonightsShares tonight;
   if (own.size() > 1) {
+    if (!job.init().empty()) tonight = {job, design, weights, sample};
     design.VisitEntries(
-        [&, &counts = errors.emplace(sample, replay)](size_t row, size_t place, float x) {
+        [&, &counts = errors.emplace(sample, replay, tonight)](size_t row, size_t place, float x) {
           if (is_plain(place, x)) counts.Count(row, weights[place].squares);
         });
   }
@@ -42,7 +44,8 @@ void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
     }
     const float gain = net * weight.gradient_scale;
     const float without =
-        replay.Without(rule, weight.value, weight.squares, own, gain * gain, gain * net);
+        replay.Without(rule, weight.value, weight.squares, own, gain * gain, gain * net,
+                       tonight.Of(weight.squares - SumOfSquares(own)));
     margins[row] += (without - weight.value) * x;
     if (errors && is_plain(place, x)) margins[row] += errors->Correction(rule, row, weight.squares);
   });

@@ -33,9 +33,11 @@ struct TrialWeight {
 
 }  // namespace
 
-ReplayErrors::ReplayErrors(const Rows& sample, const WeightReplay& replay)
+ReplayErrors::ReplayErrors(const Rows& sample, const WeightReplay& replay,
+                           const TonightsShares& tonight)
     : sample_(sample),
       replay_(replay),
+      tonight_(tonight),
       epochs_(sample.residuals.size() / sample.size()),
       counted_(kBins) {
   double rows = 0;
@@ -62,10 +64,12 @@ void ReplayErrors::Count(size_t row, float squares) {
   if (const auto bin = BinOfOthers(row, squares)) counted_[*bin] += 1 / sample_.chances[row];
 }
 
+double ReplayErrors::Draw() { return static_cast<double>(Mix64(++draws_) >> 11) * 0x1p-53; }
+
 ReplayErrors::Dealt ReplayErrors::Deal() {
   Dealt dealt{};
   for (size_t& row : dealt) {
-    const double place = static_cast<double>(Mix64(++draws_) >> 11) * 0x1p-53 * ends_.back();
+    const double place = Draw() * ends_.back();
     row = std::ranges::lower_bound(ends_, place) - ends_.begin();
   }
   return dealt;
@@ -114,23 +118,32 @@ std::vector<float> ReplayErrors::Measure(const Adagrad& rule, std::span<const si
     for (size_t i = 0; i < kCounts.size(); ++i) {
       TrialWeight with{rule};
       TrialWeight without{rule};
+      const auto learn = [&](std::span<const size_t> others, size_t epoch) {
+        for (const size_t other : others) {
+          const float residual = Residuals(other)[epoch];
+          without.Learn(ResidualAfter(sample_, other, residual, without.value - with.value));
+          with.Learn(residual);
+        }
+      };
+      std::span others(dealt.data(), kCounts[i]);
+      float rest = 0;
+      for (const size_t other : others) rest += squares_[other];
+      const float tonight = tonight_.Of(rest);
+      size_t earlier = 0;
+      for (size_t other = 0; other < others.size() && tonight < 1; ++other)
+        earlier += Draw() < tonight ? 0 : 1;
+      for (size_t epoch = 0; epoch < epochs_; ++epoch) learn(others.first(earlier), epoch);
+      others = others.subspan(earlier);
+      const size_t place = deal % (others.size() + 1);
       for (size_t epoch = 0; epoch < epochs_; ++epoch) {
-        const auto learn = [&](std::span<const size_t> others) {
-          for (const size_t other : others) {
-            const float residual = Residuals(other)[epoch];
-            without.Learn(ResidualAfter(sample_, other, residual, without.value - with.value));
-            with.Learn(residual);
-          }
-        };
-        const std::span others(dealt.data(), kCounts[i]);
-        const size_t place = deal % (others.size() + 1);
-        learn(others.first(place));
+        learn(others.first(place), epoch);
         with.Learn(Residuals(row)[epoch]);
-        learn(others.subspan(place));
+        learn(others.subspan(place), epoch);
       }
       const std::optional<size_t> bin = BinOfOthers(row, with.squares);
       if (!bin) continue;
-      const double replayed = replay_.Without(rule, with.value, with.squares, Residuals(row), 1, 1);
+      const double replayed =
+          replay_.Without(rule, with.value, with.squares, Residuals(row), 1, 1, tonight);
       true_odds[*bin] += shares[i] * std::exp(double{without.value});
       replayed_odds[*bin] += shares[i] * std::exp(replayed);
     }

@@ -11,6 +11,7 @@
 #include <map>
 #include <optional>
 
+#include "learn/models/lr/tonights_shares.h"
 #include "learn/models/lr/weight_replay.h"
 
 namespace nightjar {
@@ -18,8 +19,8 @@ namespace nightjar {
 // For features whose value is 1. Use: Count every entry of the sample, and then ask for Correction.
 class ReplayErrors {
  public:
-  // Both must outlive it.
-  ReplayErrors(const Rows& sample, const WeightReplay& replay);
+  // All must outlive it.
+  ReplayErrors(const Rows& sample, const WeightReplay& replay, const TonightsShares& tonight);
 
   // `squares` are those of a weight that `row` has trained.
   void Count(size_t row, float squares);
@@ -40,12 +41,14 @@ class ReplayErrors {
   size_t KindOfRow(size_t row) const;
   // Nothing if the row is alone, or among many.
   std::optional<size_t> BinOfOthers(size_t row, float squares) const;
+  double Draw();
   Dealt Deal();
   ByCount FindShares();
   std::vector<float> Measure(const Adagrad& rule, std::span<const size_t> rows);
 
   const Rows& sample_;
   const WeightReplay& replay_;
+  const TonightsShares& tonight_;
   const size_t epochs_;
   std::vector<float> squares_;  // By row: of its residuals.
   std::vector<double> ends_;    // By row: the night's rows that it and all before stand for.

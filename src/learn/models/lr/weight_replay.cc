@@ -78,7 +78,8 @@ OtherRows WeightReplay::OthersOf(float squares, size_t epoch) const {
 }
 
 float WeightReplay::Without(const Adagrad& rule, float value, float squares,
-                            std::span<const float> gradients, float scale, float response) const {
+                            std::span<const float> gradients, float scale, float response,
+                            float tonight) const {
   // Beside a heavy row's squares, those of a few light rows are lost in the rounding. They still
   // moved the weight before it came, so they are taken to be as large as could go unseen.
   const float unseen = kLostInRounding * squares;
@@ -91,27 +92,29 @@ float WeightReplay::Without(const Adagrad& rule, float value, float squares,
   WeightCourse without;
   float own_squares = 0;
   float other_squares = 0;
-  const auto follow_others = [&](size_t epoch) {
-    other_squares += rest * shares[epoch] / 2;
-    const float pull = std::sqrt(shares[epoch]);
+  const auto follow_others = [&](size_t epoch, float part) {
+    other_squares += part * rest * shares[epoch] / 2;
+    const float pull = part * std::sqrt(shares[epoch]);
     const auto follow = [&](WeightCourse& course, float step) {
       float stiffness = response * curvatures[epoch];
       if (rule.l2() > 0) stiffness += rule.l2() / (1 - rule.l2() * step / 2);  // It acts in leaps.
-      course.Follow(pull, rows / 2 * stiffness, step);
+      course.Follow(pull, part * rows / 2 * stiffness, step);
     };
     follow(without, rule.StepSize(other_squares));
     if (own_squares > 0) return follow(with, rule.StepSize(other_squares + own_squares));
     with = without;
   };
+  for (size_t half = 0; half < 2 * epochs_ && tonight < 1; ++half)
+    follow_others(half / 2, 1 - tonight);
   for (size_t epoch = 0; epoch < epochs_; ++epoch) {
-    follow_others(epoch);
+    follow_others(epoch, tonight);
     const float own = gradients[epoch];
     float so_far = other_squares + own_squares;
     rule.shrinks() ? rule.FoldOne<true>(own, with.own, so_far)
                    : rule.FoldOne<false>(own, with.own, so_far);
     own_squares += own * own;
     if (rule.l2() > 0) with.pulled *= 1 - rule.l2() * rule.StepSize(so_far);
-    follow_others(epoch);
+    follow_others(epoch, tonight);
   }
   if (!(with.pulled > 0)) return value;
   if (!rule.shrinks()) return (value - with.own) / with.pulled * without.pulled;

@@ -62,8 +62,9 @@ class WeightReplay {
   // The weight has `value` and `squares`, and got `gradients` from the row, one in each epoch.
   // `scale` is the usual square of a gradient over its row's residual, and `response` how fast the
   // gradient grows with the weight, over its row's curvature. They differ if gradients are scaled.
+  // The share `tonight` of the other rows is this job's, and the rest came before.
   float Without(const Adagrad& rule, float value, float squares, std::span<const float> gradients,
-                float scale, float response) const;
+                float scale, float response, float tonight = 1) const;
   // Those whose squared residuals add up to `squares`.
   OtherRows OthersOf(float squares, size_t epoch) const;
 
