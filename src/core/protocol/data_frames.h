@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "core/protocol/ports.h"
 #include "core/protocol/shard_map.h"
 #include "core/protocol/step_trailer.h"
 #include "nightjar/types.h"
@@ -22,6 +23,7 @@ namespace nightjar {
 constexpr size_t kMaxOpenReads = 16;
 constexpr size_t kMaxUnsavedSteps = 64;              // Bounds StepHeader::number - saved_steps.
 constexpr size_t kMaxStepBytes = size_t{128} << 20;  // Also bounds a read, and its reply.
+static_assert(3 * kMaxStepBytes <= kMaxFrameBytes);
 
 // kInt32 is only for pushes, and stands for the same 64-bit integers. kSquares is only for reads,
 // and gives AdaGrad's sums of squared gradients, as 32-bit floats. kInt8 is only for pushes to an

@@ -24,7 +24,9 @@ enum class FrameType : uint32_t {
   kCluster = 5,  // A pb::ClusterMessage.
 };
 
-constexpr size_t kMaxFrameBytes = size_t{256} << 20;
+// The largest frame is a log entry. Numbering its rows may nearly double a step of 128 MiB, and the
+// entry also holds up to 64 MiB of a dense window, and 25 MiB of earlier steps and their sums.
+constexpr size_t kMaxFrameBytes = size_t{384} << 20;
 
 // Authenticated, ordered connections that may break at any time. No call blocks or calls back
 // into the node, and calls on a closed connection do nothing.

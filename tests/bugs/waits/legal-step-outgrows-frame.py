@@ -1,13 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A step within the documented 128 MiB is never saved, and stops its shard for good. No fault is needed.
 
 It pushes bfloat16 to 11 million new rows, and to one row in each band of a Shampoo matrix. Its log
 entry takes 259 MiB, which no frame holds. The master replaces the healthy backup, again and again.
 
 Kind: stall.
-Cause: Replicator::AddStep and Seal (src/core/replica/replicator.cc) bound no entry. Numbering adds
-8 bytes to a new row's 12, and the dense window's sums of up to 64 MiB come on top.
 --control: 10 million rows. Needs about 3 GB of memory.
 """
 
