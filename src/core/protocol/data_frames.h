@@ -21,6 +21,8 @@ namespace nightjar {
 
 // What a worker may have open at one shard. The server closes a connection that exceeds them.
 constexpr size_t kMaxOpenReads = 16;
+constexpr size_t kMaxEmptyReads =
+    2;  // On top, for the library: one for a turn, and one for the pace.
 constexpr size_t kMaxUnsavedSteps = 64;              // Bounds StepHeader::number - saved_steps.
 constexpr size_t kMaxStepBytes = size_t{128} << 20;  // Also bounds a read, and its reply.
 static_assert(3 * kMaxStepBytes <= kMaxFrameBytes);
@@ -71,6 +73,9 @@ constexpr size_t ValueBytes(Encoding encoding) {
 constexpr uint32_t kAcknowledge = 1;
 // The read also waits for a turn, which lasts until the task's next step: see core/replica/turns.h.
 constexpr uint32_t kTurn = 2;
+// In place of a read come the 64-bit ids of earlier ones, which need no answer and are no longer
+// open.
+constexpr uint32_t kForgetReads = 4;
 constexpr ShardId kTurnKeeper = 0;
 // Takes a JobShape, or the whole description that it comes from.
 bool AsksForTurns(const auto& job) { return job.rows_in_flight() > 0 && !job.standing_turns(); }

@@ -278,6 +278,25 @@ TEST_F(OverloadTest, ALargeRequestDoesNotWaitForEachOfManySlowSendersInTurn) {
   EXPECT_EQ(Saved(worker), 1);
 }
 
+TEST_F(OverloadTest, ForgottenReadsLeaveTheirPlacesAtTheBound) {
+  Puppet& worker = Join(0);
+  for (uint64_t id = 1; id <= 3 * kMaxOpenReads; ++id) {
+    Bytes read;
+    read.Put(ReadHeader{id});
+    PutRows(read, 1 << 20, 0, 2);
+    Send(worker, {}, read);
+    if (id == 1) continue;
+    Bytes forget;
+    forget.Put(RequestHeader{.flags = kForgetReads, .read_bytes = sizeof id});
+    forget.Put(id);
+    worker.process->Send(worker.connection, FrameType::kRequest, forget.view(), nullptr);
+  }
+  SendStep(worker, 2);
+  Settle();
+  EXPECT_EQ(Saved(worker), 1);
+  EXPECT_EQ(master_.reports[0].parked_reads(), 1);
+}
+
 TEST_F(OverloadTest, ReadersThatStopHoldLittleMemoryAndDoNotStarveTheOthers) {
   std::vector<Puppet*> stopped(4);
   for (Puppet*& reader : stopped) reader = &Join(1);

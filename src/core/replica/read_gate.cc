@@ -54,10 +54,11 @@ std::optional<ParkedRead> ReadGate::TakeAllowed(
   return read;
 }
 
-void ReadGate::Forget(uint64_t session) {
+void ReadGate::Forget(uint64_t session, std::span<const uint64_t> ids) {
   const auto forget = [&](const ParkedRead& read) {
-    if (read.session == session) Refund(read);
-    return read.session == session;
+    const bool goes = read.session == session && std::ranges::count(ids, read.id) > 0;
+    if (goes) Refund(read);
+    return goes;
   };
   for (auto& reads : parked_) {
     waiting_ -= std::erase_if(reads, [&](const auto& entry) { return forget(entry.second); });

@@ -40,7 +40,7 @@ class ReadGate {
   void Recheck();
   // Takes the oldest read that the bound allows and `has_room` accepts.
   std::optional<ParkedRead> TakeAllowed(absl::FunctionRef<bool(const ParkedRead&)> has_room);
-  void Forget(uint64_t session);
+  void Forget(uint64_t session, std::span<const uint64_t> ids);
 
   bool has_allowed() const { return !allowed_.empty(); }
   size_t waiting() const { return waiting_; }

@@ -47,7 +47,7 @@ absl::Status ReadService::OnRead(WorkerSession& session, ByteView bytes, bool tu
     Answer(session, header->id, {});
     return absl::OkStatus();
   }
-  if (session.open_reads.size() >= kMaxOpenReads) return Malformed();
+  if (session.open_reads.size() >= kMaxOpenReads + kMaxEmptyReads) return Malformed();
   session.open_reads.push_back(header->id);
   gate_.Park({session.connection,
               session.id,
@@ -61,8 +61,14 @@ absl::Status ReadService::OnRead(WorkerSession& session, ByteView bytes, bool tu
   return absl::OkStatus();
 }
 
+void ReadService::Forget(WorkerSession& session, std::span<const uint64_t> reads) {
+  size_t parked = 0;
+  for (const uint64_t read : reads) parked += std::erase(session.open_reads, read);
+  if (parked > 0) gate_.Forget(session.id, reads);
+}
+
 void ReadService::OnEnded(const WorkerSession& session) {
-  if (!session.open_reads.empty()) gate_.Forget(session.id);
+  if (!session.open_reads.empty()) gate_.Forget(session.id, session.open_reads);
   turns_.End(session.id);
 }
 

@@ -18,6 +18,7 @@ class ReadService {
   // Answers or parks the read. DataLoss means that it is malformed; any other error, that it must
   // be refused.
   absl::Status OnRead(WorkerSession& session, ByteView bytes, bool turn);
+  void Forget(WorkerSession& session, std::span<const uint64_t> reads);
   // A reply without values. It acknowledges what is saved, and shows that the primary is alive.
   void SendBareReply(const WorkerSession& session) { SendReply(session, 0, {}, nullptr); }
   void OnStep(const WorkerSession& session) { turns_.End(session.id); }

@@ -25,7 +25,7 @@ struct UnsavedStep {
 struct OpenRead {
   Read read;
   bool turn = false;
-  bool abandoned = false;  // Kept until it is answered, since the servers still count it.
+  bool of_library = false;  // It takes none of the caller's places.
   std::optional<Time> asked_at = {};
 };
 

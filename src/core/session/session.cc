@@ -158,7 +158,7 @@ class SessionImpl final : public Session {
     if (setup_.job.custom_worker()) {
       for (const ReadPart& part : parts) pulled_.insert(part.keys->matrix);
     }
-    return Open(std::move(parts), HomeShard());
+    return Open(std::move(parts), HomeShard(), /*turn=*/false, /*of_library=*/false);
   }
   size_t matrices_pulled() const override { return pulled_.size(); }
 
@@ -201,11 +201,8 @@ class SessionImpl final : public Session {
   }
 
   void AbandonRead(ReadId id) override {
-    if (id > outbox_.released_read || HasAnswer(id)) {
-      outbox_.reads.erase(id);
-    } else {
-      outbox_.reads.at(id).abandoned = true;
-    }
+    links_.ForgetRead(id);
+    outbox_.reads.erase(id);
   }
 
   void SetReadingSplit(uint64_t sequence) override { master_.SetReadingSplit(sequence); }
@@ -246,17 +243,18 @@ class SessionImpl final : public Session {
       parts.push_back({std::move(keys), clocks[matrix],
                        ExactEncoding(setup_.job.matrices(static_cast<int>(matrix)))});
     }
-    return Open(std::move(parts), home, turn);
+    return Open(std::move(parts), home, turn, /*of_library=*/true);
   }
 
-  absl::StatusOr<ReadId> Open(std::vector<ReadPart> parts, ShardId home, bool turn = false) {
+  absl::StatusOr<ReadId> Open(std::vector<ReadPart> parts, ShardId home, bool turn,
+                              bool of_library) {
     NJ_CHECK(joined_);
-    if (OpenReads() >= kMaxOpenReads) {
+    if (OpenReads(of_library) >= (of_library ? kMaxEmptyReads : kMaxOpenReads)) {
       return absl::ResourceExhaustedError("too many pulls are unanswered");
     }
     NJ_ASSIGN_OR_RETURN(Read read, Read::Create(setup_.job, std::move(parts), home));
     read.SetTurnRows(turn_rows_);
-    outbox_.reads.emplace(++last_read_, OpenRead{std::move(read), turn});
+    outbox_.reads.emplace(++last_read_, OpenRead{std::move(read), turn, of_library});
     return last_read_;
   }
 
@@ -265,8 +263,7 @@ class SessionImpl final : public Session {
   // The oldest read that the caller may be waiting for, or null.
   const Read* PendingRead() const {
     for (const auto& [id, open] : outbox_.reads) {
-      if (id <= outbox_.released_read && !open.abandoned && !open.read.answered())
-        return &open.read;
+      if (id <= outbox_.released_read && !open.read.answered()) return &open.read;
     }
     return nullptr;
   }
@@ -374,9 +371,10 @@ class SessionImpl final : public Session {
     }
   }
 
-  size_t OpenReads() const {
-    return std::ranges::count_if(outbox_.reads,
-                                 [](const auto& open) { return !open.second.read.answered(); });
+  size_t OpenReads(bool of_library) const {
+    return std::ranges::count_if(outbox_.reads, [&](const auto& open) {
+      return open.second.of_library == of_library && !open.second.read.answered();
+    });
   }
 
   absl::Status CheckStep(const std::vector<MatrixId>& ticked, const StepSummary& summary) const {

@@ -30,6 +30,7 @@ class SessionTest : public ::testing::Test, public Network {
     if (type == FrameType::kRequest) {
       const Request request = ParseRequest(payload.view());
       if (request.step) absl::StrAppend(&line, " step", request.step->number);
+      if (request.header.flags == kForgetReads) absl::StrAppend(&line, " forget");
       if (request.read != 0) absl::StrAppend(&line, " read", request.read);
       if (request.header.flags == kAcknowledge) absl::StrAppend(&line, " ack");
       sent_.push_back(line);
@@ -448,18 +449,25 @@ TEST_F(SessionTest, SendsAReadAgainWhenAsked) {
   EXPECT_THAT(Sent(), ElementsAre("s0 read1"));
 }
 
-TEST_F(SessionTest, AbandonedReadsCountUntilAnswered) {
+TEST_F(SessionTest, AnAbandonedReadFreesItsPlaceAtThePrimaryBeforeTheNextIsSent) {
   Join();
-  for (size_t i = 0; i < kMaxOpenReads; ++i) {
-    const ReadId read = StartRead();
-    session_->SendReads();
-    session_->AbandonRead(read);
-  }
+  for (size_t i = 0; i < kMaxOpenReads; ++i) StartRead();
+  session_->SendReads();
   Sent();
   EXPECT_FALSE(session_->StartRead({}).ok());
   Reply(0, 0, 1);
-  Reply(1, 0, 1);
-  EXPECT_TRUE(session_->StartRead({}).ok());
+  session_->AbandonRead(1);
+  StartRead();
+  session_->SendReads();
+  EXPECT_THAT(Sent(), ElementsAre("s0 read17", "s1 forget", "s1 read17"));
+  EXPECT_FALSE(session_->StartRead({}).ok());
+}
+
+TEST_F(SessionTest, TheLibrarysReadsTakeNoneOfTheCallersPlaces) {
+  Join();
+  EXPECT_TRUE(session_->StartEmptyRead(/*turn=*/false).ok());
+  for (size_t i = 0; i < kMaxOpenReads; ++i) StartRead();
+  EXPECT_TRUE(session_->StartEmptyRead(/*turn=*/true).ok());
 }
 
 TEST_F(SessionTest, ReportsOnlyWhatEveryShardSaved) {

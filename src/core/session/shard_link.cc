@@ -78,6 +78,7 @@ absl::Status ShardLink::OnWelcome(Time now, const pb::Welcome& welcome) {
   sent_steps_ = hurried_steps_ = welcome.steps();
   last_queued_read_ = 0;
   reads_to_send_.clear();
+  reads_to_forget_.clear();
   recent_keys_ = {};
   Heard(now, welcome.steps());
   waiting_since_.reset();
@@ -91,9 +92,7 @@ bool ShardLink::OnReply(Time now, const ReplyHeader& header, ByteView values) {
   }
   if (header.saved_steps > std::max(saved_steps_, outbox_.next_step())) return false;
   if (const auto open = outbox_.reads.find(header.read); open != outbox_.reads.end()) {
-    Read& read = open->second.read;
-    if (!read.Accept(header, network_.Keep(values))) return false;
-    if (read.answered() && open->second.abandoned) outbox_.reads.erase(open);
+    if (!open->second.read.Accept(header, network_.Keep(values))) return false;
   }
   failures_ = 0;
   Heard(now, header.saved_steps);
@@ -155,7 +154,20 @@ Time ShardLink::Pulse(Time now) {
   return pulse_at_ = now + PulseInterval(job_);
 }
 
+void ShardLink::ForgetRead(ReadId id) {
+  if (welcomed_ && id <= last_queued_read_ && outbox_.reads.at(id).read.Awaits(hello_.shard())) {
+    reads_to_forget_.push_back(id);
+  }
+}
+
 void ShardLink::SendWaiting() {
+  if (!reads_to_forget_.empty()) {
+    const ByteView ids = AsBytes<ReadId>(reads_to_forget_);
+    const RequestHeader header{hello_.shard(), kForgetReads, 0, static_cast<uint32_t>(ids.size())};
+    network_.Send(connection_, FrameType::kRequest, AsBytes(std::span(&header, 1)),
+                  Share(Bytes(ids)));
+    reads_to_forget_.clear();
+  }
   for (const auto& [id, open] : outbox_.reads) {
     if (id > last_queued_read_ && id <= outbox_.released_read) reads_to_send_.push_back(id);
   }

@@ -37,6 +37,8 @@ class ShardLink {
   // False if the reply is malformed.
   bool OnReply(Time now, const ReplyHeader& header, ByteView values);
   void OnReadAgain(ReadId id) { reads_to_send_.push_back(id); }
+  // Call before a read leaves the outbox. The primary hears of it ahead of any later read.
+  void ForgetRead(ReadId id);
 
   // Sends what is due, and says when to be called again.
   Time Poll(Time now);
@@ -70,10 +72,11 @@ class ShardLink {
   uint32_t failures_ = 0;
 
   StepNumber saved_steps_ = 0;
-  StepNumber sent_steps_ = 0;     // Each Welcome resets these five.
+  StepNumber sent_steps_ = 0;     // Each Welcome resets these six.
   StepNumber hurried_steps_ = 0;  // kAcknowledge has been sent for the steps below this.
   ReadId last_queued_read_ = 0;
   std::vector<ReadId> reads_to_send_;
+  std::vector<ReadId> reads_to_forget_;
   RecentKeys recent_keys_;
 
   std::optional<Time> waiting_since_;  // Absent while the shard owes nothing.

@@ -72,6 +72,10 @@ void ShardLinks::PrepareStandby(Time now, ShardLink& link) {
   }
 }
 
+void ShardLinks::ForgetRead(ReadId id) {
+  for (ShardLink& link : links_) link.ForgetRead(id);
+}
+
 void ShardLinks::Drop(Time now, ConnectionId connection) {
   if (connection == 0) return;
   for (ShardLink& link : links_) {

@@ -16,6 +16,7 @@ class ShardLinks {
 
   void OnPlacement(Time now, const pb::Placement& placement);
   // Closes the connection, and has its link try again.
+  void ForgetRead(ReadId id);
   void Drop(Time now, ConnectionId connection);
   Time Poll(Time now);
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A healthy worker crashes when a server pauses, because pulls that it has dropped still count as open.
 
 The worker starts a pull in each step, and uses it if it is ready in time. Otherwise it drops the pull
@@ -9,12 +8,6 @@ Half a second after one server stops, `pull` throws "too many pulls are unanswer
 The worker cannot avoid that: it has nothing left to wait on, and no call says how many are open.
 
 Kind: crash
-Cause: src/core/session/session.cc. AbandonRead only marks a read that was sent. OpenReads counts it
-until every shard has answered, and Open refuses the 17th.
-Fix: only pulls that the caller still holds may make `pull` throw. If dropped ones fill the limit, wait
-for room as `commit` does, or forget them. The library's own pacing read (Worker::StartPacingRead) takes
-one of the caller's 16 places in the same way.
-Seen: 4 of 4 runs, control 3 of 3.
 --control: no server is paused.
 """
 
