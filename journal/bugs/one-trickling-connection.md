@@ -1,6 +1,6 @@
 # One trickling connection holds the whole job
 
-**Not fixed.** The symptom is reproduced. That the real run had this cause is an inference.
+**Found by** a model, in the logs of a large run. The symptom is reproduced. That the real run had this cause is an inference.
 
 **Problem.** A `deep` job with 13 tasks and 36 servers stalled for 33 s with no fault in force, until two machines were killed. The status once said that task 10 had no answer from shard 27,
 and then only that reads waited at the staleness bound for task 10, "which is alive". That primary's log was lost with its machine.
@@ -20,5 +20,9 @@ which points to its network. Why one connection would stay slow is not known.
 | Replies | Once the others reached the bound, the job took three more steps, with the same "which is alive". The connection stayed, and nobody was replaced. Training had not resumed 12 s after the limit was removed, which drops its queued packets |
 | Requests | The same two messages as in the real run, in the same order. Then the connection was given up, and the job ran at full speed on a new one |
 
-**Why there is no fix yet.** A new connection would cure it. But on a link that is slow for all connections, dialling again starts a large frame over, for ever. Telling the two apart needs a new rule,
-such as dialling again with a patience that doubles. That was not tried.
+**Fix.** A worker gives a connection up once one frame has been under way for 12 s, the time in which a server's link must carry a step of every worker. It times a reply itself, and the primary's heartbeats say how long a request has been arriving.
+On a link that is slow for all connections, that only starts the frame over. So `TrickleWatch` gives the next connection eight times as long, until a minute has passed without such a frame.
+
+**Cost.** Where every frame needs over 12 s, the first is sent twice. If the new connection trickles too, it is kept for 96 s. Many small frames that each take under 12 s are not noticed.
+
+**Tests.** `tests/bugs/waits/one-trickling-connection.py` for replies, and `SessionTest.ARequestThatTricklesGetsANewConnectionWhichHasLonger`.

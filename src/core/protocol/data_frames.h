@@ -126,9 +126,10 @@ struct ReplyHeader {
   uint32_t parked_reads = 0;   // Other reads now waiting at the bound: a hint to slow tasks.
   StepNumber saved_steps = 0;  // This shard has saved the task's steps below this.
   uint64_t read = 0;           // 0 in a bare acknowledgement.
-  uint32_t parked_micros = 0;  // How long this read waited at the bound.
-  uint32_t workers = 0;        // How many the job has now.
-  uint64_t job_rows = 0;       // In all tasks' saved steps.
+  // How long this read waited at the bound. In a heartbeat: how long a request has been arriving.
+  uint32_t parked_micros = 0;
+  uint32_t workers = 0;   // How many the job has now.
+  uint64_t job_rows = 0;  // In all tasks' saved steps.
   // Ledger::MeanStepsFor, or with standing turns MostStepsFor. Unsaved steps count too.
   StepNumber mean_steps = 0;
 };

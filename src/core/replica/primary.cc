@@ -74,6 +74,7 @@ bool Primary::OnRequest(ConnectionId connection, uint32_t flags, ByteView step, 
   if (found == sessions_.end() || !found->second.welcomed || found->second.refused) return true;
   WorkerSession& session = found->second;
   quiet_.Hear(session.task);
+  session.arriving_for = {};
   if (flags == kForgetReads) {
     reads_.Forget(session, AsSpan<uint64_t>(read));
     return true;

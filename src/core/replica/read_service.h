@@ -20,7 +20,9 @@ class ReadService {
   absl::Status OnRead(WorkerSession& session, ByteView bytes, bool turn);
   void Forget(WorkerSession& session, std::span<const uint64_t> reads);
   // A reply without values. It acknowledges what is saved, and shows that the primary is alive.
-  void SendBareReply(const WorkerSession& session) { SendReply(session, 0, {}, nullptr); }
+  void SendBareReply(const WorkerSession& session) {
+    SendReply(session, 0, session.arriving_for, nullptr);
+  }
   void OnStep(const WorkerSession& session) { turns_.End(session.id); }
   void OnRetired(TaskIndex task) { turns_.OnRetired(task); }
   void OnEnded(const WorkerSession& session);

@@ -24,8 +24,11 @@ void WorkerHeartbeats::Poll(LogIndex applied) {
     // A Hello waits for up to two commits. A worker that dialled again would lose its place.
     if (!session.welcomed && commits_slowly && context_.network.UnsentBytes(connection) == 0)
       reads_.SendBareReply(session);
-    if (!session.welcomed || quiet_.QuietFor(session.task) < kHeartbeatInterval) continue;
+    if (!session.welcomed) continue;
     const size_t partial = context_.network.PartialFrameBytes(connection);
+    if (partial > 0 && !back_pressure_.IsPaused(connection))
+      session.arriving_for += kHeartbeatInterval;
+    if (quiet_.QuietFor(session.task) < kHeartbeatInterval) continue;
     const bool arriving = partial > std::exchange(session.partial_frame_bytes, partial);
     if (arriving) quiet_.Hear(session.task);
     const bool queued = committing && session.acknowledge_after;

@@ -470,6 +470,21 @@ TEST_F(SessionTest, TheLibrarysReadsTakeNoneOfTheCallersPlaces) {
   EXPECT_TRUE(session_->StartEmptyRead(/*turn=*/true).ok());
 }
 
+TEST_F(SessionTest, ARequestThatTricklesGetsANewConnectionWhichHasLonger) {
+  Join();
+  ASSERT_TRUE(Commit().ok());
+  const auto trickle = [this] {
+    Duration age{};
+    for (const ConnectionId first = To("s0"); To("s0") == first && age < 200s; Sent(1s)) {
+      Reply(0, 0, 0, age += 1s);
+    }
+    Tell("s0", WelcomeAfter(0, {}));
+    return age;
+  };
+  EXPECT_EQ(trickle(), 12s);
+  EXPECT_EQ(trickle(), 96s);
+}
+
 TEST_F(SessionTest, ReportsOnlyWhatEveryShardSaved) {
   Join();
   while (session_->CanCommit()) ASSERT_TRUE(Commit({session_->position(), {1, 5}}).ok());

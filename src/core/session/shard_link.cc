@@ -34,6 +34,10 @@ bool ShardLink::mute() const {
   return unanswered_probes_ >= kMuteProbes + largest / kBytesInOneProbe;
 }
 
+void ShardLink::RetryIfTrickling(Time now) {
+  if (trickle_.TakeVerdict()) Retry(now);
+}
+
 void ShardLink::Configure(Time now, const pb::ShardConfig& config) {
   if (config.epoch() <= config_.epoch()) return;
   const bool same_primary = config.primary() == config_.primary();
@@ -58,6 +62,7 @@ void ShardLink::SayHello(Time now, const std::string& address) {
 void ShardLink::Retry(Time now) {
   if (connection_ != 0) network_.Close(std::exchange(connection_, 0));
   welcomed_ = false;
+  reply_began_.reset();
   unanswered_probes_ = 0;
   hello_at_ = now + jitter_.Backoff(failures_);
 }
@@ -94,6 +99,8 @@ bool ShardLink::OnReply(Time now, const ReplyHeader& header, ByteView values) {
   if (const auto open = outbox_.reads.find(header.read); open != outbox_.reads.end()) {
     if (!open->second.read.Accept(header, network_.Keep(values))) return false;
   }
+  if (header.read == 0) trickle_.OnFrameUnderWay(now, 1us * int64_t{header.parked_micros});
+  reply_began_.reset();
   failures_ = 0;
   Heard(now, header.saved_steps);
   return true;
@@ -227,6 +234,8 @@ void ShardLink::Probe(Time now) {
   // A large reply that is still arriving shows that the primary is alive.
   const size_t partial = network_.PartialFrameBytes(connection_);
   if (std::exchange(partial_frame_bytes_, partial) != partial && partial > 0) {
+    if (!reply_began_) reply_began_ = now;
+    trickle_.OnFrameUnderWay(now, now - *reply_began_);
     return Heard(now, saved_steps_);
   }
   if (++unanswered_probes_ == 1) first_probe_at_ = now;

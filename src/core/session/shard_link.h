@@ -9,6 +9,7 @@
 #include "core/protocol/recent_keys.h"
 #include "core/session/outbox.h"
 #include "core/session/standby.h"
+#include "core/session/trickle_watch.h"
 
 namespace nightjar {
 
@@ -24,6 +25,8 @@ class ShardLink {
   StepNumber saved_steps() const { return saved_steps_; }
   // True if several probes in a row got no answer, so that the connection may be dead.
   bool mute() const;
+  // Gives the connection up if a frame trickles through it.
+  void RetryIfTrickling(Time now);
 
   // Ignores a configuration that is not newer than the one it has.
   void Configure(Time now, const pb::ShardConfig& config);
@@ -86,7 +89,9 @@ class ShardLink {
   Time probe_at_;
   Time first_probe_at_;  // When the oldest unanswered probe was sent.
   uint32_t unanswered_probes_ = 0;
-  size_t partial_frame_bytes_ = 0;  // At the last probe.
+  size_t partial_frame_bytes_ = 0;   // At the last probe.
+  std::optional<Time> reply_began_;  // When a probe first saw a part of the reply that is arriving.
+  TrickleWatch trickle_;
 };
 
 }  // namespace nightjar

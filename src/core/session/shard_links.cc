@@ -88,6 +88,7 @@ Time ShardLinks::Poll(Time now) {
   Time next = Time::max();
   for (ShardLink& link : links_) {
     if (link.mute()) link.Retry(now);
+    link.RetryIfTrickling(now);
     Server* server = link.connection() == 0 ? PrimaryOf(link) : nullptr;
     if (server != nullptr && now < link.hello_at()) {
       next = std::min(next, link.hello_at());

@@ -1,11 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One server's replies reach one worker at 64 kbit/s, on that connection alone. Each takes 0.8 MB.
 A new connection would be quick, so every task must go on within 30 s.
 
 Kind: stall.
-Cause: src/core/session/shard_link.cc. ShardLink::Probe takes any part of a frame for a sign of life,
-so the worker neither dials again nor complains, and the other tasks wait for it at the bound.
 --control: the limit applies to no connection. Needs root and tc.
 """
 
