@@ -3,7 +3,7 @@
 namespace nightjar {
 
 bool FeedState::NeedsSplit(const Session& session) const {
-  return !split_is_open_ && !session.InputToRedo(step_, position_);
+  return !split_is_open_ && !session.InputToRedo(NextStep(session), position_);
 }
 
 bool FeedState::HasEnded(const Session& session) const {
@@ -15,6 +15,7 @@ bool FeedState::MustSeek(const Session& session) const {
 }
 
 void FeedState::BeginStep(Session& session, uint64_t max_records) {
+  step_ = NextStep(session);
   MustSeek(session) ? session.NoteSeekingStep(step_) : session.NoteSeekEnded();
   max_records_ = NeedsSplit(session) && position_.record > 0 ? 0 : max_records;
   redo_ = session.InputToRedo(step_, position_);

@@ -52,6 +52,8 @@ class FeedState {
   StepSummary EndStep();
 
  private:
+  // A feed may read ahead of the commits, and its task may commit empty steps without it.
+  StepNumber NextStep(const Session& session) const { return std::max(step_, session.next_step()); }
   uint64_t RecordsLeft() const;
 
   StepNumber step_;

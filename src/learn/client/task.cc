@@ -225,7 +225,13 @@ Attempt Task::attempt() const { return state_->worker->setup().attempt; }
 const JobInfo& Task::job() const { return state_->job; }
 void Task::KeepNumbers() { state_->input = WithRawNumbers(state_->worker->job().input()); }
 Pace Task::pace() const {
-  return state_->worker->Use([this](Session&) { return *state_->pace; });
+  return state_->worker->Use([this](Session& session) {
+    Pace pace = *state_->pace;
+    // Callers commit empty steps up to the mean, and a half-saved step cannot be one of those.
+    const StepNumber step = session.next_step();
+    if (session.Redo(step) != nullptr) pace.mean_steps = std::min(pace.mean_steps, step);
+    return pace;
+  });
 }
 
 StepNumber Task::step() const { return state_->worker->Use(std::mem_fn(&Session::next_step)); }

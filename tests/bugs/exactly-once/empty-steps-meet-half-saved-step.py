@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A worker that follows client.md fails its job after one lost machine, and cannot resume it.
 
 It uses `Feed` and ticks the same matrix in every step, so by client.md it "needs no code" for
@@ -8,8 +7,6 @@ attempt is behind the others, so its first step is such an empty one. If that st
 `commit` throws, in every attempt. A mended worker makes another job, so the saved steps are lost.
 
 Kind: crash.
-Cause: CheckStep (src/core/session/session.cc) refuses the empty step, and `pace.mean_steps` asks for
-one while there are steps to redo. FeedState also counts only its own steps to find what to redo.
 --control: the worker commits no empty steps.
 """
 
