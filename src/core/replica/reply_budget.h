@@ -1,7 +1,7 @@
 // Bounds the memory of the replies that one primary has built and its workers have not yet taken.
 //
 // A reply is built only when its connection has little left to send. Large replies must also fit a
-// limit that all connections share.
+// limit that all connections share. As in Intake, that limit gives way to slow links.
 #pragma once
 
 #include <map>
@@ -26,6 +26,7 @@ class ReplyBudget {
   struct Backlog {
     size_t bytes = 0;
     Time moved_at;
+    Time sent_at;
   };
 
   size_t small_bytes() const { return context_.setup.limits.reply_bytes / 128; }
@@ -33,7 +34,8 @@ class ReplyBudget {
   ServerContext& context_;
   std::map<ConnectionId, Backlog> backlogs_;  // Of the connections that were sent a large reply.
   size_t unsent_bytes_ = 0;                   // Their sum.
-  bool wanted_ = false;  // The shared limit has held a read back since the last Poll.
+  size_t fresh_bytes_ = 0;                    // The part of it that counts against the limit.
+  bool wanted_ = false;  // Since the last Poll, a read has found the shared limit reached.
 };
 
 }  // namespace nightjar

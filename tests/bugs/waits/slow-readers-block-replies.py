@@ -1,13 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Two of three workers pull 115 MB from one shard over links of 0.5 MB/s, and the third stands still.
 
 It has a quick link, pulls of 2 MB and a staleness bound of 100,000, so nothing obliges it to wait.
 recovery/slow-sender-blocks-intake.py is the same case for steps, which is mended.
 
 Kind: stall.
-Cause: src/core/replica/reply_budget.cc. Once 128 MiB of replies are unsent, a shard answers no pull
-but the smallest. A reader gives its share up only if it takes no byte at all for 2 s.
 --control: those links are quick too. Needs root, etcd and tc.
 """
 
