@@ -18,7 +18,7 @@ constexpr Duration kOverdueUntil = 30s;
 void BackPressure::OnStep(const WorkerSession& session, Time began, size_t bytes, bool has_keys) {
   stepped_at_[session.task] = context_.now;
   ExpectNoStep(session.connection);
-  const bool full = replicator_.uncommitted_bytes() > context_.setup.limits.uncommitted_bytes;
+  const bool full = replicator_.uncommitted_bytes() > replicator_.QueueLimit();
   // An empty step costs a joiner next to nothing, and a task that lags sends several in a row.
   const bool yields = has_keys && MustYield();
   if (!full && !yields) return;
@@ -62,8 +62,7 @@ void BackPressure::OnClosed(ConnectionId connection) {
 // Resuming all at once would let in a burst of steps, and then stop the job until the joiner had
 // them.
 void BackPressure::Poll(LogIndex applied) {
-  const bool has_room =
-      replicator_.uncommitted_bytes() <= context_.setup.limits.uncommitted_bytes / 2;
+  const bool has_room = replicator_.uncommitted_bytes() <= replicator_.QueueLimit() / 2;
   for (auto next = queue_.begin(); next != queue_.end();) {
     // Others may keep the queue from ever emptying, so nobody waits beyond its own step's commit.
     if (!has_room && next->entry > applied) {

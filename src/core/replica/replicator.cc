@@ -18,6 +18,8 @@ constexpr size_t kMostBytesToSum = size_t{8} << 20;
 constexpr Duration kLongestGatheringWithTurns = 400ms;
 // Training yields in short bursts. Reports smooth over the gaps between them.
 constexpr Duration kYieldReportedFor = 2s;
+// A new attempt waits behind the queue three times: for its fence, its Hello and its first step.
+constexpr std::chrono::duration<double> kLongestQueue = 2s;
 
 }  // namespace
 
@@ -149,11 +151,22 @@ void Replicator::Commit() {
     return;
   }
   if (!serving()) context_.report_soon = true;
-  if (commit_index > storage_.state().applied()) committed_at_ = context_.now;
+  const bool advances = commit_index > storage_.state().applied();
+  const size_t queued = storage_.state().tail_bytes;
   const Duration applied = TimeSpentOn(Activity::kApplying);
   storage_.Commit(commit_index, term_);
   timer_.OnApplied(storage_.state().applied(), TimeSpentOn(Activity::kApplying) - applied);
+  if (advances) {
+    timely_bytes_ += static_cast<double>(queued - storage_.state().tail_bytes);
+    timely_bytes_ /= 1 + (context_.now - WaitBegan()) / kLongestQueue;
+    committed_at_ = context_.now;
+  }
   while (sealed_at_.size() > storage_.state().tail.size()) sealed_at_.pop_front();
+}
+
+size_t Replicator::QueueLimit() const {
+  const size_t most = context_.setup.limits.uncommitted_bytes;
+  return std::clamp(static_cast<size_t>(timely_bytes_), most / 16, most);
 }
 
 void Replicator::Poll(bool awaited) {

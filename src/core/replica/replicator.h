@@ -42,6 +42,8 @@ class Replicator {
   bool serving() const { return storage_.state().applied() >= first_index_; }
   uint64_t replicated_bytes() const { return replicated_bytes_; }
   size_t uncommitted_bytes() const { return storage_.state().tail_bytes + open_bytes(); }
+  // How many of those there may be. Every Hello, fence and step waits behind them.
+  size_t QueueLimit() const;
   // How many more bytes of steps the slowest joiner allows for now. See catch_up_throttle.h.
   int64_t Headroom() const;
   // Call while a worker is paused for lack of headroom, so that reports can name the joiner.
@@ -101,6 +103,7 @@ class Replicator {
   uint64_t replicated_bytes_ = 0;
   std::deque<Time> sealed_at_;  // Of this term's uncommitted entries.
   Time committed_at_;           // When the commit index last advanced.
+  double timely_bytes_ = 0;     // What the replicas have lately committed in kLongestQueue.
 
   struct Times {
     Duration waited{};  // By commits, for this replica alone.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """After one worker is killed, its task stands still for nearly a minute, while the other tasks go on.
 
 Four workers push 1 MB a step to an embedding table, and never pull, like the worker in client.md.
@@ -10,12 +9,6 @@ behind the next one, and its first step behind a third. With steps of 3 MB, the 
 200 Mbit/s and 15 s at 100.
 
 Kind: hang
-Cause: ServerLimits::uncommitted_bytes (src/core/replica/server.h) bounds the queue in bytes, whatever
-time it takes. Primary::OnFence and Primary::OnHello (primary.cc) each wait for a commit at its end, and
-BackPressure lets the other workers fill it again meanwhile.
-Fix: bound the uncommitted queue by the time that it takes to commit, such as two seconds' worth.
-Retiring a task, and each worker's Hello after a lost connection, wait in the same queue.
-Seen: 3 of 3 runs (56 to 59 s), control 2 of 2 (10 s at most).
 --control: no worker is killed. Needs root, etcd and tc.
 """
 
