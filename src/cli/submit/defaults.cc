@@ -32,6 +32,9 @@ constexpr uint32_t kManyWorkers = 64;
 constexpr uint32_t kCustomStepRows = 4096;
 // A worker holds a turn for about two fifths of its time on a core.
 constexpr uint64_t kWorkersOfTwoTurns = 5;
+// A turn lasts until its step is committed, which may take most of a second, and every task must
+// get one within the promised 30 s.
+constexpr uint64_t kMostWorkersOfTurn = 32;
 constexpr uint64_t kUsualSpanRows = 1 << 18;
 constexpr uint64_t kFewestSpanSteps = 4;
 
@@ -137,7 +140,8 @@ uint32_t DefaultStepRows(const pb::JobSpec& job, const InputSurvey& input, const
   constexpr uint64_t kFewestTurns = 10;
   constexpr uint64_t kFewestSteps = 12;
   const uint64_t turns =
-      std::max(kFewestTurns, std::min(job.workers(), capacity.cores) * 2UL / kWorkersOfTwoTurns);
+      std::max({kFewestTurns, std::min(job.workers(), capacity.cores) * 2UL / kWorkersOfTwoTurns,
+                (job.workers() - 1) / kMostWorkersOfTurn + 1});
   const uint64_t rows = input.estimated_rows * job.epochs();
   const uint64_t step_rows = std::min({rows_in_flight / turns, rows / job.workers() / kFewestSteps,
                                        RowsThatFit(kMostStepText, job, input, capacity)});
@@ -236,8 +240,8 @@ NetworkSteps StepsOfNetwork(const ModelRequest& request, const Capacity& capacit
           takes_all ? capacity.worker_cores : WorkerCores(capacity), MostThreads(job, capacity)};
 }
 
-absl::Status ChooseShapeAndSteps(const JobOptions& options, const ModelRequest& request,
-                                 const Capacity& capacity, pb::JobSpec& job) {
+absl::Status FitStepsToShape(const JobOptions& options, const ModelRequest& request,
+                             const Capacity& capacity, pb::JobSpec& job) {
   const uint64_t useful = UsefulWorkers(request.input, job.epochs());
   job.set_threads(1);
   if (!KindOf(job.model()).traits().has_network) {
@@ -256,6 +260,17 @@ absl::Status ChooseShapeAndSteps(const JobOptions& options, const ModelRequest& 
   if (NetworkSteps::HasThreads(job)) job.set_threads(options.threads.value_or(steps.Threads(job)));
   ChooseSpans(options, request.input, most_span_rows, job);
   return absl::OkStatus();
+}
+
+// Further workers would only lengthen the queue for a turn, so they are not started.
+absl::Status ChooseShapeAndSteps(JobOptions options, const ModelRequest& request,
+                                 const Capacity& capacity, pb::JobSpec& job) {
+  for (const pb::JobSpec blank = job;; job = blank) {
+    NJ_RETURN_IF_ERROR(FitStepsToShape(options, request, capacity, job));
+    const uint64_t most = job.rows_in_flight() / job.step_rows() * kMostWorkersOfTurn;
+    if (!AsksForTurns(job) || job.workers() <= most) return absl::OkStatus();
+    options.workers = most;
+  }
 }
 
 Capacity WithMoreWorkers(Capacity capacity, uint32_t times) {
@@ -278,7 +293,7 @@ absl::Status ChooseElasticShape(JobOptions options, const ModelRequest& request,
     return absl::InvalidArgumentError(
         "--workers MIN..MAX needs --data: tasks that come and go share their work by its splits");
   }
-  const uint32_t least = options.least_workers.value_or(1);
+  uint32_t least = options.least_workers.value_or(1);
   uint32_t most = options.workers.value_or(least);
   if (KindOf(job.model()).traits().has_network) {
     const uint64_t busy = StepsOfNetwork(request, capacity, job).BusyWorkers(options.step_rows);
@@ -290,6 +305,7 @@ absl::Status ChooseElasticShape(JobOptions options, const ModelRequest& request,
   const bool local = capacity.server_machines == 0;
   const Capacity grown = WithMoreWorkers(capacity, local ? 1 : std::clamp(growth, 1U, kMostGrowth));
   NJ_RETURN_IF_ERROR(ChooseShapeAndSteps(options, request, grown, job));
+  least = std::min(least, job.workers());
   if (job.rows_in_flight() > 0) {
     const uint64_t busy = job.rows_in_flight() / job.step_rows() * kWorkersOfTwoTurns / 2;
     job.set_workers(std::clamp<uint64_t>(busy, least, job.workers()));

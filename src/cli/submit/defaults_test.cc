@@ -56,6 +56,22 @@ TEST(CompleteJob, TurnsLetManyWorkersTakeLargeStepsWithoutDelayingTheWeights) {
   EXPECT_EQ(Complete({.workers = 24}, 64'000'000)->rows_in_flight(), 1'000'000);
 }
 
+TEST(CompleteJob, AtMost32WorkersShareATurn) {
+  for (const auto model : {pb::JobSpec::LR, pb::JobSpec::DEEP}) {
+    for (const uint64_t rows : {5000, 560'000, 80'000'000}) {
+      for (const auto least : {std::optional<uint32_t>(), std::optional(500U)}) {
+        JobOptions options{.model = model};
+        options.workers = 800;
+        options.least_workers = least;
+        const pb::JobSpec job = *Complete(options, rows);
+        EXPECT_LE(job.workers(), job.rows_in_flight() / job.step_rows() * 32) << rows;
+        EXPECT_GE(job.workers(), std::max(job.least_workers(), 32U));
+      }
+    }
+  }
+  EXPECT_EQ(Complete({.workers = 800}, 80'000'000)->workers(), 800);  // Its steps shrink instead.
+}
+
 TEST(CompleteJob, TasksTakeNoTurnsWhereTheBoundIsTighter) {
   const pb::JobSpec job = *Complete({.workers = 8}, 12'000'000'000);
   EXPECT_EQ(job.rows_in_flight(), 0);

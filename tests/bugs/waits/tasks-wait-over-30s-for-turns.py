@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: it depends on the machine's speed and load.
 """With no fault at all, each task of a `deep` job stands still for 40 s between its steps.
 
 The job has `--workers 200` and the default network, on disks whose sync takes 0.2 s. That is "well under
@@ -10,14 +9,6 @@ With 800 workers, turns of 40 ms would do. Whatever slows commits for a while, s
 catches up, is multiplied in the same way. `train` gives no warning, and status gives no reason.
 
 Kind: hang
-Cause: NetworkSteps::StepsInFlight (src/cli/submit/network_steps.cc) follows from the input's size, and
-UsefulWorkers limits only the default number of workers. Turns::HasRoom (src/core/replica/turns.h) has no
-deadline, and Trader::AwaitTurn (src/learn/train/trader.cc) commits nothing while it waits. Smaller steps
-from the Pacer do not help, since a holder always counts as a whole step.
-Fix: bound the wait for a turn by time. A task that has waited some seconds ticks, or gets its turn anyway.
-Or start no more workers than the turns keep busy, or refuse them. ChooseSteps (defaults.cc) gives `lr`,
-`fm` and `mf` the same queue, and PyTorch modules share this one.
-Seen: 4 of 4 runs, control 2 of 2. It needs 4 GB of memory.
 --control: 8 workers, on the same disks.
 """
 
