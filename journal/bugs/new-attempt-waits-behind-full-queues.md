@@ -9,4 +9,5 @@ Pausing by the age of the oldest entry was the first idea, but workers with quic
 
 **Cost.** A new primary starts at 2 MiB, and its limit grows by all that it commits quickly.
 
-**Test.** `tests/bugs/waits/new-attempt-waits-behind-full-queues.py`.
+**Tests.** `tests/bugs/waits/new-attempt-waits-behind-full-queues.py`, whose stall fell from 54 and 57 s to 6 s.
+`Stalls.NoTaskEverStandsStillForThePromiseOnSlowLinksAndDisks` draws links, syncs, workers and checkpoints apart, and times every gap, calm or not. Its longest fell from 64 s to 10 s.

@@ -19,6 +19,8 @@ struct StallShape {
   bool custom_worker = true;
   uint32_t step_timeout_ms = 0;
   uint32_t start_timeout_ms = 0;
+  std::optional<uint32_t> staleness;
+  size_t uncommitted_bytes = ServerLimits().uncommitted_bytes;
   uint32_t spare_server_machines = 0;
   uint32_t master_machines = 3;
   uint64_t seed = 1;  // Of the world. The job stays the same.
@@ -116,6 +118,8 @@ class StalledJob {
     scenario.master_machines = shape.master_machines;
     scenario.worker_machines = shape.worker_machines;
     scenario.cores = shape.cores;
+    if (shape.staleness) scenario.job.set_staleness(*shape.staleness);
+    scenario.limits.uncommitted_bytes = shape.uncommitted_bytes;
     return scenario;
   }
 

@@ -118,6 +118,43 @@ TEST(Stalls, TwoSlowDisksThatTheirShardsNeedKeepThePromise) {
   for (int round = 0; round < 15; ++round) ASSERT_LT(job.TimeUntilAllSave(1), kPromise) << round;
 }
 
+// Each seed draws the links, the disks and the workers apart. A worker and then a server is lost.
+// Steps, queues and links have a thousandth of their real sizes.
+TEST(Stalls, NoTaskEverStandsStillForThePromiseOnSlowLinksAndDisks) {
+  for (uint64_t seed = 1; seed <= 7; ++seed) {
+    Random random(seed);
+    const auto workers = static_cast<uint32_t>(random.Between(2, 12));
+    const uint64_t bytes_per_second = uint64_t{1000} << random.Between(0, 5);
+    const Duration sync = 1ms * (3 << random.Between(0, 8));
+    StalledJob job({.workers = workers,
+                    .snapshot_log_bytes = uint64_t{1} << random.Between(16, 24),
+                    .staleness = seed % 3 == 0 ? 3 : 1000,
+                    .uncommitted_bytes = 32 << 10});
+    job.Submit();
+    job.TimeUntilAllSave(5);
+    std::vector saved(workers, std::pair(StepNumber{0}, job.stage.world.now()));
+    Duration longest{};
+    job.meanwhile = [&] {
+      for (Process* server : job.Named("server")) {
+        job.stage.audit.Struck(server->machine());
+        server->SlowLinks(bytes_per_second);
+        server->extra_work_delay = sync;
+      }
+      for (TaskIndex task = 0; auto& [steps, since] : saved) {
+        const StepNumber now = job.stage.audit.SavedSteps(task++);
+        if (std::exchange(steps, now) != now) since = job.stage.world.now();
+        longest = std::max(longest, job.stage.world.now() - since);
+      }
+    };
+    for (const std::string victim : {"", "worker0.", "server0."}) {
+      if (!victim.empty()) job.Victim(victim).Kill();
+      job.Run(60s);
+      EXPECT_LT(std::exchange(longest, {}), kPromise) << "seed " << seed << ", lost " << victim;
+    }
+    EXPECT_EQ(job.status().attempts_replaced(), 2) << "seed " << seed;
+  }
+}
+
 TEST(Stalls, AllWorkersOfASlowMachineMove) {
   for (const uint32_t each : {2, 4}) {
     StalledJob job({.workers = 3 * each, .worker_machines = 4, .cores = each});
