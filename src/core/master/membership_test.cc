@@ -504,6 +504,25 @@ TEST(Recovery, ASyncNoteProvesADiskWhileTheOtherReplicaIsSilent) {
   }
 }
 
+// The successor is no member yet, so nobody misses the other two.
+TEST(Recovery, AProvenDiskLeadsThoughMostServersAreSilent) {
+  RunningCluster cluster({.servers = 3});
+  cluster.StopMaster();
+  for (const ServerId lost : {1, 2}) cluster.Freeze(cluster.Server(lost).machine);
+  cluster.Exit(cluster.Server(0), SIGKILL);
+  cluster.edit = [](pb::Control& message) {
+    if (!message.has_server_report() || message.server_report().member().server() != 0) return;
+    message.mutable_server_report()->clear_silent_servers();
+    for (pb::ReplicaReport& replica : *message.mutable_server_report()->mutable_replicas()) {
+      replica.mutable_predecessor()->set_attempt(1);
+      replica.mutable_predecessor()->mutable_position()->set_index(1);
+    }
+  };
+  cluster.StartMaster();
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).primary().attempt() == 2; }), 25s);
+  EXPECT_LT(TimeToBeWhole(cluster), 3s);
+}
+
 TEST(Recovery, AllReplicasGoneFailsTheJob) {
   for (const bool machines_return : {true, false}) {
     RunningCluster cluster;

@@ -1,10 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job loses two of three machines, one of which is its only machine for a master. Its last server
 still runs and has every step. The job is cancelled, and its command is repeated on new machines.
-It waits for a second disk, which is gone. A deadline does the same as `cancel`.
-
-Cause: one disk counts only with a commit bound, which a master takes from the running replica.
+It must resume from that one disk.
 
 --control: the job is not cancelled."""
 

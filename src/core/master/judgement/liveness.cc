@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "core/master/judgement/median.h"
+#include "core/master/safety/ending.h"
 #include "core/master/state/program.h"
 
 namespace nightjar {
@@ -106,6 +107,9 @@ void Liveness::Survey() {
     const ServerView& server = cluster_.servers[id];
     if (!cluster_.Responsive(server)) {
       if (IsLeftOut(cluster_, id) || HasStandIn(cluster_, id)) continue;
+      // Its shard has lost a member, so it is not training on unheard, and no peer is left to miss
+      // it.
+      if (AnotherDiskIsBack(cluster_, id)) continue;
       // One that never started says nothing about the master's hearing.
       silent_servers += cluster_.draft.servers(static_cast<int>(id)).address().empty() ? 0 : 1;
       continue;

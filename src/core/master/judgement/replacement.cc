@@ -61,17 +61,6 @@ bool KeepsLastReplicasInVain(const Cluster& cluster, ServerId server) {
   });
 }
 
-// Whether giving up this silent server would let a shard recover from another disk.
-bool AnotherDiskIsBack(const Cluster& cluster, ServerId server) {
-  for (const ShardId shard : cluster.map.ShardsOf(server)) {
-    const Members& in_sync = cluster.config(shard).in_sync();
-    if (!Contains(in_sync, cluster.Newest(server)) || AnyMemberReports(cluster, shard)) continue;
-    if (cluster.shard(shard).in_sync_disks().empty() || EnoughDisksAreBack(cluster, shard))
-      return true;
-  }
-  return false;
-}
-
 // Before a job opens, agents that all reconnect are arriving again. Later, that must not hold up
 // the successors of lost processes.
 Moment ArrivalOf(const Cluster& cluster, const MachineView& machine) {

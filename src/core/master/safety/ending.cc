@@ -84,4 +84,14 @@ bool EnoughDisksAreBack(const Cluster& cluster, ShardId shard) {
          (one_may_do || DisksAtHand(cluster, shard) >= 2);
 }
 
+bool AnotherDiskIsBack(const Cluster& cluster, ServerId server) {
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    if (!Contains(in_sync, cluster.Newest(server)) || AnyMemberReports(cluster, shard)) continue;
+    if (cluster.shard(shard).in_sync_disks().empty() || EnoughDisksAreBack(cluster, shard))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace nightjar

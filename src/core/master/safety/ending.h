@@ -20,5 +20,7 @@ Ending MayEndServer(const Cluster& cluster, ServerId id, Moment wanted_since);
 
 // Whether the disks at hand could lead the shard without its silent replicas.
 bool EnoughDisksAreBack(const Cluster& cluster, ShardId shard);
+// Whether giving up this silent server would let a shard recover from another disk.
+bool AnotherDiskIsBack(const Cluster& cluster, ServerId server);
 
 }  // namespace nightjar
