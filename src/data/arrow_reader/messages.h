@@ -65,6 +65,7 @@ struct FieldType {
   bool is_list = false;
   bool all_null = false;  // Then its kind is only the writer's guess.
   int64_t ticks_per_second = 1;
+  bool is_duration = false;  // Of kSigned.
 };
 
 // How a field's values lie in its pages.
@@ -76,6 +77,7 @@ struct StoredType {
   uint32_t present_level = 0;  // The definition level of a value that is not null.
   uint32_t scale = 0;          // Of a decimal.
   bool is_uuid = false;
+  int64_t wanted_ticks = 0;  // Nightjar sets it to read a duration in another unit.
 };
 
 enum class Codec : uint32_t { kNone = 0, kSnappy = 1, kZstd = 4 };  // Arrow numbers the others.

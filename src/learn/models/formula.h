@@ -34,6 +34,9 @@ class Formula {
   // Writes one score for each row.
   virtual void Score(const Rows& rows, std::span<float> scores) = 0;
   virtual absl::StatusOr<Effects> Explain(const Rows& rows, size_t row) = 0;
+  // Whether the model has a weight for this value of a category, or item of a list. In a hashed
+  // matrix that may be another's.
+  virtual bool HasWeight(size_t column, Feature feature, bool is_item) const = 0;
 
  protected:
   // Few enough rows that their weights stay in cache between being asked for and being read.

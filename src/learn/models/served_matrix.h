@@ -55,6 +55,11 @@ class ServedMatrix {
   // This, Find and GetWeights are only for a matrix of 32-bit floats.
   std::span<const float> Values(Key key) const { return AsSpan<float>(Row(key)); }
 
+  bool HasWeight(Feature feature) const {
+    return std::ranges::any_of(Values(KeyOfFeature(feature, rows_)),
+                               [](float value) { return value != 0; });
+  }
+
   // Values for many keys, in two steps whose cache misses overlap. In a dense matrix the keys must
   // be below rows().
   void Prefetch(std::span<const Key> keys) const {

@@ -91,6 +91,7 @@ void ForgetRecodedValues(const pb::InputSpec& before, const pb::InputSpec& tonig
   for (pb::ColumnProfile& column : *parent.mutable_columns()) {
     const pb::ColumnEncoding was = EncodingOf(before, column.name());
     const pb::ColumnEncoding is = EncodingOf(tonight, column.name());
+    if (was.tags_items() != is.tags_items() || was.table() != is.table()) column.clear_items();
     if (was.type() == is.type() && std::ranges::equal(was.cuts(), is.cuts()) &&
         was.octave_bits() == is.octave_bits() && was.table() == is.table()) {
       continue;

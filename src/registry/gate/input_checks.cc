@@ -278,6 +278,7 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
   std::vector<std::string> gone;
   std::vector<std::string> patchy;
   for (int column = 0, plain = PlainColumns(before); column < plain; ++column) {
+    if (before.encodings(column).added()) continue;  // Its column has an earlier feature too.
     const std::string& name = before.columns(column);
     const pb::ColumnProfile* profile = FindColumn(parent, name);
     const bool was_empty = profile != nullptr && profile->empty() == 1;

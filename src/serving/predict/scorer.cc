@@ -59,6 +59,8 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     }
     encoding.clear_written_digits();
     encoding.clear_plain_lengths();
+    encoding.clear_written_numbers();
+    encoding.clear_seen_numbers();
     encoding.clear_has_literals();
     encoding.clear_reads_literals();
     return encoding.SerializeAsString();

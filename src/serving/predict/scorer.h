@@ -16,6 +16,7 @@ class Scorer {
   ~Scorer() { pool_->GiveBack(std::move(formula_)); }
 
   const Model& model() const { return model_; }
+  const Formula& formula() const { return *formula_; }
   ScoreType type() const { return type_; }
   // One for each row, valid until the next call. Both refuse rows that do not have the model's
   // columns.

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "data/input/encode/other_spellings.h"
 #include "data/input/encode/plain_encoder.h"
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/encode/values.h"
@@ -21,7 +22,11 @@ void DropUnfinishedRow(Rows& rows) {
 }  // namespace
 
 ValueScorer::ValueScorer(const Model& model)
-    : spec_(model.job().input()), scorer_(model), encoders_(model.encoders()) {}
+    : spec_(model.job().input()), scorer_(model), encoders_(model.encoders()) {
+  for (size_t column = 0; column < encoders_.size(); ++column) {
+    if (HasLearntSpelling(encoders_[column].encoding())) spelt_columns_.push_back(column);
+  }
+}
 
 absl::StatusOr<std::unique_ptr<ValueScorer>> ValueScorer::Create(const Model& model, Names names) {
   NJ_RETURN_IF_ERROR(CheckPredicts(model.job()));
@@ -66,7 +71,41 @@ absl::Status ValueScorer::CheckForm(bool sparse) const {
              : "this model's input has no columns: give it files or sparse rows");
 }
 
+// A file is judged by its sample. Here the weights judge each value alone, so that rows score
+// together as they do one by one.
+absl::Status ValueScorer::CheckSpelling(size_t column, std::string_view text) const {
+  const ColumnEncoder& encoder = encoders_[column];
+  const std::optional<std::string> learnt = RespellAsLearnt(text, encoder.encoding());
+  if (!learnt) return absl::OkStatus();
+  const auto has_weight = [&](std::string_view value) {
+    const bool is_item = encoder.type() == pb::ColumnEncoding::LIST;
+    const auto feature = is_item ? encoder.EncodeItem(value) : encoder.Encode(value);
+    return feature && scorer_.formula().HasWeight(column, *feature, is_item);
+  };
+  bool is_respelt = false;
+  NJ_RETURN_IF_ERROR(
+      scorer_.model().Read([&] { is_respelt = !has_weight(text) && has_weight(*learnt); }));
+  if (!is_respelt) return absl::OkStatus();
+  return absl::InvalidArgumentError("the column " + Excerpt(encoder.source()) + " has the value " +
+                                    Excerpt(text) + ", but the model learnt it as " +
+                                    Excerpt(*learnt));
+}
+
+absl::Status ValueScorer::CheckSpellings(ValueOf value_of, size_t row) const {
+  absl::Status status;
+  for (const size_t column : spelt_columns_) {
+    const auto check = [&](std::string_view text) { status.Update(CheckSpelling(column, text)); };
+    if (encoders_[column].type() == pb::ColumnEncoding::LIST) {
+      encoders_[column].VisitItems(Text(value_of, row, column), check);
+    } else {
+      check(Text(value_of, row, column));
+    }
+  }
+  return status;
+}
+
 absl::Status ValueScorer::Encode(ValueOf value_of, size_t row) {
+  NJ_RETURN_IF_ERROR(CheckSpellings(value_of, row));
   return EncodeRow(
       encoders_, [&](size_t column) { return Text(value_of, row, column); }, rows_);
 }
@@ -91,6 +130,9 @@ absl::Status ValueScorer::Encode(SparseRows sparse, size_t row) {
 // A column's values take the same branches, so this is faster than row by row. False if a value
 // does not fit.
 bool ValueScorer::EncodeByColumn(ValueOf value_of, size_t first, size_t count) {
+  for (size_t row = first; !spelt_columns_.empty() && row < first + count; ++row) {
+    if (!CheckSpellings(value_of, row).ok()) return false;
+  }
   rows_.clear();
   rows_.columns.resize(encoders_.size());
   for (size_t column = 0; column < encoders_.size(); ++column) {

@@ -60,6 +60,8 @@ class ValueScorer {
   std::string_view Text(ValueOf value_of, size_t row, size_t column) const {
     return TextAt(value_of, row, places_[column]);
   }
+  absl::Status CheckSpellings(ValueOf value_of, size_t row) const;
+  absl::Status CheckSpelling(size_t column, std::string_view text) const;
   absl::Status Encode(ValueOf value_of, size_t row);
   absl::Status Encode(SparseRows sparse, size_t row);
   bool EncodeByColumn(ValueOf value_of, size_t first, size_t count);
@@ -69,6 +71,7 @@ class ValueScorer {
   Scorer scorer_;
   std::span<const ColumnEncoder> encoders_;
   ItemEncoder items_{encoders_};
+  std::vector<size_t> spelt_columns_;  // Those that pass HasLearntSpelling.
   Places places_;
   Rows rows_;
   std::vector<size_t> sound_;  // For each of `rows_`, its place among the caller's.

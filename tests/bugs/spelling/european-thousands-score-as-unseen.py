@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Ids that a European spreadsheet has written as 2.371 are scored as unseen, without a word.
 
 The model learnt the column ad in plain digits, as 2371. A scored file with 2,371 is refused. One
@@ -7,11 +6,6 @@ with 2.371, or with a no-break space as in French, exits 0, and every score is w
 needed, and every value of the column is respelt.
 
 Kind: wrong answer
-Cause: src/data/input/schema/spelling.cc, IsFormatted knows only a comma, an apostrophe and an ASCII
-  space. FindRespeltDigits has another test, that no value is a number, but ReadNumber takes these.
-Fix: in a column that the model learnt in plain digits, count every scored value that is a number
-  but not in plain digits, whichever its marks.
-Seen: 3 of 3 runs, control 2 of 2
 --control: the thousands are marked with commas.
 """
 

@@ -1,16 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Under --columns, a header with one known name is scored as a row, so every score is one line late.
 
 Files are scored with --columns site,ad. One has gained the header `site,ad_id`.
 `predict` exits 0 without a word, and prints one score more than there are rows.
 
 Kind: wrong answer
-Cause: IsHeaderOfGivenColumns (src/data/input/text/csv_layout.cc) takes a first line with fewer than
-  two of the given names for a row.
-Fix: refuse a first line that holds any column's own name in that column's place, until --header
-  settles it.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the header has both names.
 """
 

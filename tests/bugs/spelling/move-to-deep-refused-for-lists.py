@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Replacing an `lr` series by `deep`, on the very same logs, is refused if they have a list.
 
 Three nights of `lr` are in the folder. A job of `--model deep` without --init then reads those three
@@ -8,14 +7,6 @@ their place". No value has changed. The message advises `accept = ["unseen:tags"
 which would switch a sound check off for good. Going from `deep` to `lr` is refused too.
 
 Kind: false refusal, with an untrue statement.
-Cause: src/registry/gate/input_checks.cc, CheckSample, compares the hashes of the parent's sample with
-  those of a job that did not inherit its encodings. `deep` tags a list's items (TagItems in
-  src/data/input/schema/schema.cc), and `lr` by default does not, so every item has another hash.
-Fix: without --init, profile the sample with the parent's encodings for the comparison, or compare only
-  columns that both encode alike. --share changes hashes too. CheckColumnsRemain has the same mistake:
-  once a series has gained `COL.cuts2`, a retraining from nothing is refused with "the input lacks the
-  parent's 'COL.cuts2'".
-Seen: 2 of 2 runs, control 1 of 1.
 --control: retrains as `fm`.
 """
 

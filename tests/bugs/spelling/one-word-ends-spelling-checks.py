@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One "unknown" among a night's codes lets files that lost their zeros be scored as unseen.
 
 The column zip has five digits, as in 00140, and is under --categorical. One of 8,000 training rows
@@ -9,12 +8,6 @@ wrong. Release 0.3.0 scored this file rightly, since it dropped the zeros. The s
 checks for rounded long ids, UUIDs in capitals and 1,234, with no option at all (as in 0.3.0).
 
 Kind: wrong answer
-Cause: src/data/input/schema/spelling.cc, NoteSpelling notes digits, zeros or UUIDs only if every
-  sampled value has that form. One other word leaves the spelling ANY, and CheckSpelling and
-  ColumnEncoder::has_whole_ids then check nothing.
-Fix: note the spelling of most values, as DistinctValues::are_codes does, and check scored values
-  of that kind against it. A warm start's night with one word must not wipe the note either.
-Seen: 3 of 3 runs, control 2 of 2
 --control: no row has the word.
 """
 

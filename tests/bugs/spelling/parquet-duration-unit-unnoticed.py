@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The same durations score differently in a Parquet file that keeps them in another unit.
 
 A model is trained on a column of type duration[ms]. The scored file has the same rows as
@@ -7,10 +6,6 @@ duration[us]. `predict` exits 0, and takes every value for a thousand times as l
 nanoseconds, or microseconds from its release 3, so a change of unit is ordinary.
 
 Kind: wrong answer
-Cause: the Parquet reader takes a duration's stored integer, and ignores the unit in the file's
-  Arrow schema.
-Fix: record the unit in the model's schema, and convert or refuse another, also among a night's files.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the scored file keeps milliseconds.
 """
 

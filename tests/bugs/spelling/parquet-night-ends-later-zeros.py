@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One Parquet night makes a model stop filling typed codes with zeros, and so lose what it learnt.
 
 The column zip is under --categorical. The first night has only codes such as 10001, and the second
@@ -8,12 +7,6 @@ Parquet, with the codes as integers. It exits 0. From then on a typed 2134, in P
 is another feature than the text 02134, and scores without what was learnt.
 
 Kind: wrong answer
-Cause: src/data/input/schema/typed_forms.cc, NoteLengths reads the sample's texts, in which
-  Parquet's typed 2134 is "2134". It takes that for a number written without zeros, and sets
-  plain_lengths for good.
-Fix: only text may show how a column is written. Spell a sample's typed values as the model learnt
-  them before anything is noted from it.
-Seen: 3 of 3 runs, control 2 of 2
 --control: the third night holds the codes as strings, with their zeros.
 """
 

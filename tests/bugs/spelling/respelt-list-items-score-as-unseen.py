@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A scored file in Latin-1 is refused for a category, but scored wrongly for a list.
 
 The model learnt lists of words such as [café1,café7] in UTF-8. The scored file was saved in
@@ -8,11 +7,6 @@ that lose or gain leading zeros, and to UUIDs in capitals. As plain columns, all
 rightly. No option is needed.
 
 Kind: wrong answer
-Cause: src/data/input/schema/spelling.cc, NoteSpelling returns for a LIST before it notes zeros,
-  UUIDs or UTF-8. So FindRespelt, which does get the items, has nothing to hold them against.
-Fix: note and check a list's items by the rules of a category. Only rounded ids and the shapes of
-  dates are checked in lists today.
-Seen: 3 of 3 runs, control 2 of 2
 --control: the same values stand in a plain column.
 """
 

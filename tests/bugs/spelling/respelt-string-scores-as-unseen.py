@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Python scores a whole frame of respelt strings as unseen, with no error.
 
 A model has learnt UUIDs in small letters, or 1 and 0. A frame of 2,000 rows has
@@ -7,9 +6,6 @@ the UUIDs in capitals, or `yes` and `no`. The column then loses all its effect. 
 refuses the same rows in a file, and release 0.3.0 raised for the frame too.
 
 Kind: wrong answer
-Cause: the check for respelt values was taken out of the Python module. Only files keep it.
-Fix: refuse a string that has no weight while another spelling of it has one, or read both alike.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the frames are spelt as in training.
 """
 

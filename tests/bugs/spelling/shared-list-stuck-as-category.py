@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Under --share, a list that is still empty on its first night is a category for good.
 
 The job file says --share ad,clicked_ads, as in the manual. On the first night the logs have the
@@ -9,10 +8,6 @@ The manual says that "a column of one value has no type yet". The nights exit 0.
 suggests --list, which is then refused, so only a new series mends it.
 
 Kind: wrong answer
-Cause: src/data/input/schema/schema.cc, SharedEncodings declares every column that does not look
-  like a list a category, and clears `untyped`, also when the sample has no value at all.
-Fix: a shared column has no type until its values vary, like any other. Only its table is kept.
-Seen: 3 of 3 runs, control 2 of 2
 --control: on the first night the empty lists are written as [].
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """pandas' to_csv writes a NumPy array of over 1,000 items as `[1 2 3 ... 7 8 9]`. That passes as a whole list.
 
 Nightjar reads NumPy's form on purpose, and takes this for seven items, one of which is `...`. `train` and
@@ -7,10 +6,6 @@ Nightjar reads NumPy's form on purpose, and takes this for seven items, one of w
 0.44 with 1,010. The items were lost by pandas, but the file says so plainly.
 
 Kind: wrong answer
-Cause: TakeNumpyItem (src/data/input/encode/list_literals.cc) calls any run of "0123456789+-.e" a number.
-Fix: a bare `...` among the items of a list in brackets means that items are missing. Refuse it with the
-  column's name and the remedy (`.tolist()`, or Parquet). VisitBare takes it after commas too.
-Seen: 3 of 3 runs, control 2 of 2
 --control: NumPy prints every item.
 """
 

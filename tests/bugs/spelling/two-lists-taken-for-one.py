@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A deep model takes two list columns for one, if 16 bits of their names' hashes are equal.
 
 The lists slot46 (ads that the user clicked) and slot67 (ads that the user hid) share one table.
@@ -10,13 +9,6 @@ a list has a tag too. Among 100 lists and such crosses, some pair is alike in 7%
 Without --share the items keep their rows, but both lists feed the inputs of the one that comes first.
 
 Kind: wrong answer
-Cause: src/learn/models/deep/feature_lister.cc, FeatureLister::ListOf finds an item's list by its
-  16-bit tag, and takes the first that matches. Only PyTorch jobs check that the tags differ
-  (src/learn/models/torch/module_batch.cc, CheckListsAreApart).
-Fix: wherever items are tagged (schema.cc, TagItems), give each list and cross a tag of its own, or
-  refuse, counting absent columns too. EntryMatrices::Of in src/registry/model_io/features.h makes
-  the same mistake for lr and fm.
-Seen: 3 of 3 runs, control 2 of 2
 --control: the second list is named slot68.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A frame that pandas read from the training file scores one code as unseen, with no error.
 
 The column `shop` has had 5 and other plain numbers. The code 007 first comes on the second night,
@@ -7,11 +6,6 @@ and is learnt. pandas reads the column as integers, so Python gets 7, and scores
 `nightjar predict` gives the same rows of the same file the learnt score.
 
 Kind: wrong answer
-Cause: NoteLengths (src/data/input/schema/typed_forms.cc) has only those typed integers filled with
-  zeros whose length the column never had plain.
-Fix: refuse a typed integer wherever the series has learnt a padded spelling that it could stand for.
-  Likewise 4.1 for a learnt `4.10`.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: pandas reads the column as text.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The gate refuses a Parquet night whose lists hold the same codes as before, but as integers.
 
 The first night is CSV, with lists of zero-padded codes such as ['00003', '00140']. The second is
@@ -8,10 +7,6 @@ But the gate says that "the usual values of 'zips' are gone", and train exits 2.
 such codes passes, and with --accept unseen the model gains no weight.
 
 Kind: false refusal
-Cause: src/data/input/schema/schema.cc, ProfileColumns hashes a list's items from the sample's texts,
-  which spell a typed 140 without the model's zeros. The gate's ProfileItems compares those.
-Fix: spell a Parquet sample's typed values as the model learnt them before anything is noted from it.
-Seen: 3 of 3 runs, control 2 of 2
 --control: the second night holds the codes as strings, with their zeros.
 """
 

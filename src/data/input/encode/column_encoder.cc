@@ -113,7 +113,7 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
     }
     case ColumnEncoding::LIST: {
       size_t items = 0;
-      VisitItems(text, [&](std::string_view) { ++items; });
+      if (!VisitItems(text, [&](std::string_view) { ++items; })) return std::nullopt;
       return EncodeItemCount(items);
     }
     case ColumnEncoding::TEXT: {
@@ -181,11 +181,14 @@ std::optional<Feature> ColumnEncoder::EncodeMisfit(std::string_view text) const 
   return HashText(HashWord(seed_, kOtherValues), text);
 }
 
-void ColumnEncoder::VisitItems(std::string_view text,
+bool ColumnEncoder::VisitItems(std::string_view text,
                                absl::FunctionRef<void(std::string_view)> visit) const {
   const std::string& separator = encoding_.list_separator();
-  if (IsPackedList(text)) return VisitPackedItems(text, visit);
-  if (IsNullMarker(WithoutPadding(text))) return;
+  if (IsPackedList(text)) {
+    VisitPackedItems(text, visit);
+    return true;
+  }
+  if (IsNullMarker(WithoutPadding(text))) return true;
   const std::string_view inside = Unwrap(text, "[{(", "]})");
   if (encoding_.reads_literals() && inside.size() < WithoutSpaces(text).size()) {
     return VisitLiteralItems(inside, separator, visit);
@@ -197,6 +200,7 @@ void ColumnEncoder::VisitItems(std::string_view text,
     if (!item.empty()) visit(item);
     text.remove_prefix(std::min(end + separator.size(), text.size()));
   }
+  return true;
 }
 
 Feature ColumnEncoder::HashItem(std::string_view item) const {
@@ -226,6 +230,11 @@ std::string ColumnEncoder::Fault(std::string_view text) const {
   const std::string place = absl::StrCat("in column ", source(), ",");
   if (type() == ColumnEncoding::NUMBER || encoding_.raw_label())
     return BadNumber(place, text, kMaxBucketedNumber);
+  if (type() == ColumnEncoding::LIST) {
+    return absl::StrCat(
+        place, " ", Excerpt(text),
+        " lacks the items that NumPy did not print. Save it with .tolist(), or as Parquet");
+  }
   if (type() == ColumnEncoding::FLAG) {
     return absl::StrCat(place, " ", Excerpt(text), " is neither true nor false");
   }

@@ -57,7 +57,8 @@ class ColumnEncoder {
 
   // For a LIST column: appends its items to the sparse part of `rows`, but does not end the row.
   void AppendItems(std::string_view text, Rows& rows) const;
-  void VisitItems(std::string_view text, absl::FunctionRef<void(std::string_view)> visit) const;
+  // False if the text says that items were left out.
+  bool VisitItems(std::string_view text, absl::FunctionRef<void(std::string_view)> visit) const;
 
   // For a list that comes as items, not as text: an item's feature unless it is empty, and the
   // column's own.

@@ -21,6 +21,17 @@ absl::Status CannotSpell(
                                     ". Give them as the training files' text");
 }
 
+// Nothing unless the model lists this typed number.
+std::optional<absl::StatusOr<std::string_view>> SpellAsListed(std::string_view typed,
+                                                              const ColumnEncoding& encoding) {
+  const auto& listed = encoding.written_numbers();
+  const auto found = std::partition_point(
+      listed.begin(), listed.end(), [&](const auto& number) { return number.typed() < typed; });
+  if (found == listed.end() || found->typed() != typed) return std::nullopt;
+  if (found->text().empty()) return CannotSpell(encoding, typed);
+  return std::string_view(found->text());
+}
+
 absl::StatusOr<std::string_view> SpellTruth(bool truth, const ColumnEncoding& encoding) {
   if (HoldsIntegers(encoding)) return truth ? "1" : "0";
   if (IsTruthForm(encoding.form())) {
@@ -77,7 +88,8 @@ absl::StatusOr<std::string_view> SpellFloating(uint64_t word, FieldType type,
   if (RespellsFractions(encoding)) return text;
   const bool was_widened = encoding.form() == ColumnEncoding::SHORT_DECIMALS && !FitsFloat(text) &&
                            number == static_cast<float>(number);
-  return was_widened ? SpellWord(word, {ValueKind::kFloat}, buffer) : text;
+  const std::string_view typed = was_widened ? SpellWord(word, {ValueKind::kFloat}, buffer) : text;
+  return SpellAsListed(typed, encoding).value_or(typed);
 }
 
 }  // namespace
@@ -131,6 +143,7 @@ absl::StatusOr<std::string_view> SpellWholeAsLearnt(std::string_view digits,
   const bool lacks_width = encoding.form() == ColumnEncoding::UNNOTED &&
                            encoding.spelling() == ColumnEncoding::ZERO_PADDED;
   if (encoding.has_written_numbers() || lacks_width) return CannotSpell(encoding, digits);
+  if (auto listed = SpellAsListed(digits, encoding)) return *listed;
   if (digits.size() >= width || HasPlainLength(digits.size(), encoding) ||
       !std::ranges::all_of(digits, absl::ascii_isdigit)) {
     return digits;
@@ -150,7 +163,8 @@ absl::StatusOr<std::string_view> SpellDecimalAsLearnt(std::string_view text,
   }
   if (RespellsFractions(encoding) || encoding.form() == ColumnEncoding::PADDED_DECIMALS)
     return text;
-  return text.substr(0, text.find_last_not_of('0') + 1);
+  text = text.substr(0, text.find_last_not_of('0') + 1);
+  return SpellAsListed(text, encoding).value_or(text);
 }
 
 absl::Status CheckUuid(std::string_view text, const pb::ColumnEncoding& encoding) {

@@ -27,12 +27,6 @@ size_t FindItemsQuote(std::string_view text) {
   return at < text.size() ? at : kNowhere;
 }
 
-void AppendUtf8(uint32_t code, std::string& text) {
-  const int more = (code >= 0x80 ? 1 : 0) + (code >= 0x800 ? 1 : 0) + (code >= 0x10000 ? 1 : 0);
-  text += static_cast<char>(more == 0 ? code : 0xff80U >> more | code >> 6 * more);
-  for (int byte = more; byte-- > 0;) text += static_cast<char>(0x80 | (code >> 6 * byte & 0x3f));
-}
-
 // Removes what follows a backslash in Python or JSON, and returns the character that it stands for.
 uint32_t TakeEscape(std::string_view& text) {
   const char letter = text[0];
@@ -101,11 +95,18 @@ std::string_view TakeSeparatedItem(std::string_view& text, std::string_view sepa
 
 }  // namespace
 
-void VisitLiteralItems(std::string_view text, std::string_view separator, ItemVisitor visit) {
+bool VisitLiteralItems(std::string_view text, std::string_view separator, ItemVisitor visit) {
   text = WithoutSpaces(text);
   const bool numpy = IsNumpyList(text);
-  while (!text.empty()) {
+  bool is_whole = true;
+  for (std::string_view before; !text.empty();) {
     std::string_view item = numpy ? TakeNumpyItem(text) : TakeSeparatedItem(text, separator);
+    // Among bare words, it is a word.
+    if (item == "..." && !before.empty() && !text.empty() && IsNumpyList(before)) {
+      std::string_view rest = text;
+      is_whole &= !numpy && !IsNumpyList(TakeSeparatedItem(rest, separator));
+    }
+    before = item;
     // NumPy's scalars in a Python list: np.int64(7), np.True_.
     if ((item.ends_with(')') || item.ends_with('_')) && TakePrefix(item, "np.")) {
       item.remove_suffix(1);
@@ -117,6 +118,7 @@ void VisitLiteralItems(std::string_view text, std::string_view separator, ItemVi
       VisitBare(item, visit);
     }
   }
+  return is_whole;
 }
 
 }  // namespace nightjar

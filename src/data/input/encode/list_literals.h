@@ -9,7 +9,8 @@
 namespace nightjar {
 
 // `text` is what stands between the brackets. Passes over null and empty items.
-void VisitLiteralItems(std::string_view text, std::string_view separator,
+// False if NumPy has left items out, as in 1 2 3 ... 7 8 9.
+bool VisitLiteralItems(std::string_view text, std::string_view separator,
                        absl::FunctionRef<void(std::string_view)> visit);
 
 }  // namespace nightjar

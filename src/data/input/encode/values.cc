@@ -182,6 +182,12 @@ std::optional<bool> ParseFlag(std::string_view text) {
   return (found - kSpellings.begin()) % 2 == 1;
 }
 
+void AppendUtf8(uint32_t code, std::string& text) {
+  const int more = (code >= 0x80 ? 1 : 0) + (code >= 0x800 ? 1 : 0) + (code >= 0x10000 ? 1 : 0);
+  text += static_cast<char>(more == 0 ? code : 0xff80U >> more | code >> 6 * more);
+  for (int byte = more; byte-- > 0;) text += static_cast<char>(0x80 | (code >> 6 * byte & 0x3f));
+}
+
 bool IsUtf8(const std::string& text) {
   return google::protobuf::internal::IsStructurallyValidUTF8(text);
 }

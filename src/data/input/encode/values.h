@@ -71,6 +71,7 @@ std::optional<bool> ParseTruth(std::string_view text);
 std::optional<bool> ParseFlag(std::string_view text);
 
 bool IsUtf8(const std::string& text);
+void AppendUtf8(uint32_t code, std::string& text);
 
 // The digits of a whole number that was written as a float, such as 7.0 or 1.2345678E7. Any other
 // text is returned as it is. The result may lie in `buffer`.

@@ -156,6 +156,7 @@ class EntryEncoder {
                          entries_.text.find('\\') != kNone;
     const bool is_rewritten =
         integers && (encoder_.encoding().written_digits() > 0 ||
+                     !encoder_.encoding().written_numbers().empty() ||
                      (held_out_ && encoder_.encoding().has_written_numbers()));
     const uint64_t seed = encoder_.seed();
     if (entries_.text.find("\r\n") != kNone) {

@@ -115,7 +115,9 @@ absl::Status ParquetFile::OpenGroup(uint64_t first, uint64_t end, std::span<cons
 
   decoders_.reserve(fields.size());
   for (size_t i = 0; i < fields.size(); ++i) {
-    decoders_.emplace_back(types()[fields[i]], footer_->stored[fields[i]],
+    auto stored = footer_->stored[fields[i]];
+    if (wanted_ticks_.contains(fields[i])) stored.wanted_ticks = wanted_ticks_[fields[i]];
+    decoders_.emplace_back(types()[fields[i]], stored,
                            PageReader(std::move(chunks[i]), chunk_of(i)), chunk_of(i).values,
                            columns[i]);
   }

@@ -1,6 +1,8 @@
 // A Parquet file, read a batch of rows at a time.
 #pragma once
 
+#include <map>
+
 #include "data/input/parquet/chunk_decoder.h"
 #include "data/input/parquet/parquet_footer.h"
 
@@ -24,6 +26,9 @@ class ParquetFile {
   // Planning and sampling count bytes of text. For them, row r lies at offset r * row_bytes().
   uint64_t row_bytes() const { return 8 * std::clamp<uint64_t>(names().size(), 2, 32); }
 
+  // Call it before Read.
+  void SetDurationUnit(uint32_t field, int64_t ticks) { wanted_ticks_[field] = ticks; }
+
   // Gives one column for each of `fields`, for some of the rows from `first` up to `end`, and
   // returns how many. They last until the next call, which must have the same `fields` and
   // `columns`, and is cheap if it goes on from there.
@@ -41,6 +46,7 @@ class ParquetFile {
 
   std::unique_ptr<PageSource> source_;
   std::shared_ptr<const ParquetFooter> footer_;
+  std::map<uint32_t, int64_t> wanted_ticks_;
   size_t group_ = 0;
   bool peeks_ = false;  // At a few rows of a remote group.
   std::vector<ChunkDecoder> decoders_;

@@ -40,6 +40,10 @@ absl::StatusOr<std::unique_ptr<ParquetScanner>> ParquetScanner::Open(const pb::I
                              encoding.type() == pb::ColumnEncoding::TEXT || encoding.untyped() ||
                              spec.lists().contains(encoding.source());
     NJ_RETURN_IF_ERROR(scanner->Use(layout.columns[column], takes_lists));
+    const std::optional<uint32_t> field = layout.columns[column].field;
+    if (field && encoding.duration_ticks() > 0 && scanner->file_.types()[*field].is_duration) {
+      scanner->file_.SetDurationUnit(*field, encoding.duration_ticks());
+    }
   }
   return scanner;
 }

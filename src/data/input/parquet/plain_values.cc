@@ -133,6 +133,13 @@ void LoadNumbers(ValueKind kind, const StoredType& stored, const char* bytes,
   }
 }
 
+void ConvertDurations(int64_t from_ticks, int64_t to_ticks, std::span<uint64_t> words) {
+  for (uint64_t& word : words) {
+    const __int128_t ticks = __int128_t{static_cast<int64_t>(word)} * to_ticks / from_ticks;
+    word = static_cast<uint64_t>(std::clamp<__int128_t>(ticks, INT64_MIN, INT64_MAX));
+  }
+}
+
 // Returns the bytes that hold them.
 NJ_VECTORIZED ByteView FindTexts(const StoredType& stored, ByteView bytes,
                                  std::span<uint64_t> words) {
@@ -188,6 +195,8 @@ void VisitPlainValues(const FieldType& type, const StoredType& stored, ByteView 
     } else {
       LoadNumbers(type.kind, stored, bytes.data(), words);
       bytes.remove_prefix(words.size() * stored.value_bytes);
+      if (stored.wanted_ticks != 0)
+        ConvertDurations(type.ticks_per_second, stored.wanted_ticks, words);
     }
     if (type.kind == ValueKind::kDecimal || stored.is_uuid) {
       spelt.clear();

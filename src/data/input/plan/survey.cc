@@ -25,8 +25,10 @@ Sampling SamplingOf(const InputSurvey& survey, size_t places, uint64_t bytes) {
 }
 
 // Samples the text of the values, and settles how it is quoted on the way.
-absl::StatusOr<TextSample> SampleText(Labels labels, InputSurvey& survey) {
+absl::StatusOr<TextSample> SampleText(Labels labels, const SchemaHints& hints,
+                                      InputSurvey& survey) {
   const uint64_t total = survey.text_bytes();
+  const std::vector<pb::ColumnEncoding> learnt = LearntEncodings(hints, survey.spec);
   // Long rows need larger samples.
   for (uint64_t bytes = kSampleBytes;; bytes *= 8) {
     const bool whole = total <= bytes * kSamplePlaces && survey.files.size() <= kSamplePlaces;
@@ -38,7 +40,8 @@ absl::StatusOr<TextSample> SampleText(Labels labels, InputSurvey& survey) {
                           ChoosePlaces(survey, SamplingOf(survey, kSamplePlaces, bytes)));
       split.mutable_pieces()->Add(places.begin(), places.end());
     }
-    NJ_ASSIGN_OR_RETURN(TextSample sample, SampleAndChooseQuote(split, labels, survey.spec));
+    NJ_ASSIGN_OR_RETURN(TextSample sample,
+                        SampleAndChooseQuote(split, labels, learnt, survey.spec));
     if (whole || sample.labels.size() + sample.damaged >= kEnoughRecords ||
         bytes * kSamplePlaces >= total || bytes * 8 > kMaxLineBytes / 8) {
       sample.share =
@@ -93,13 +96,14 @@ absl::Status IndexSampledArchives(std::span<const size_t> files, InputSurvey& su
 
 // Restart points lie where records start, which depends on the quoting. So the archives' heads
 // settle that first, and the points are found again if the rows beyond need another.
-absl::StatusOr<TextSample> SampleThroughArchives(Labels labels, InputSurvey& survey) {
+absl::StatusOr<TextSample> SampleThroughArchives(Labels labels, const SchemaHints& hints,
+                                                 InputSurvey& survey) {
   NJ_ASSIGN_OR_RETURN(const std::vector<size_t> archives, ChooseSampledArchives(survey));
-  NJ_ASSIGN_OR_RETURN(TextSample sample, SampleText(labels, survey));
+  NJ_ASSIGN_OR_RETURN(TextSample sample, SampleText(labels, hints, survey));
   if (archives.empty()) return sample;
   const pb::Dialect::Quote of_heads = survey.spec.dialect().quote();
   NJ_RETURN_IF_ERROR(IndexSampledArchives(archives, survey));
-  NJ_ASSIGN_OR_RETURN(sample, SampleText(labels, survey));
+  NJ_ASSIGN_OR_RETURN(sample, SampleText(labels, hints, survey));
   if (survey.spec.dialect().quote() != of_heads) {
     NJ_RETURN_IF_ERROR(IndexSampledArchives(archives, survey));
   }
@@ -195,8 +199,8 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
   if (survey.files.empty()) return survey;
   NJ_ASSIGN_OR_RETURN(survey.texts, MeasureTexts(survey.files));
   NJ_ASSIGN_OR_RETURN(const TextSample text, survey.is_cheap
-                                                 ? SampleText(labels, survey)
-                                                 : SampleThroughArchives(labels, survey));
+                                                 ? SampleText(labels, hints, survey)
+                                                 : SampleThroughArchives(labels, hints, survey));
   if (!held_out) NJ_RETURN_IF_ERROR(ChooseEncodings(text, hints, survey.spec));
   if (held_out) FindCommas(text, survey.spec);
   if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(ResolveLabels(text, survey.spec));

@@ -105,6 +105,7 @@ void AddFeatures(const ColumnSample& column, bool declared, Encodings& encodings
     // Python spells a typed value once for both features, so the two must agree on how.
     text.set_written_digits(encodings[0].encoding.written_digits());
     text.set_plain_lengths(encodings[0].encoding.plain_lengths());
+    *text.mutable_written_numbers() = encodings[0].encoding.written_numbers();
     text.set_list_separator(encodings[0].encoding.list_separator());
   }
 }

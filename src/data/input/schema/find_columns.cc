@@ -101,12 +101,16 @@ struct Header {
   Names names;        // The fields, and then the keys of folders.
   size_t fields = 0;  // How many of them are fields.
   size_t first_file = 0;
-  std::vector<StoredTypes> types;  // By field. Empty for text.
+  std::vector<StoredTypes> types;       // By field. Empty for text.
+  std::vector<int64_t> duration_ticks;  // Likewise: the finest unit of its durations, or 0.
 };
 
 void NoteTypes(const ParquetFile& parquet, size_t file, Header& header) {
   header.types.resize(header.fields);
+  header.duration_ticks.resize(header.fields);
   for (size_t field = 0; const FieldType& type : parquet.types()) {
+    int64_t& ticks = header.duration_ticks[field];
+    if (type.is_duration) ticks = std::max(ticks, type.ticks_per_second);
     StoredTypes& types = header.types[field++];
     if (type.all_null && !type.is_list) continue;
     NoteType(type.all_null ? "lists" : DescribeType(type), file, types);
@@ -190,6 +194,7 @@ struct Presence {
   bool in_every_file = true;
   bool is_field = false;  // In some file. Otherwise it is only the key of folders.
   StoredTypes types;
+  int64_t duration_ticks = 0;
 };
 
 std::vector<Presence> FindPresence(const Names& all, const std::vector<Header>& headers) {
@@ -202,6 +207,8 @@ std::vector<Presence> FindPresence(const Names& all, const std::vector<Header>& 
       if (!place || *place >= header.fields) continue;
       columns[column].is_field = true;
       if (header.types.empty()) continue;
+      int64_t& ticks = columns[column].duration_ticks;
+      ticks = std::max(ticks, header.duration_ticks[*place]);
       for (const auto& [type, file] : header.types[*place])
         NoteType(type, file, columns[column].types);
     }
@@ -347,6 +354,11 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
         FollowStoredType(name, presence[place].types, lists.contains(place), files, hints, spec));
     AddColumn(name, name, optional, spec);
     spec.mutable_encodings()->rbegin()->set_dropout(dropout);
+    spec.mutable_encodings()->rbegin()->set_duration_ticks(presence[place].duration_ticks);
+  }
+  for (int column = 0; const pb::ColumnEncoding& learnt : LearntEncodings(hints, spec)) {
+    pb::ColumnEncoding& found = *spec.mutable_encodings(column++);
+    if (learnt.duration_ticks() > 0) found.set_duration_ticks(learnt.duration_ticks());
   }
   if (spec.columns().empty()) return absl::InvalidArgumentError("no column is left as a feature");
   constexpr int kMostColumns = 50'000;  // Each takes memory in every reader.

@@ -31,10 +31,6 @@ namespace {
 
 using pb::ColumnEncoding;
 
-bool HoldsTexts(const ColumnEncoding& encoding) {
-  return encoding.type() == ColumnEncoding::CATEGORY || encoding.type() == ColumnEncoding::LIST;
-}
-
 bool ReadsNumbers(const ColumnEncoding& encoding) {
   return encoding.type() == ColumnEncoding::NUMBER || encoding.of_numbers();
 }
@@ -176,10 +172,12 @@ absl::StatusOr<Encodings> SharedEncodings(const ColumnSample& column, ColumnEnco
         absl::StrFormat("--share is for categories and lists, but the column %s is %s",
                         Excerpt(column.name), TypeName(encoding.type())));
   }
-  if (InferKind(column) != ColumnKind::kList) encoding.set_declared(true);
+  const bool is_list = InferKind(column) == ColumnKind::kList;
+  const bool may_become_list = !encoding.declared() && !is_list && IsNearlyUnused(column.values);
+  if (!is_list) encoding.set_declared(true);
   encoding.set_table(table);
   Encodings encodings = NewEncodings(column, encoding, !encoding.declared());
-  encodings[0].encoding.clear_untyped();
+  encodings[0].encoding.set_untyped(may_become_list);
   return encodings;
 }
 
@@ -262,6 +260,21 @@ void TagItems(const SchemaHints& hints, pb::InputSpec& spec) {
     encoding.set_tags_items(tags &&
                             (is_list(name) || std::ranges::any_of(encoding.crossed(), is_list)));
   }
+}
+
+// Only its tag says which list an item is from.
+absl::Status CheckTagsDiffer(const pb::InputSpec& spec) {
+  std::map<uint16_t, std::string> lists;
+  for (const pb::AbsentColumn& column : KnownColumns(&spec)) {
+    if (!column.encoding().tags_items() || IsAbsent(column.name(), spec)) continue;
+    const auto [other, is_new] =
+        lists.emplace(TagOfColumn(ColumnSeed(column.name())), column.name());
+    if (is_new) continue;
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the names of the lists %s and %s have the same hash: rename one",
+                        Excerpt(column.name()), Excerpt(other->second)));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status CheckPlacesAreKept(const pb::InputSpec& previous, const pb::InputSpec& spec) {
@@ -368,6 +381,19 @@ std::string_view TypeName(pb::ColumnEncoding::Type type) {
   return ColumnEncoding::Type_IsValid(type) ? kNames[type] : "unknown";
 }
 
+std::vector<pb::ColumnEncoding> LearntEncodings(const SchemaHints& hints,
+                                                const pb::InputSpec& spec) {
+  if (spec.dialect().held_out()) return {spec.encodings().begin(), spec.encodings().end()};
+  const Inheritance inheritance(hints.previous);
+  const NameIndex tonight({spec.columns().begin(), spec.columns().end()});
+  std::vector<ColumnEncoding> learnt;
+  for (const std::string& name : spec.columns()) {
+    const Encodings known = inheritance.Of(name, tonight);
+    learnt.push_back(known.empty() ? ColumnEncoding() : known[0].encoding);
+  }
+  return learnt;
+}
+
 absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
                              pb::InputSpec& spec) {
   if (!spec.dialect().separator_given() && !sample.separators.empty()) {
@@ -407,8 +433,10 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
         FindComma(values.values, is_new ? ColumnEncoding::UNCLEAR : encodings[0].encoding.comma());
     const ColumnEncoding untyped = inheritance.Untyped(name);
     values.digits = untyped.digits();
-    if (is_new && tables.contains(column)) {
-      NJ_ASSIGN_OR_RETURN(encodings, SharedEncodings(values, given, tables.at(column)));
+    const std::string& table = tables.contains(column) ? tables.at(column) : untyped.table();
+    if (is_new && !table.empty()) {
+      NJ_ASSIGN_OR_RETURN(encodings, SharedEncodings(values, given, table));
+      if (hints.keeps_places) encodings[0].encoding.clear_untyped();
     } else if (is_new && untyped.type() == ColumnEncoding::WEEKDAY &&
                given.declared() == untyped.declared() &&
                std::ranges::all_of(values.values, IsMissingNumber)) {
@@ -442,6 +470,7 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
       encoding.set_source(found.source());
       encoding.set_optional(found.optional());
       encoding.set_dropout(found.dropout());
+      encoding.set_duration_ticks(found.duration_ticks());
       if (encoding.type() == ColumnEncoding::WEEKDAY) {
         if (is_new) KeepSeenWeekdays(inheritance.Untyped(feature_name), encoding);
         NoteWeekdays(values, hints.has_day_levels, encoding);
@@ -457,6 +486,7 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
   NoteAbsentColumns(hints.previous, spec);
   NJ_RETURN_IF_ERROR(AddCrosses(hints.previous, spec));
   TagItems(hints, spec);
+  NJ_RETURN_IF_ERROR(CheckTagsDiffer(spec));
   NoteUntypedValues(sample, hints.previous, spec);
   return hints.keeps_places && hints.previous != nullptr ? CheckPlacesAreKept(*hints.previous, spec)
                                                          : absl::OkStatus();

@@ -54,4 +54,8 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
 // As users see it.
 std::string_view TypeName(pb::ColumnEncoding::Type type);
 
+// For each column that has been found, how the model has read it so far. The default if it has not.
+std::vector<pb::ColumnEncoding> LearntEncodings(const SchemaHints& hints,
+                                                const pb::InputSpec& spec);
+
 }  // namespace nightjar

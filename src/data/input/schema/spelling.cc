@@ -7,12 +7,14 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cfloat>
 #include <charconv>
 #include <cmath>
 #include <functional>
 #include <set>
 
 #include "data/input/encode/learnt_spelling.h"
+#include "data/input/encode/other_spellings.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/column_types.h"
 #include "data/input/schema/typed_forms.h"
@@ -48,21 +50,30 @@ bool IsUtf8BeyondAscii(const std::string& text) {
   return !std::ranges::all_of(text, absl::ascii_isascii) && IsUtf8(text);
 }
 
-// As bytes, without dashes or in capitals.
-bool IsOtherUuid(const std::string& text) {
-  if (text.size() == 32) return std::ranges::all_of(text, absl::ascii_isxdigit);
-  return text.size() <= 16 ? !IsUtf8(text) : !IsUuid(text) && IsUuid(absl::AsciiStrToLower(text));
-}
+bool IsOtherUuid(const std::string& text) { return UsualUuidOf(text).has_value(); }
 
 // As pandas and DuckDB write bytes in CSV.
 bool IsEscaped(const std::string& text) {
   return text.find("\\x") != std::string::npos && std::ranges::all_of(text, absl::ascii_isprint);
 }
 
-bool IsFormatted(const std::string& text) {
-  if (ParseTruth(text) || text.starts_with("=\"")) return true;
-  return text.find_first_of(",' ") != std::string::npos &&
-         ParseFormatted(text, kMaxBucketedNumber, Comma::kThousands);
+bool IsFormatted(const std::string& text) { return PlainDigitsOf(text).has_value(); }
+
+// Whether the values have one form, but for placeholders such as "unknown". A value that
+// `is_other` is no placeholder, but the same thing in another form.
+bool AreAllBarPlaceholders(Values values, bool (*has_form)(const std::string&),
+                           bool (*is_other)(const std::string&)) {
+  std::set<std::string_view> formed;
+  std::set<std::string_view> words;
+  for (const std::string& text : values) {
+    if (has_form(text)) {
+      if (formed.size() <= kMostPlaceholders) formed.insert(text);
+    } else if (!IsMissingNumber(text) && words.insert(text).second &&
+               (words.size() > kMostPlaceholders || is_other(text))) {
+      return false;
+    }
+  }
+  return words.size() < formed.size();
 }
 
 // The first value for which `holds` does, if a fifth of all are like it.
@@ -137,7 +148,7 @@ Respelt FindRespeltDigits(Values values, const ColumnEncoding& encoding) {
   const auto is_number = [&](const std::string& text) {
     return IsWhole(text) || ReadNumber(text, encoding.comma());  // An id may have any length.
   };
-  if (Varies(values) && std::ranges::none_of(values, is_number)) {
+  if (HoldsIntegers(encoding) && Varies(values) && std::ranges::none_of(values, is_number)) {
     return {FindCommon(values, std::not_fn(IsMissingNumber)), "in plain digits"};
   }
   // Only numbers of over three digits get a separator, and those may be few.
@@ -172,8 +183,7 @@ Respelt FindRespelt(Values values, const ColumnEncoding& encoding) {
     if (has_flags || !Varies(values)) return {};
     return {FindCommon(values, std::not_fn(IsMissingNumber)), "as true or false"};
   }
-  if (HasWholeSpelling(encoding) && HoldsIntegers(encoding))
-    return FindRespeltDigits(values, encoding);
+  if (LearntPlainDigits(encoding)) return FindRespeltDigits(values, encoding);
   if (encoding.spelling() == ColumnEncoding::UUID) {
     return {FindCommon(values, IsOtherUuid), "as UUIDs in lower case with dashes"};
   }
@@ -227,10 +237,10 @@ void SettleZeros(Values values, bool may_be_codes, pb::ColumnEncoding& encoding)
 }
 
 void NoteRewrites(Values values, pb::ColumnEncoding& encoding) {
-  for (const std::string& text : values) {
-    if (encoding.type() == ColumnEncoding::CATEGORY && text.size() > encoding.longest_padded() &&
-        IsPadded(text)) {
-      encoding.set_longest_padded(text.size());
+  if (HoldsTexts(encoding)) {
+    for (const std::string& text : ValuesOrItems(values, encoding)) {
+      if (text.size() > encoding.longest_padded() && IsPadded(text))
+        encoding.set_longest_padded(text.size());
     }
   }
   ColumnEncoding literal = encoding;
@@ -269,20 +279,24 @@ void NoteSpelling(Values values, pb::ColumnEncoding& encoding) {
       encoding.add_time_shapes(shape);
     }
   }
-  if (encoding.type() == ColumnEncoding::LIST || std::ranges::all_of(values, IsMissingNumber))
-    return;
+  if (std::ranges::all_of(values, IsMissingNumber)) return;
+  const int64_t strays = std::ranges::count_if(values, std::not_fn(IsUtf8));
   const bool utf8 =
-      std::ranges::any_of(values, IsUtf8BeyondAscii) && std::ranges::all_of(values, IsUtf8);
+      strays < std::min(kFewestRows, std::ranges::count_if(values, IsUtf8BeyondAscii));
   encoding.set_spelling(utf8 ? ColumnEncoding::UTF8 : ColumnEncoding::ANY);
   if (FindCommon(values, std::not_fn(IsUtf8)) != nullptr) {
     return encoding.set_spelling(ColumnEncoding::BYTES);
   }
-  if (std::ranges::all_of(values,
-                          [](auto& text) { return IsUuid(text) || IsMissingNumber(text); })) {
+  if (AreAllBarPlaceholders(values, IsUuid, IsOtherUuid)) {
     return encoding.set_spelling(ColumnEncoding::UUID);
   }
+  const auto is_other_number = [](const std::string& text) {
+    return IsFormatted(text) || ParseNumber(text, DBL_MAX);
+  };
+  if (!AreAllBarPlaceholders(values, IsWhole, is_other_number) ||
+      !CheckIdsAreWhole(values, "").ok())
+    return;
   const DistinctValues distinct(values);
-  if (!distinct.words.empty() || !CheckIdsAreWhole(values, "").ok()) return;
   encoding.set_spelling(ColumnEncoding::WHOLE_NUMBERS);
   if (distinct.has_padded && distinct.lengths.size() == 1) {
     encoding.set_spelling(ColumnEncoding::ZERO_PADDED);

@@ -23,6 +23,11 @@ void SettleZeros(std::span<const std::string> values, bool may_be_codes,
 // such a rule must refuse the model.
 void NoteRewrites(std::span<const std::string> values, pb::ColumnEncoding& encoding);
 
+inline bool HoldsTexts(const pb::ColumnEncoding& encoding) {
+  return encoding.type() == pb::ColumnEncoding::CATEGORY ||
+         encoding.type() == pb::ColumnEncoding::LIST;
+}
+
 // The values of a category, or the items of a list.
 std::vector<std::string> ValuesOrItems(std::span<const std::string> values,
                                        const pb::ColumnEncoding& encoding);

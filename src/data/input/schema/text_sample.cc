@@ -51,10 +51,10 @@ void AddRecord(std::string_view text, const FileLayout& layout, TextSample& samp
   }
 }
 
-// Adds a batch of a scored category or list, as the parser will spell it.
-absl::Status AddAsLearnt(const ColumnEncoder& encoder, const ParquetColumn& column, size_t rows,
-                         EntryTable<std::string>& known, Names& values) {
-  TranslateEntries(encoder, true, column, known,
+// Adds a batch of a category or list, as the parser will spell it.
+absl::Status AddAsLearnt(const ColumnEncoder& encoder, bool held_out, const ParquetColumn& column,
+                         size_t rows, EntryTable<std::string>& known, Names& values) {
+  TranslateEntries(encoder, held_out, column, known,
                    [](std::string_view text) { return std::string(text); });
   for (size_t row = 0; row < rows; ++row) {
     std::string& value = values.emplace_back();
@@ -72,7 +72,8 @@ absl::Status AddAsLearnt(const ColumnEncoder& encoder, const ParquetColumn& colu
   return absl::OkStatus();
 }
 
-absl::Status AddParquet(const pb::InputSpec& spec, ParquetScanner& scanner, TextSample& sample) {
+absl::Status AddParquet(std::span<const pb::ColumnEncoding> encodings, ParquetScanner& scanner,
+                        TextSample& sample) {
   const FileLayout& layout = scanner.layout();
   std::vector<ValueTexts> texts(sample.columns.size() + 1);
   std::vector<EntryTable<std::string>> learnt(sample.columns.size());
@@ -89,11 +90,11 @@ absl::Status AddParquet(const pb::InputSpec& spec, ParquetScanner& scanner, Text
     if (!layout.label) sample.labels.resize(sample.labels.size() + rows);
     for (size_t column = 0; column < sample.columns.size(); ++column) {
       const ParquetColumn& stored = scanner.column(layout.columns[column]);
-      const pb::ColumnEncoding& encoding = spec.encodings(static_cast<int>(column));
+      const pb::ColumnEncoding& encoding = encodings[column];
       const auto spelt = stored.is_list() ? pb::ColumnEncoding::LIST : pb::ColumnEncoding::CATEGORY;
-      if (layout.held_out && encoding.type() == spelt) {
-        NJ_RETURN_IF_ERROR(AddAsLearnt(ColumnEncoder("", encoding), stored, rows, learnt[column],
-                                       sample.columns[column]));
+      if (encoding.type() == spelt) {
+        NJ_RETURN_IF_ERROR(AddAsLearnt(ColumnEncoder("", encoding), layout.held_out, stored, rows,
+                                       learnt[column], sample.columns[column]));
       } else {
         add(stored, texts[column], sample.columns[column]);
       }
@@ -117,7 +118,9 @@ void Merge(TextSample from, TextSample& to) {
   to.bytes += from.bytes;
 }
 
-absl::StatusOr<TextSample> ReadText(const pb::Split& split, Labels labels, pb::InputSpec spec) {
+absl::StatusOr<TextSample> ReadText(const pb::Split& split, Labels labels,
+                                    std::span<const pb::ColumnEncoding> learnt,
+                                    pb::InputSpec spec) {
   spec.mutable_dialect()->set_on_trial(true);
   TextSample all;
   all.columns.resize(PlainColumns(spec));
@@ -125,7 +128,7 @@ absl::StatusOr<TextSample> ReadText(const pb::Split& split, Labels labels, pb::I
   NJ_RETURN_IF_ERROR(ForEachInParallel(samples.size(), [&](size_t index) -> absl::Status {
     NJ_ASSIGN_OR_RETURN(const OpenPiece open,
                         OpenPiece::Open(spec, labels, split.pieces(static_cast<int>(index))));
-    if (open.parquet) return AddParquet(spec, *open.parquet, samples[index]);
+    if (open.parquet) return AddParquet(learnt, *open.parquet, samples[index]);
     std::array<Record, kBatchRecords> records{};
     for (size_t count = 1; count > 0 && samples[index].bytes < kMostPieceBytes;) {
       NJ_ASSIGN_OR_RETURN(count, open.text->Next(records));
@@ -156,8 +159,9 @@ bool ReadsBetter(pb::Dialect::Quote quote, const TextSample& other, const TextSa
 }  // namespace
 
 absl::StatusOr<TextSample> SampleAndChooseQuote(const pb::Split& split, Labels labels,
+                                                std::span<const pb::ColumnEncoding> learnt,
                                                 pb::InputSpec& spec) {
-  NJ_ASSIGN_OR_RETURN(TextSample best, ReadText(split, labels, spec));
+  NJ_ASSIGN_OR_RETURN(TextSample best, ReadText(split, labels, learnt, spec));
   pb::Dialect& dialect = *spec.mutable_dialect();
   if (dialect.quote_given() && !dialect.held_out()) return best;
   const pb::Dialect::Quote first = dialect.quote();
@@ -173,7 +177,7 @@ absl::StatusOr<TextSample> SampleAndChooseQuote(const pb::Split& split, Labels l
     const bool finds_quotes = quote == pb::Dialect::DOUBLE && !dialect.quote_given();
     if (best.damaged + best.escaped_nulls == 0 && !finds_quotes) continue;
     trial.mutable_dialect()->set_quote(quote);
-    absl::StatusOr<TextSample> other = ReadText(split, labels, trial);
+    absl::StatusOr<TextSample> other = ReadText(split, labels, learnt, trial);
     if (absl::IsInvalidArgument(other.status())) continue;
     NJ_RETURN_IF_ERROR(other.status());
     const bool as_good = other->damaged == 0 && other->labels.size() >= best.labels.size();

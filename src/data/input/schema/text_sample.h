@@ -25,7 +25,9 @@ struct TextSample {
 };
 
 // Reads the pieces of `split`, and sets the spec's quoting to the one under which they read best.
+// Typed values are spelt as `learnt` has it, which has an encoding for each column.
 absl::StatusOr<TextSample> SampleAndChooseQuote(const pb::Split& split, Labels labels,
+                                                std::span<const pb::ColumnEncoding> learnt,
                                                 pb::InputSpec& spec);
 
 }  // namespace nightjar

@@ -21,6 +21,18 @@ using RowsOfTexts = std::map<std::string, size_t>;
 // A spelling that only one row has is a slip, and settles nothing.
 bool Recurs(size_t rows) { return rows > 1; }
 
+RowsOfTexts CountRows(std::span<const std::string> values) {
+  RowsOfTexts texts;
+  for (const std::string& text : values) {
+    if (!IsMissingNumber(text)) ++texts[text];
+  }
+  return texts;
+}
+
+std::optional<Feature> FeatureOf(const ColumnEncoder& encoder, std::string_view text) {
+  return encoder.type() == ColumnEncoding::LIST ? encoder.EncodeItem(text) : encoder.Encode(text);
+}
+
 constexpr std::string_view kDate = "0000-00-00";
 
 // A 0 in `shape` stands for any digit.
@@ -72,10 +84,6 @@ bool IsPlainDecimal(std::string_view text) {
 // would get other features.
 void CompareWithTypedNumbers(const RowsOfTexts& texts, ColumnEncoding& encoding) {
   const ColumnEncoder encoder("", encoding);
-  const auto feature = [&](std::string_view text) {
-    const bool is_item = encoding.type() == ColumnEncoding::LIST;
-    return is_item ? encoder.EncodeItem(text) : encoder.Encode(text);
-  };
   size_t written = 0;
   size_t decimals = 0;
   for (const auto& [text, rows] : texts) {
@@ -85,7 +93,7 @@ void CompareWithTypedNumbers(const RowsOfTexts& texts, ColumnEncoding& encoding)
         typed->size() < encoding.written_digits()) {
       typed->insert(0, encoding.written_digits() - typed->size(), '0');
     }
-    if (feature(*typed) == feature(text)) continue;
+    if (FeatureOf(encoder, *typed) == FeatureOf(encoder, text)) continue;
     written += rows;
     if (IsPlainDecimal(text)) decimals += rows;
   }
@@ -166,13 +174,13 @@ bool TookIntegers(const ColumnEncoding& encoding) {
 }
 
 void Settle(std::span<const std::string> values, ColumnEncoding& encoding) {
-  RowsOfTexts texts;
-  for (const std::string& text : values) {
-    if (!IsMissingNumber(text)) ++texts[text];
-  }
+  const RowsOfTexts texts = CountRows(values);
   if (texts.empty()) return;
   encoding.set_settled(texts.size() > 1 && !encoding.untyped());
   const std::optional<Form> numbers = SettleNumbers(texts, encoding);
+  constexpr size_t kSeenBytes = 256;
+  if (numbers && encoding.seen_numbers().empty())
+    encoding.mutable_seen_numbers()->resize(kSeenBytes);
   const std::optional<Form> shapes = FormOfShapes(texts, /*counts_slips=*/false);
   encoding.set_form(shapes    ? *shapes
                     : numbers ? *numbers
@@ -208,6 +216,39 @@ void NoteLengths(std::span<const std::string> values, ColumnEncoding& encoding) 
       encoding.set_written_digits(written);
     }
   }
+}
+
+// Where that cannot serve, as for 007 after 5, or 4.10 after 4.9, each such number is listed. One
+// that an earlier night had is not, since typed values must keep what they have learnt.
+void NoteWrittenNumbers(std::span<const std::string> values, ColumnEncoding& encoding) {
+  constexpr int kMostListed = 256;
+  if (encoding.has_written_numbers() || encoding.seen_numbers().empty()) return;
+  std::map<std::string, RowsOfTexts> spellings;
+  for (const auto& [text, rows] : CountRows(values)) {
+    if (const auto typed = RetypeNumber(text)) spellings[*typed][text] = rows;
+  }
+  const ColumnEncoder before("", encoding);
+  std::string& seen = *encoding.mutable_seen_numbers();
+  for (auto& [typed, texts] : spellings) {
+    const size_t bit = HashText(0, typed) % (8 * seen.size());
+    if ((before.encoding().seen_numbers()[bit / 8] >> bit % 8 & 1) != 0) continue;
+    SpellingBuffer buffer;  // NOLINT(*-member-init)
+    const auto usual =
+        FeatureOf(before, SpellWholeAsLearnt(typed, before.encoding(), buffer).value_or(""));
+    const auto is_usual = [&](const auto& each) { return FeatureOf(before, each.first) == usual; };
+    if (std::ranges::none_of(texts, is_usual)) {
+      std::erase_if(texts, [](const auto& each) {
+        return !Recurs(each.second) || !(IsPadded(each.first) || IsPlainDecimal(each.first));
+      });
+      if (texts.empty() || encoding.written_numbers_size() == kMostListed) continue;
+      ColumnEncoding::WrittenNumber& number = *encoding.add_written_numbers();
+      number.set_typed(typed);
+      number.set_text(texts.size() == 1 ? texts.begin()->first : "");
+    }
+    seen[bit / 8] = static_cast<char>(seen[bit / 8] | 1 << bit % 8);
+  }
+  auto& listed = *encoding.mutable_written_numbers();
+  std::sort(listed.begin(), listed.end(), [](auto& a, auto& b) { return a.typed() < b.typed(); });
 }
 
 }  // namespace
@@ -247,7 +288,9 @@ void SettleTypedValues(std::span<const std::string> values, pb::ColumnEncoding& 
     encoding.set_form(ColumnEncoding::INTEGERS);
   }
   if (!encoding.settled()) Settle(values, encoding);
-  if (encoding.settled()) NoteLengths(values, encoding);
+  if (!encoding.settled()) return;
+  NoteLengths(values, encoding);
+  NoteWrittenNumbers(values, encoding);
 }
 
 }  // namespace nightjar

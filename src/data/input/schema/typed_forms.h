@@ -11,7 +11,7 @@
 namespace nightjar {
 
 // For the values of a category, or the items of a list, before NoteSpelling. A later night can
-// only show how the column writes numbers of a length that it has not had.
+// only show how the column writes numbers that it has not had.
 void SettleTypedValues(std::span<const std::string> values, pb::ColumnEncoding& encoding);
 
 // A date or time in the manner of ISO 8601, with 0 for each digit and + for any zone but Z, or the

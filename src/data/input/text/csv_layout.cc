@@ -58,7 +58,9 @@ bool NamesKnownColumn(const FileHead& head, const Names& values) {
 
 // Under --columns a file may still have a header. But a row may hold some of the names too, as with
 // the label click in the column click.
-absl::StatusOr<bool> IsHeaderOfGivenColumns(const pb::InputSpec& spec, const Names& first) {
+absl::StatusOr<bool> IsHeaderOfGivenColumns(const FileHead& head, const Syntax& syntax,
+                                            const Names& first) {
+  const pb::InputSpec& spec = head.spec;
   const NameIndex given({spec.field_names().begin(), spec.field_names().end()});
   std::set<uint32_t> named;
   for (const std::string& value : first) {
@@ -69,7 +71,17 @@ absl::StatusOr<bool> IsHeaderOfGivenColumns(const pb::InputSpec& spec, const Nam
   if (first.size() != given.names().size()) {  // It is no sound row.
     return named.size() >= std::min<size_t>(first.size(), 2);
   }
-  if (named.size() < 2) return false;
+  if (named.size() == 1) {
+    const uint32_t place = *named.begin();
+    const auto has_it = [&](const auto& line) {
+      const Names values = ValuesOf(line, syntax);
+      return place < values.size() && values[place] == first[place];
+    };
+    const bool is_value = given.Find(first[place]) != place ||
+                          std::ranges::count(spec.positive(), first[place]) > 0 ||
+                          std::ranges::count_if(head.lines, has_it) > 1;
+    if (is_value) return false;
+  }
   return absl::InvalidArgumentError(
       absl::StrCat("the first line, ", ListNames(first),
                    ", could be a header or a row. Give --header yes or --header no"));
@@ -104,7 +116,7 @@ absl::StatusOr<std::optional<FileLayout>> FindHeader(const FileHead& head) {
       if (is_prose || !(has_names || NamesKnownColumn(head, values))) continue;
       if (found && found->header_names.size() >= values.size()) continue;
       if (has_names) {
-        NJ_ASSIGN_OR_RETURN(const bool is_header, IsHeaderOfGivenColumns(head.spec, values));
+        NJ_ASSIGN_OR_RETURN(const bool is_header, IsHeaderOfGivenColumns(head, syntax, values));
         if (!is_header) continue;
       } else {
         NJ_RETURN_IF_ERROR(RefuseRowOfTrainingFile(head, values));

@@ -92,6 +92,10 @@ class DeepFormula final : public Formula {
         "a deep model cannot be explained, since its score is not a sum over the values");
   }
 
+  bool HasWeight(size_t column, Feature feature, bool /*is_item*/) const override {
+    return embeddings_.HasWeight(lister_.InTable(column, feature));
+  }
+
  private:
   static_assert(kUsualRows <= UINT8_MAX);
 

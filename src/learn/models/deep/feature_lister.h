@@ -31,6 +31,7 @@ class FeatureLister {
   }
   // A column's own feature in `count` rows from `first` on. Valid until the next call.
   std::span<const Feature> Column(const Rows& rows, size_t column, size_t first, size_t count);
+  Feature InTable(size_t column, Feature feature) const;
   // Appends each row's distinct items. `uses` number the rows from `first_row` on.
   void Append(const Rows& rows, size_t first_row, std::vector<Feature>& features,
               std::vector<ItemUse>& uses);
@@ -43,7 +44,6 @@ class FeatureLister {
   };
 
   List* ListOf(Feature item);
-  Feature InTable(size_t column, Feature feature) const;
 
   bool is_libsvm_;
   std::vector<std::optional<uint64_t>> tables_;  // By column: the seed of a table that it shares.

@@ -86,6 +86,12 @@ void LinearFormula::AddColumns(const Chunk& chunk, std::span<float> scores) {
   covariances_.Subtract(scores.subspan(chunk.begin));
 }
 
+bool LinearFormula::HasWeight(size_t column, Feature feature, bool is_item) const {
+  if (is_item) return MatrixOfEntry(feature).HasWeight(feature);
+  const auto found = std::ranges::find(columns_, column, &Column::index);
+  return found != columns_.end() && found->matrix->HasWeight(feature);
+}
+
 const ServedMatrix& LinearFormula::MatrixOfEntry(Feature feature) const {
   return linear_[entry_matrices_.Of(feature)];
 }

@@ -15,6 +15,7 @@ class LinearFormula : public Formula {
 
   void Score(const Rows& rows, std::span<float> scores) final;
   absl::StatusOr<Effects> Explain(const Rows& rows, size_t row) final;
+  bool HasWeight(size_t column, Feature feature, bool is_item) const final;
 
  protected:
   // The rows from `begin` to `end`.

@@ -28,6 +28,10 @@ class RatingFormula final : public Formula {
     return effects;
   }
 
+  bool HasWeight(size_t column, Feature feature, bool /*is_item*/) const override {
+    return matrices_[column].HasWeight(feature);
+  }
+
  private:
   void Find(const Rows& rows, size_t begin, size_t count) {
     for (const MatrixId id : {kUserMatrix, kItemMatrix}) {

@@ -33,21 +33,6 @@ bool MatricesFitModule(const pb::JobSpec& job) {
          });
 }
 
-// Only its tag says which list an item is from.
-absl::Status CheckListsAreApart(const pb::InputSpec& input) {
-  std::map<uint16_t, std::string> lists;
-  for (int column = 0; column < input.columns_size(); ++column) {
-    if (!input.encodings(column).tags_items()) continue;
-    const std::string& name = input.columns(column);
-    const auto [other, is_new] = lists.emplace(TagOfColumn(ColumnSeed(name)), name);
-    if (is_new) continue;
-    return absl::InvalidArgumentError(absl::StrCat("the names of the lists ", Excerpt(name),
-                                                   " and ", Excerpt(other->second),
-                                                   " have the same hash: rename one"));
-  }
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 absl::Status CheckModuleFits(const pb::JobSpec& job) {
@@ -69,7 +54,7 @@ absl::Status CheckModuleFits(const pb::JobSpec& job) {
     return absl::InvalidArgumentError(absl::StrCat("the module reads ", Excerpt(name),
                                                    " as a number, but it is no numeric feature"));
   }
-  return CheckListsAreApart(input);
+  return absl::OkStatus();
 }
 
 std::vector<uint32_t> ListsOfTable(const pb::JobSpec& job, uint32_t table) {

@@ -1,0 +1,88 @@
+#include "data/input/encode/other_spellings.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "data/input/encode/learnt_spelling.h"
+#include "data/input/encode/values.h"
+
+namespace nightjar {
+namespace {
+
+using pb::ColumnEncoding;
+
+std::optional<std::string> Utf8OfLatin1(std::string_view text) {
+  if (std::ranges::all_of(text, absl::ascii_isascii) || IsUtf8(std::string(text))) return {};
+  std::string utf8;
+  for (const char byte : text) AppendUtf8(static_cast<uint8_t>(byte), utf8);
+  return utf8;
+}
+
+}  // namespace
+
+std::optional<std::string> PlainDigitsOf(std::string_view text) {
+  if (const std::optional<bool> truth = ParseTruth(text)) return *truth ? "1" : "0";
+  if (TakePrefix(text, "=\"")) return std::string(text.substr(0, text.find('"')));
+  std::array<char, 24> buffer{};
+  // An exponent marks a rounded id, or a hexadecimal one.
+  if (AsWholeNumber(text, buffer).find_first_not_of("-0123456789") == text.npos ||
+      text.find_first_of("eE") != text.npos) {
+    return {};
+  }
+  for (const Comma comma : {Comma::kThousands, Comma::kDecimal}) {
+    const double number = ParseFormatted(text, 1e18, comma).value_or(NAN);
+    if (number == std::trunc(number)) return std::to_string(static_cast<int64_t>(number));
+  }
+  return {};
+}
+
+std::optional<std::string> UsualUuidOf(std::string_view text) {
+  constexpr size_t kBytes = 16;
+  std::string digits;
+  if (text.size() == kBytes && !IsUtf8(std::string(text))) {
+    digits = absl::BytesToHexString(std::string(text));
+  } else if (text.size() == 2 * kBytes || text.starts_with('{') ||
+             std::ranges::any_of(text, absl::ascii_isupper)) {
+    digits = absl::AsciiStrToLower(std::string(text));
+    std::erase_if(digits, [](char mark) { return mark == '-' || mark == '{' || mark == '}'; });
+  }
+  if (digits.size() != 2 * kBytes || !std::ranges::all_of(digits, absl::ascii_isxdigit)) return {};
+  for (const size_t dash : {8, 13, 18, 23}) digits.insert(dash, "-");
+  return digits;
+}
+
+bool LearntPlainDigits(const pb::ColumnEncoding& encoding) {
+  return HasWholeSpelling(encoding) &&
+         (HoldsIntegers(encoding) ||
+          (encoding.form() == ColumnEncoding::OTHER && !encoding.has_written_numbers() &&
+           encoding.time_shapes().empty()));
+}
+
+std::optional<std::string> RespellAsLearnt(std::string_view text,
+                                           const pb::ColumnEncoding& encoding) {
+  if (text.empty()) return {};
+  if (encoding.spelling() == ColumnEncoding::UUID) return UsualUuidOf(text);
+  if (encoding.spelling() == ColumnEncoding::UTF8) return Utf8OfLatin1(text);
+  if (LearntPlainDigits(encoding)) {
+    // Where zeros count at all, 010 is a value of its own beside 10.
+    if (std::ranges::all_of(text, absl::ascii_isdigit)) return {};
+    const std::optional<bool> flag = ParseFlag(text);
+    return flag ? (*flag ? "1" : "0") : PlainDigitsOf(text);
+  }
+  const std::optional<bool> flag = ParseFlag(text);
+  if (!flag || !IsTruthForm(encoding.form())) return {};
+  const auto word = kTruthWords[encoding.form() - ColumnEncoding::LOWER_TRUTH][*flag ? 1 : 0];
+  return word == text ? std::nullopt : std::optional(std::string(word));
+}
+
+bool HasLearntSpelling(const pb::ColumnEncoding& encoding) {
+  return !encoding.passing() && !encoding.added() &&
+         (encoding.spelling() == ColumnEncoding::UUID ||
+          encoding.spelling() == ColumnEncoding::UTF8 || LearntPlainDigits(encoding) ||
+          IsTruthForm(encoding.form()));
+}
+
+}  // namespace nightjar
