@@ -222,7 +222,9 @@ void AddLogsCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand("logs", "Print a job's decisions and its processes' logs");
   auto arguments = AddClusterOptions(command);
   command->add_option("JOB", arguments->job, "An id from `nightjar jobs --all` (the latest job)");
-  command->add_option("--process", arguments->process, "Only these logs, up to 8 MiB: master, worker-3")
+  command
+      ->add_option("--process", arguments->process,
+                   "Only these logs, up to 8 MiB: master, worker-3")
       ->type_name("NAME");
   command->footer(R"(Examples:
   nightjar logs --state model.state
@@ -252,7 +254,8 @@ void AddStatusCommand(CLI::App& app) {
 void AddCancelCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand("cancel", "End a job; its `train` command resumes it");
   auto arguments = AddClusterOptions(command);
-  command->add_option("JOB", arguments->job, "An id from `nightjar jobs` (your running or suspended job)");
+  command->add_option("JOB", arguments->job,
+                      "An id from `nightjar jobs` (your running or suspended job)");
   command->add_option("--owner", arguments->owner, "Without JOB: whose it must be (your user name)")
       ->type_name("NAME");
   command->add_flag("--discard", arguments->discard,
