@@ -1,6 +1,7 @@
 """A machine that lacks disk space or open files, or whose clock is set back."""
 
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -19,8 +20,11 @@ def test_too_few_open_files_are_named_before_training(lab, counted):
 
 
 def test_as_many_workers_as_the_open_files_allow(lab, counted):
-    options = counted.options(workers=12, servers=4, out="model", state="state")
-    train = lab.start("prlimit", "--nofile=48", NIGHTJAR, "train", *flags(**options))
+    options = counted.options(workers=16, servers=4, out="model", state="state")
+    refused = lab.start("prlimit", "--nofile=48", NIGHTJAR, "train", *flags(**options))
+    assert refused.wait() == 1
+    needed = re.search(r"need (\d+) open files", refused.output)[1]
+    train = lab.start("prlimit", f"--nofile={needed}", NIGHTJAR, "train", *flags(**options))
     counted.check(Job(lab, train, options))
 
 

@@ -34,14 +34,15 @@ absl::StatusOr<std::string> ExportShard(const pb::JobSpec& job, const pb::Proces
   return part.SerializeAsString();
 }
 
-// One for each shard of the job. They stay mapped until the process ends.
-absl::StatusOr<SyncNote*> MapSyncNotes(const Descriptor& file, const pb::JobShape& job) {
-  const size_t bytes = ShardMap(job).shards() * sizeof(SyncNote);
+// This server's, by shard. They stay mapped until the process ends.
+absl::StatusOr<SyncNote*> MapSyncNotes(const Descriptor& file, const pb::Launch& launch) {
+  const ShardMap map(launch.job());
+  const size_t bytes = size_t{map.servers()} * map.shards() * sizeof(SyncNote);
   void* notes = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (notes == MAP_FAILED || ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) {
     return absl::ErrnoToStatus(errno, "cannot share memory with the agent");
   }
-  return static_cast<SyncNote*>(notes);
+  return static_cast<SyncNote*>(notes) + size_t{launch.process().id()} * map.shards();
 }
 
 ServerSetup SetupFor(const pb::Launch& launch, std::string address, ReadFrom source,
@@ -87,8 +88,7 @@ absl::Status Serve() {
 
   // On one machine, whoever loads the model reads the same cache.
   const ReadFrom source = IsLoopback(address) ? ReadFrom::kCacheOrStorage : ReadFrom::kStorage;
-  NJ_ASSIGN_OR_RETURN(SyncNote* const notes,
-                      MapSyncNotes(agent->TakeNotes(), assignment.launch().job()));
+  NJ_ASSIGN_OR_RETURN(SyncNote* const notes, MapSyncNotes(agent->TakeNotes(), assignment.launch()));
   const auto server =
       Server::Create(SetupFor(assignment.launch(), address, source, notes), *loop, *disk, *loop);
   server->SetAgent(loop->Adopt(agent->TakeLink()));

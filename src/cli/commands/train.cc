@@ -77,8 +77,8 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
     return absl::UnavailableError(why);
   }
   if (local != nullptr && !agent_runs) {
-    NJ_RETURN_IF_ERROR(
-        CheckOpenFileLimit(ShapeOf(job)));  // A resumed job was checked under another.
+    // A resumed job was checked under another limit.
+    NJ_RETURN_IF_ERROR(CheckOpenFileLimitOfLocalCluster(ShapeOf(job)));
     NJ_RETURN_IF_ERROR(local->Start());
   } else if (record->attempt() <= 1 && record->address().empty()) {
     if (display.IsDue()) display.Show("starting: the agents have yet to start the master");

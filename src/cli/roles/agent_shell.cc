@@ -369,7 +369,7 @@ class AgentShell : public Node, public AgentHost {
   Handover handover_{setup_.folder, store_, machine_.name()};
   CodeSupply code_{setup_.folder, store_, *loop_};
   std::jthread warmer_;
-  std::map<std::string, ServerNotes> notes_;  // By job. One that is resumed needs them again.
+  std::map<std::string, Descriptor> notes_;  // By job. One that is resumed needs them again.
   std::optional<Children> children_;
   pb::CurrentJob joined_;  // As the children were made.
   Time next_measure_;

@@ -148,7 +148,7 @@ absl::StatusOr<pb::ProcessReport> Children::TryStart(const pb::Launch& launch, s
     NJ_RETURN_IF_ERROR(setup_.folder.PrepareServer(job_, process.id()));
     server_disks_ = setup_.folder.ServersOf(job_);
     report.set_state_dir(setup_.folder.server(job_, process.id()));
-    Descriptor& notes = (*setup_.notes)[process.id()];
+    Descriptor& notes = *setup_.notes;
     if (!notes) notes = Descriptor(memfd_create("sync-notes", MFD_CLOEXEC));
     if (!notes) return absl::ErrnoToStatus(errno, "cannot make memory to share with a server");
   }
@@ -181,7 +181,7 @@ absl::StatusOr<pb::ProcessReport> Children::TryStart(const pb::Launch& launch, s
   const Descriptor& enclosed = process.role() == pb::ProcessId::MASTER ? page_socket_ : link[1];
   SendToChild(child.channel.get(), message, enclosed.get()).IgnoreError();  // Its exit will show.
   if (process.role() == pb::ProcessId::SERVER) {
-    SendToChild(child.channel.get(), news_, setup_.notes->at(process.id()).get()).IgnoreError();
+    SendToChild(child.channel.get(), news_, setup_.notes->get()).IgnoreError();
   }
   report.set_pid(child.pid);
   child.process = process;

@@ -13,15 +13,12 @@
 
 namespace nightjar {
 
-// By server: see core/replica/sync_note.h.
-using ServerNotes = std::map<uint32_t, Descriptor>;
-
 struct ChildSetup {
   StateFolder folder;
   pb::Assignment common;             // The secret, where to listen, and the store.
   std::vector<std::string> program;  // The custom worker, if any.
   CodeSupply* code = nullptr;        // Takes its place, if the job brings its own.
-  ServerNotes* notes = nullptr;
+  Descriptor* notes = nullptr;       // For core/replica/sync_note.h, once a server starts.
   int folder_lock = -1;  // Servers hold it too, so the next agent waits until they are gone.
   uint32_t cores = 1;
   uint32_t worker_spares = 0;

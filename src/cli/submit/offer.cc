@@ -368,7 +368,7 @@ uint64_t DefaultSnapshotLogBytes(const pb::JobSpec& job, const Offer& offer) {
 
 absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer) {
   for (const pb::AgentReport& machine : offer) {
-    if (machine.whole_cluster()) NJ_RETURN_IF_ERROR(CheckOpenFileLimit(ShapeOf(job)));
+    if (machine.whole_cluster()) NJ_RETURN_IF_ERROR(CheckOpenFileLimitOfLocalCluster(ShapeOf(job)));
     if (machine.open_files() == 0) continue;
     NJ_RETURN_IF_ERROR(
         CheckOpenFileLimit(ShapeOf(job), machine.open_files(), "agent " + machine.name()));

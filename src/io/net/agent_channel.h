@@ -30,7 +30,7 @@ class AgentChannel {
   virtual const pb::Assignment& assignment() const = 0;
   // A worker's or server's way to the master, for EventLoop::Adopt. Call it once.
   virtual Descriptor TakeLink() = 0;
-  // For a server: a file in memory, which its attempts on this machine share.
+  // For a server: a file in memory, which the job's servers on this machine share.
   virtual Descriptor TakeNotes() { return {}; }
 };
 
