@@ -60,7 +60,7 @@ def cells(column, numbers, respell=str.encode, placeholders=False):
 
 def write_csv(path, table):
     def spell(cell):
-        text = b"['%s']" % cell[0] if isinstance(cell, list) else cell
+        text = b'["%s"]' % cell[0] if isinstance(cell, list) else cell
         return text.decode(errors="surrogateescape")
 
     with open(path, "w", errors="surrogateescape", newline="") as file:

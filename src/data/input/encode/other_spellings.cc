@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <cmath>
@@ -32,8 +33,9 @@ std::optional<std::string> PlainDigitsOf(std::string_view text) {
       text.find_first_of("eE") != text.npos) {
     return {};
   }
-  for (const Comma comma : {Comma::kThousands, Comma::kDecimal}) {
-    const double number = ParseFormatted(text, 1e18, comma).value_or(NAN);
+  const std::string with_commas = absl::StrReplaceAll(std::string(text), {{".", ","}, {",", "."}});
+  for (const std::string_view written : {text, std::string_view(with_commas)}) {
+    const double number = ParseFormatted(written, 1e18, Comma::kThousands).value_or(NAN);
     if (number == std::trunc(number)) return std::to_string(static_cast<int64_t>(number));
   }
   return {};
@@ -66,23 +68,16 @@ std::optional<std::string> RespellAsLearnt(std::string_view text,
   if (text.empty()) return {};
   if (encoding.spelling() == ColumnEncoding::UUID) return UsualUuidOf(text);
   if (encoding.spelling() == ColumnEncoding::UTF8) return Utf8OfLatin1(text);
-  if (LearntPlainDigits(encoding)) {
-    // Where zeros count at all, 010 is a value of its own beside 10.
-    if (std::ranges::all_of(text, absl::ascii_isdigit)) return {};
-    const std::optional<bool> flag = ParseFlag(text);
-    return flag ? (*flag ? "1" : "0") : PlainDigitsOf(text);
-  }
+  // Where zeros count at all, 010 is a value of its own beside 10.
+  if (!LearntPlainDigits(encoding) || std::ranges::all_of(text, absl::ascii_isdigit)) return {};
   const std::optional<bool> flag = ParseFlag(text);
-  if (!flag || !IsTruthForm(encoding.form())) return {};
-  const auto word = kTruthWords[encoding.form() - ColumnEncoding::LOWER_TRUTH][*flag ? 1 : 0];
-  return word == text ? std::nullopt : std::optional(std::string(word));
+  return flag ? (*flag ? "1" : "0") : PlainDigitsOf(text);
 }
 
 bool HasLearntSpelling(const pb::ColumnEncoding& encoding) {
   return !encoding.passing() && !encoding.added() &&
          (encoding.spelling() == ColumnEncoding::UUID ||
-          encoding.spelling() == ColumnEncoding::UTF8 || LearntPlainDigits(encoding) ||
-          IsTruthForm(encoding.form()));
+          encoding.spelling() == ColumnEncoding::UTF8 || LearntPlainDigits(encoding));
 }
 
 }  // namespace nightjar
