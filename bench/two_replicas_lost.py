@@ -38,7 +38,7 @@ with open(sys.argv[2], "a", buffering=1) as times:
 """
 
 
-def measure(megabytes: int, rounds: int, rule: str) -> float:
+def measure(megabytes: int, rounds: int, rule: str, fault: str, ring: int) -> float:
     with temporary_lab() as lab:
         lab.env["PYTHONPATH"] = str(BUILD / "python")
         matrix = f'[[matrix]]\nname = "rows"\nwidth = {SHAPES[rule][1]}\nrule = "{rule}"\n'
@@ -51,7 +51,7 @@ def measure(megabytes: int, rounds: int, rule: str) -> float:
         for index in range(5):
             lab.agent(store, f"machine-{index}", roles="server")
         job = lab.train(
-            "job.toml", command="run", store=store, agents=6, servers=3, workers=1, step_rows=1
+            "job.toml", command="run", store=store, agents=6, servers=ring, workers=1, step_rows=1
         )
 
         def steps() -> list[float]:
@@ -60,7 +60,11 @@ def measure(megabytes: int, rounds: int, rule: str) -> float:
         wait_until(lambda: len(steps()) > 200, "the matrix to fill")
         servers = job.wait_for_progress()["servers"]
         before = len(steps())
-        send(machines_of([server["pid"] for server in servers[:2]]), signal.SIGSTOP)
+        pids = [server["pid"] for server in servers[: 2 if fault == "two-machines" else 1]]
+        if fault in ("kill", "pause"):
+            os.kill(pids[0], signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+        else:
+            send(machines_of(pids), signal.SIGSTOP)
         wait_until(lambda: len(steps()) > before + 20, "the job to go on")
         return max(steps()[before:])
 
@@ -70,8 +74,11 @@ def main() -> None:
     parser.add_argument("--megabytes", type=int, default=1200, help="on each server")
     parser.add_argument("--rounds", type=int, default=1, help="pushes to each row, which add log")
     parser.add_argument("--rule", choices=SHAPES, default="adagrad")
+    faults = ["two-machines", "machine", "kill", "pause"]
+    parser.add_argument("--fault", choices=faults, default=faults[0], help="or a milder one")
+    parser.add_argument("--servers", type=int, choices=[2, 3], default=3)
     options = parser.parse_args()
-    stall = measure(options.megabytes, options.rounds, options.rule)
+    stall = measure(options.megabytes, options.rounds, options.rule, options.fault, options.servers)
     print(f"stall: {stall:.2f} s, at a load of {os.getloadavg()[0]:.0f}")
 
 
