@@ -342,6 +342,8 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
     const MachineView& machine = cluster_.machines[id];
     const bool has_disk = machine.HasDisk(server);
     const bool stays = has_disk && id == cluster_.servers[server].former_machine;
+    // A mere doubt is no reason to copy the server's shards.
+    const bool is_cut_off = machine.cut_from || (machine.doubted_link && !has_disk);
     const bool in_trouble = InTrouble(cluster_, machine);
     // Once steps are at stake, a machine without workers is worth sharing with one more server.
     const bool may_share = cluster_.draft.opened() && !machine.report.runs_workers();
@@ -349,7 +351,7 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
         peers.IsWrongKind(id) || (cluster_.map.spread() && after.servers > (may_share ? 2 : 1));
     return ServerCost{.holds_peers_files = peers.HoldsFiles(id),
                       .launch_failed = machine.launch_failed[slot.role],
-                      .cut_off = LastTroubleIf(machine.MayBeCutOff(), machine),
+                      .cut_off = LastTroubleIf(is_cut_off, machine),
                       .in_trouble = in_trouble,
                       .disk_failed = in_trouble ? machine.disk_failed : std::nullopt,
                       .lacks_room = !FitsAsMeasured(cluster_, id, slot, measured_),
@@ -588,7 +590,7 @@ bool WorkersMostlyWait(const MachineView& machine) {
 
 bool InTrouble(const Cluster& cluster, const MachineView& machine) {
   if (machine.report.whole_cluster()) return false;
-  return machine.cut_from || (machine.doubted_link && machine.load() == 0) ||
+  return machine.cut_from ||
          (machine.trouble && cluster.clock.Since(*machine.trouble) < kTroubleLasts);
 }
 

@@ -10,7 +10,8 @@ namespace nightjar {
 namespace {
 
 bool IsSoundFor(const Cluster& cluster, const MachineView& machine, Slot slot) {
-  return !InTrouble(cluster, machine) && !machine.launch_failed[slot.role];
+  return !InTrouble(cluster, machine) && !machine.MayBeCutOff() &&
+         !machine.launch_failed[slot.role];
 }
 
 bool NeedsAnotherMachine(const Cluster& cluster, ServerId server) {
