@@ -15,119 +15,143 @@ bool HasFreeDisk(const Cluster& cluster, ServerId server) {
   });
 }
 
-bool MayYield(const Cluster& cluster, ServerId server) {
-  return !IsNeeded(cluster, server) && cluster.ReplicasWithout(server) >= 2 &&
-         !AwaitedDisk(cluster, server);
+// Each of the server's shards keeps two replicas in sync, even if those that are `gone` were.
+bool MayYield(const Cluster& cluster, ServerId server, const std::set<ServerId>& gone) {
+  const auto keeps_two = [&](ShardId shard) {
+    const auto is_gone = [&](ServerId other) { return gone.contains(other); };
+    return cluster.OthersInSync(server, shard) >=
+           2 + std::ranges::count_if(cluster.map.ServersOf(shard), is_gone);
+  };
+  return !gone.contains(server) && std::ranges::all_of(cluster.map.ShardsOf(server), keeps_two);
 }
 
-// Each of the server's shards has two other machines even without `gone`.
-bool CanDoWithout(const Cluster& cluster, ServerId server, const std::set<ServerId>& gone) {
-  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
-    std::set<const MachineView*> machines;
-    for (const ServerId other : cluster.map.ServersOf(shard)) {
-      const MachineView* machine = cluster.MachineOf(Slot::Server(other));
-      if (other != server && !gone.contains(other) && machine != nullptr &&
-          !cluster.servers[other].set_aside && !cluster.IsWithdrawn(shard, other)) {
-        machines.insert(machine);
-      }
-    }
-    return machines.size() >= 2;
-  });
-}
+// Machines that are alike and run no server need only one try, however many the cluster has.
+class Alike {
+ public:
+  bool IsFirst(const MachineView& machine, const Needs& needs) {
+    const pb::AgentReport& report = machine.report;
+    const MachineRoom room{.memory_bytes = report.runs_workers() ? report.memory_bytes() : 0};
+    return !machine.servers.empty() || !report.server_disks().empty() ||
+           seen_
+               .emplace(machine.workers, room.WorkersBeside(1, needs), needs.ServersOn(report) > 0,
+                        machine.trouble.has_value())
+               .second;
+  }
+
+ private:
+  std::set<std::tuple<uint32_t, uint64_t, bool, bool>> seen_;
+};
 
 // Tries to clear one machine. It keeps its own count of what each would run afterwards.
 class Clearing {
  public:
   Clearing(const Cluster& cluster, Slot slot, MachineId id)
-      : cluster_(cluster), slot_(slot), plan_{id, {}} {}
+      : cluster_(cluster), slot_(slot), target_(id) {}
 
   std::optional<Clearance> Plan() && {
-    if (!Accepts(cluster_, machine_, slot_)) return std::nullopt;
-    ++After(plan_.machine).OfKind(slot_);
-    // A worker's move costs no replica, so that is tried first.
-    MoveWorkers(/*spares_yield=*/false);
-    for (const ServerId server : machine_.servers) {
-      if (!Fits() && Yield(server)) plan_.evictions.push_back({Slot::Server(server), {}});
-    }
-    MoveWorkers(/*spares_yield=*/true);
-    for (const ServerId server : machine_.servers) {
-      if (!Fits() && !yielded_.contains(server) && cluster_.ReplicasWithout(server) > 0 &&
-          !AwaitedDisk(cluster_, server) && !Move(Slot::Server(server), /*spares_yield=*/false)) {
-        Move(Slot::Server(server), /*spares_yield=*/true);
-      }
-    }
-    return Fits() ? std::optional(std::move(plan_)) : std::nullopt;
+    ++After(target_).OfKind(slot_);
+    const auto helps = [this](ServerId server) { return MoveServer(server); };
+    if (!Relieve(target_, slot_) && std::ranges::none_of(cluster_.machines[target_].servers, helps))
+      return std::nullopt;
+    return Clearance{target_, std::move(draft_.evictions)};
   }
 
  private:
+  struct Draft {
+    std::vector<Eviction> evictions;
+    std::map<MachineId, Occupancy> after;
+    std::set<ServerId> gone;
+  };
+
   Occupancy& After(MachineId id) {
-    return after_.try_emplace(id, cluster_.job, cluster_.machines[id]).first->second;
+    return draft_.after.try_emplace(id, cluster_.job, cluster_.machines[id]).first->second;
   }
-  bool Fits() { return HasRoom(machine_, slot_, After(plan_.machine), needs_); }
+  bool Fits(MachineId id, Slot slot) {
+    return HasRoom(cluster_.machines[id], slot, After(id), needs_);
+  }
+  bool Suits(MachineId id, Slot mover) const {
+    const MachineView& there = cluster_.machines[id];
+    return &there != cluster_.MachineOf(mover) && Accepts(cluster_, there, mover) &&
+           !there.MayBeCutOff() && !there.launch_failed[mover.role];
+  }
 
-  bool Yield(ServerId server) {
-    if (yielded_.contains(server) || !MayYield(cluster_, server) ||
-        !CanDoWithout(cluster_, server, yielded_)) {
-      return false;
+  void Evict(Slot slot, std::optional<MachineId> to) {
+    --After(cluster_.attempt(slot).machine()).OfKind(slot);
+    if (to) ++After(*to).OfKind(slot);
+    if (slot.is_server()) draft_.gone.insert(slot.id);
+    draft_.evictions.push_back({slot, to});
+  }
+
+  // These two evict from the machine until the newcomer, which its count includes, fits.
+  bool DropSpares(MachineId id, Slot newcomer) {
+    for (const ServerId server : cluster_.machines[id].servers) {
+      if (!Fits(id, newcomer) && MayYield(cluster_, server, draft_.gone))
+        Evict(Slot::Server(server), std::nullopt);
     }
-    yielded_.insert(server);
-    --After(cluster_.attempt(Slot::Server(server)).machine()).servers;
-    return true;
+    return Fits(id, newcomer);
+  }
+  // A worker's move costs no replica, so that is tried first.
+  bool Relieve(MachineId id, Slot newcomer) {
+    return MoveWorkers(id, newcomer, /*spares_yield=*/false) || DropSpares(id, newcomer) ||
+           MoveWorkers(id, newcomer, /*spares_yield=*/true);
   }
 
-  void MoveWorkers(bool spares_yield) {
-    for (; next_task_ < cluster_.workers.size() && !Fits(); ++next_task_) {
-      const Slot worker = Slot::Worker(next_task_);
-      if (!slot_.is_server()) return;  // Workers are alike.
-      if (cluster_.MachineOf(worker) == &machine_ && !Move(worker, spares_yield)) return;
-    }
-  }
-
-  bool Move(Slot mover, bool spares_yield) {
-    const auto peers =
-        mover.is_server() ? std::optional(PeerSites(cluster_, mover.id)) : std::nullopt;
-    for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
-      const MachineView& there = cluster_.machines[id];
-      if (id == plan_.machine || !Accepts(cluster_, there, mover) || there.MayBeCutOff() ||
-          there.launch_failed[mover.role] || (peers && peers->Excludes(id)) ||
-          !MakeRoom(id, mover, spares_yield)) {
+  bool MoveWorkers(MachineId id, Slot newcomer, bool spares_yield) {
+    // Workers are alike, so none makes way for another.
+    if (!newcomer.is_server() || cluster_.machines[id].workers == 0) return Fits(id, newcomer);
+    for (TaskIndex task = 0; task < cluster_.workers.size(); ++task) {
+      const Slot worker = Slot::Worker(task);
+      if (cluster_.MachineOf(worker) != &cluster_.machines[id] ||
+          std::ranges::count(draft_.evictions, worker, &Eviction::slot) > 0) {
         continue;
       }
-      ++After(id).OfKind(mover);
-      --After(plan_.machine).OfKind(mover);
-      plan_.evictions.push_back({mover, id});
-      return true;
+      if (Fits(id, newcomer) || !MoveWorker(worker, spares_yield)) break;
+    }
+    return Fits(id, newcomer);
+  }
+
+  bool MoveWorker(Slot worker, bool spares_yield) {
+    for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+      const MachineView& there = cluster_.machines[id];
+      const Occupancy now = draft_.after.contains(id) ? After(id) : Occupancy(cluster_.job, there);
+      const bool may_fit =
+          HasRoom(there, worker, now.With(worker), needs_) || (spares_yield && now.servers > 0);
+      if (!may_fit || !Suits(id, worker)) continue;
+      const Draft before = draft_;
+      Evict(worker, id);
+      if (DropSpares(id, worker)) return true;
+      draft_ = before;
     }
     return false;
   }
 
-  bool MakeRoom(MachineId id, Slot mover, bool spares_yield) {
-    const MachineView& there = cluster_.machines[id];
-    const auto fits = [&] { return HasRoom(there, mover, After(id).With(mover), needs_); };
-    std::vector<ServerId> gone;
-    for (const ServerId server : there.servers) {
-      if (spares_yield && !fits() && Yield(server)) gone.push_back(server);
+  // Workers in its way may take the room that it leaves.
+  bool MoveServer(ServerId server) {
+    const Slot mover = Slot::Server(server);
+    const auto is_peer = [&](ServerId other) { return cluster_.map.ArePeers(server, other); };
+    if (draft_.gone.contains(server) || std::ranges::any_of(draft_.gone, is_peer) ||
+        cluster_.ReplicasWithout(server) == 0 || AwaitedDisk(cluster_, server)) {
+      return false;
     }
-    const bool helped = fits();
-    for (const ServerId server : gone) {
-      if (helped) {
-        plan_.evictions.push_back({Slot::Server(server), {}});
-      } else {
-        yielded_.erase(server);
-        ++After(id).servers;
-      }
+    const PeerSites peers(cluster_, server);
+    Alike alike;
+    for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+      if (!Suits(id, mover) || peers.Excludes(id) || !alike.IsFirst(cluster_.machines[id], needs_))
+        continue;
+      const Draft before = draft_;
+      Evict(mover, id);
+      std::swap(draft_.evictions.front(), draft_.evictions.back());
+      if (Fits(target_, slot_) && Relieve(id, mover)) return true;
+      draft_ = before;
     }
-    return helped;
+    return false;
   }
 
   const Cluster& cluster_;
   const Slot slot_;
-  Clearance plan_;
-  const MachineView& machine_ = cluster_.machines[plan_.machine];
+  const MachineId target_;
   const Needs needs_{cluster_.job};
-  std::map<MachineId, Occupancy> after_;
-  std::set<ServerId> yielded_;
-  uint32_t next_task_ = 0;  // The workers of those before it have left the machine.
+  Draft draft_;
 };
 
 }  // namespace
@@ -150,7 +174,17 @@ std::vector<Slot> HomelessByNeed(const Cluster& cluster) {
 }
 
 bool IsNeeded(const Cluster& cluster, ServerId server) {
-  return !CanDoWithout(cluster, server, {});
+  return std::ranges::any_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    std::set<const MachineView*> machines;
+    for (const ServerId other : cluster.map.ServersOf(shard)) {
+      const MachineView* machine = cluster.MachineOf(Slot::Server(other));
+      if (other != server && machine != nullptr && !cluster.servers[other].set_aside &&
+          !cluster.IsWithdrawn(shard, other)) {
+        machines.insert(machine);
+      }
+    }
+    return machines.size() < 2;
+  });
 }
 
 bool WouldCrowdOutTasks(const Cluster& cluster, ServerId server, MachineId id) {
@@ -182,9 +216,14 @@ std::optional<Clearance> PlanClearance(const Cluster& cluster, Slot slot) {
                       slot.is_server() && !machine.HasDisk(slot.id),
                       std::ranges::count_if(plan.evictions, is_server), plan.evictions.size());
   };
+  const Needs needs(cluster.job);
   std::optional<Clearance> best;
+  Alike alike;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
-    if (peers && peers->Excludes(id)) continue;
+    if (!Accepts(cluster, cluster.machines[id], slot) || (peers && peers->Excludes(id)) ||
+        !alike.IsFirst(cluster.machines[id], needs)) {
+      continue;
+    }
     std::optional<Clearance> plan = Clearing(cluster, slot, id).Plan();
     if (plan && !plan->evictions.empty() && (!best || cost(*plan) < cost(*best)))
       best = std::move(plan);

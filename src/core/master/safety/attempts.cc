@@ -88,6 +88,7 @@ void Attempts::TrackWholeness(ServerId id) {
 void Attempts::ReviewServer(ServerId id) {
   std::optional<Decision> decision = DecideOnServer(cluster_, liveness_, id);
   state_.SetAside(id, decision && decision->sets_aside);
+  if (!decision && making_way_ == id) return;
   const auto pending = pending_.find(id);
   if (!decision && pending != pending_.end() && pending->second.withdrawn &&
       NeedsMembership(pending->second.decision.verdict) && EachShardHasAnother(cluster_, id)) {
@@ -253,7 +254,9 @@ void Attempts::Place() {
 
 // A slot first waits for a while, since its machine may only be restarting.
 void Attempts::MakeRoom() {
-  if (!cluster_.draft.opened() || cluster_.clock.Since(room_sought_) < kWitnessedLimit) return;
+  const bool is_due = making_way_ || cluster_.clock.Since(room_sought_) >= kWitnessedLimit;
+  if (!cluster_.draft.opened() || !is_due) return;
+  if (making_way_) pending_.erase(*std::exchange(making_way_, std::nullopt));
   room_sought_ = cluster_.clock.now();
   for (const Slot slot : HomelessByNeed(cluster_)) {
     const Duration waited = cluster_.clock.Since(cluster_.view(slot).last_heard);
@@ -266,9 +269,12 @@ void Attempts::MakeRoom() {
     if (!plan) continue;
     const Verdict verdict{pb::Replacement::MOVED, slot.Name() + " needs its room"};
     for (const auto& [leaver, to] : plan->evictions) {
-      // A server that must first be withdrawn keeps its room until then.
-      if (!Apply(leaver, {verdict, to}) || (leaver.is_server() && pending_.contains(leaver.id)))
+      if (!Apply(leaver, {verdict, to})) return;
+      // The plan is made anew until the server may end, and only then does anything move.
+      if (leaver.is_server() && pending_.contains(leaver.id)) {
+        making_way_ = leaver.id;
         return;
+      }
     }
     state_.Assign(slot, plan->machine);
   }

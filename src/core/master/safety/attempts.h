@@ -52,6 +52,7 @@ class Attempts {
   std::map<ServerId, Pending> pending_;
   bool gathering_ = true;
   Moment room_sought_{};
+  std::optional<ServerId> making_way_;  // It has been withdrawn for a clearance.
 };
 
 }  // namespace nightjar
