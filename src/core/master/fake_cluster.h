@@ -111,7 +111,7 @@ class FakeCluster : private Network, private MasterHost {
   std::vector<Task> tasks;
   Time now;
   bool master_paused = false;
-  Duration queue_delay{};  // Of all frames on their way to the master.
+  Duration queue_delay{};  // Of frames from other machines on their way to the master.
   bool store_stalled = false;
   bool store_taken = false;
   bool joiners_catch_up = true;

@@ -221,9 +221,14 @@ void FakeCluster::Dispatch(Machine& machine) {
     if (edit) edit(message);
   }
   ++frames_received;
-  queued_.emplace_back(now, [this, id = machine.connection, bytes = message.SerializeAsString()] {
+  const auto arrive = [this, id = machine.connection, bytes = message.SerializeAsString()] {
     master->OnFrame(now, id, FrameType::kControl, bytes);
-  });
+  };
+  if (machine.report.host() == setup.host) {
+    for_master_.emplace_back(arrive);
+  } else {
+    queued_.emplace_back(now, arrive);
+  }
 }
 
 bool FakeCluster::IsNewest(const Process& process) const {

@@ -372,6 +372,27 @@ TEST(Liveness, AReportThatIsStillQueuedIsNotMissing) {
   EXPECT_EQ(cluster.Replaced(), 0);
 }
 
+TEST(Liveness, TheMastersOwnAgentProvesNothingAboutTheQueue) {
+  RunningCluster cluster({.workers = 2, .servers = 3, .machines = 5, .reports_per_second = 1});
+  cluster.setup.host = cluster.machines[cluster.Worker(0).machine].report.host();
+  cluster.StartMaster();
+  cluster.Run(10s);
+  // The servers miss the task beside the master, so its agent is called again and again.
+  cluster.edit = [](pb::Control& message) {
+    if (!message.has_server_report()) return;
+    pb::Silence& task = *message.mutable_server_report()->add_silent_tasks();
+    task.set_attempt(1);
+    task.set_ms(2000);
+  };
+  // Their reports fill a link that carries a tenth of them, and the other worker's wait behind.
+  for (size_t step = 0; step < 4000; ++step) {
+    for (ServerId id = 0; id < 3; ++id) cluster.Server(id).has_news = true;
+    cluster.queue_delay += FakeCluster::kStep * 9 / 10;
+    cluster.Run(FakeCluster::kStep);
+    ASSERT_EQ(cluster.Replaced(), 0) << step;
+  }
+}
+
 TEST(Liveness, ALaunchWhoseConfirmationIsStillQueuedHasNotFailed) {
   RunningCluster cluster;
   // The queue grows so slowly that no report is ever overdue.

@@ -17,12 +17,7 @@ else()
   add_test(NAME simulation_spread COMMAND simulate --seeds 1000 --spread)
   add_test(NAME simulation_elastic COMMAND simulate --seeds 1500 --elastic --demand-probes)
   add_test(NAME simulation_rings COMMAND simulate --seeds 300 --servers 7)
-  # Seed 130 replaces a healthy worker, and is expected to fail: see docs/known-issues.md.
-  add_test(NAME simulation_two_jobs_early COMMAND simulate --seed 1 --seeds 129 --two-jobs)
-  add_test(NAME simulation_two_jobs_open COMMAND simulate --seed 130 --two-jobs)
-  set_tests_properties(simulation_two_jobs_open PROPERTIES PASS_REGULAR_EXPRESSION
-                                                           "seed 130 fails healthy replaced")
-  add_test(NAME simulation_two_jobs COMMAND simulate --seed 131 --seeds 170 --two-jobs --demand-probes)
+  add_test(NAME simulation_two_jobs COMMAND simulate --seeds 300 --two-jobs --demand-probes)
   add_test(NAME simulation_two_elastic_jobs COMMAND simulate --seeds 200 --two-jobs --elastic)
   add_test(NAME simulation_costs COMMAND simulate --seeds 500 --costs)
   add_test(NAME simulation_rollback COMMAND simulate --seeds 1000 --weather rollback)

@@ -223,6 +223,12 @@ std::optional<MachineId> Reports::OnAgent(ConnectionId connection, pb::Control& 
       std::cmp_less_equal(called_ms, cluster_.clock.now() / 1ms)) {
     machine.call_answered =
         std::max<Moment>(machine.call_answered, 1ms * static_cast<int64_t>(called_ms));
+  }
+  if (!machine.hosts_master) heard_from_afar_ = cluster_.clock.now();
+  // The master's own agent skips the queue in which other machines' reports wait. So its answer
+  // counts only if that queue has lately brought nothing.
+  if (!machine.hosts_master ||
+      cluster_.clock.Since(heard_from_afar_) >= cluster_.clock.report_interval()) {
     observed_.last_call_answered = std::max(observed_.last_call_answered, machine.call_answered);
   }
   SetSchedule(machine);

@@ -68,6 +68,7 @@ class Reports {
   std::map<ConnectionId, std::pair<Duration, Duration>>
       unsent_schedules_;  // Interval and news gap.
   uint64_t agent_reports_ = 0;
+  Moment heard_from_afar_{};  // From any machine but the master's own.
 };
 
 }  // namespace nightjar
