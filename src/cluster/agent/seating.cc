@@ -22,6 +22,8 @@ constexpr Duration kLongestLookupWait = 4s;
 constexpr Duration kLookupGap = 25ms;
 constexpr Duration kLoginGap = 75ms;
 constexpr Duration kOutageLookupGap = 1s;
+// But it may be only the delegates that have lost it, and so many agents are no load for the store.
+constexpr uint32_t kHarmlessCrowd = 50;
 constexpr Duration kTokenLasts = 4min;        // etcd forgets one after five.
 constexpr uint32_t kCrowdBehindSeeds = 1000;  // Until the true number is known.
 
@@ -83,7 +85,8 @@ Duration Seating::LookupDelay(Time now) {
       std::clamp((now - lost_since_) / 2, kShortestLookupWait, kLongestLookupWait);
   const bool has_token = store_works_ && now - answered_ < kTokenLasts;
   const Duration gap = store_has_login_ && !has_token ? kLoginGap : kLookupGap;
-  const Duration turns = (contact_ == Contact::kNone ? gap : kOutageLookupGap) * crowd;
+  const uint32_t prompt = contact_ == Contact::kNone ? crowd : std::min(crowd, kHarmlessCrowd);
+  const Duration turns = gap * prompt + kOutageLookupGap * (crowd - prompt);
   // The first third is left to the reserves or the seeds, who make the lookup needless.
   const bool is_helped =
       contact_ != Contact::kNone || !uplinks_.reserves().empty() || uplinks_.relies_on_seeds();

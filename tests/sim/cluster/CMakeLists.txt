@@ -22,6 +22,10 @@ else()
   add_test(NAME simulation_costs COMMAND simulate --seeds 500 --costs)
   add_test(NAME simulation_rollback COMMAND simulate --seeds 1000 --weather rollback)
   add_test(NAME simulation_one_loss COMMAND simulate --seeds 1500 --weather one-loss)
+  # Expected to fail: see docs/known-issues.md.
+  add_test(NAME simulation_stale_delegate_open COMMAND simulation_test --gtest_also_run_disabled_tests
+                                                       --gtest_filter=StaleDelegate.DISABLED_*)
+  set_tests_properties(simulation_stale_delegate_open PROPERTIES PASS_REGULAR_EXPRESSION attempts_replaced)
   add_test(NAME simulation_beside_peer COMMAND simulate --seed 6035912 --steps 200)
   add_test(NAME simulation_large COMMAND simulate --seeds 4 --workers 120 --servers 16 --matrices 20
                                          --steps 10 --weather storm)

@@ -1,0 +1,8 @@
+# An agent missed the new master behind a delegate without the store
+
+- **Found by:** The simulator, in a seed of `--two-jobs` that has since shifted.
+- **How it showed:** The only delegate was cut from the store and from the other machines but one. That one's healthy worker was replaced as lost by the new master.
+- **Cause:** The delegate's news is the same as in an outage of the store, in which an agent looks for itself only once in as many seconds as there are agents. If the old delegate reaches any machine that may run the master, it finds the new one and all is well.
+- **Fix:** The first 50 agents count as they do when no delegate answers. **Still open in larger clusters,** and perhaps where the store has a login: agents cannot tell this from an outage, and must not swamp the store.
+- **Cost:** During an outage, 50 agents ask the store about 10 times a second, where it was once.
+- **Test:** `StaleDelegate.CostsNoWorkerInASmallCluster`. `simulation_stale_delegate_open` is expected to fail.
