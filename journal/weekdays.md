@@ -56,6 +56,6 @@ Training, the fit and scoring each chose the day's column anew, from tonight's v
 | What tells the days apart? | The level sample's sums by day give offsets from the job's counted level. | One stretch for the job, which cannot tell Friday from Saturday. |
 | Is a job of two values divided? | Only if most stretches have one value. | Always: nights from noon to noon would learn evening against morning. |
 
-A script of fffeaf70 cut four weeks into jobs at random, beside a month and two campaign dates. Each day of the next week was within 5%, in one run. A first version held names only in a series of mostly single days, and scored Sunday at 1.14. But 5fde0656 was within 7% too, so the script showed no bug, and was removed. A general check that fails there is still wanted.
+A script of fffeaf70 cut four weeks into jobs at random, beside a month and two campaign dates. Each day of the next week was within 5%, in one run. A first version held names only in a series of mostly single days, and scored Sunday at 1.14. But 5fde0656 was within 7% too, so the script showed no bug, and was removed. `tests/bugs/days/jobs-and-columns-change-the-levels.py` adds late rows, an article's date and a backfill, and scores 0.76 to 0.92 at bb927ef7.
 
 **Left:** a series whose jobs all have three days or more, and whose days have only names, records no stretches. Nights of `deep` learn no interaction with the weekday; no fix was built. A free embedding also lets the first layer learn a bias for that weekday, and so a holiday.

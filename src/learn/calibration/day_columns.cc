@@ -1,9 +1,12 @@
 #include "learn/calibration/day_columns.h"
 
+#include <absl/time/clock.h>
+
 #include <algorithm>
 #include <map>
 #include <numeric>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "data/input/encode/column_encoder.h"
@@ -53,19 +56,26 @@ class DayPlanner {
       const int place = PlaceOfColumn(input_, column.column());
       if (place < std::ssize(profiles)) NoteDates(profiles[place].dates, column);
       const int values = column.features_size();
-      const bool is_known = HasTakenTurns(column);
+      const bool is_known =
+          HasTakenTurns(column) && (values == 1 || IsWeekday(place) || ComeInRuns(place));
       const bool tells_days = is_known || MayBeOwnDates(column, place);
       if (!tells_days && values > 2) continue;
       if (!tells_days) {
         if (IsWeekday(place)) column.set_held(false);
       } else if (values > 1) {
-        column.set_held(values == 2 || (is_known && WasHeld(column)));
+        column.set_held((values == 2 || (is_known && WasHeld(column))) &&
+                        (IsWeekday(place) || !HasNewValue(column)));
         if (!of_days || Rank(column) > Rank(found_[*of_days])) of_days = place;
       }
       found_[place] = std::move(column);
     }
     job_.clear_days();
     if (of_days) DivideIntoDays(*of_days);
+    job_.clear_later_stretches();
+    for (const auto& [place, column] : found_) {
+      if (DatesGoOn(WithTonight(column), column.column())) HoldStraysThatFollow(place);
+    }
+    NoteBackfill(profiles);
     job_.clear_day_columns();
     for (const auto& [place, column] : found_) *job_.add_day_columns() = column;
   }
@@ -101,13 +111,18 @@ class DayPlanner {
     return votes > 0;
   }
 
-  bool HasTakenTurns(const pb::ColumnShares& tonight) const {
+  Stretches WithTonight(const pb::ColumnShares& tonight) const {
     Stretches own;
     for (const pb::Stretch& stretch : stretches_) {
       const pb::ColumnShares* shares = SharesIn(stretch, tonight.column());
       if (shares != nullptr) *own.Add()->add_columns() = *shares;
     }
     *own.Add()->add_columns() = tonight;
+    return own;
+  }
+
+  bool HasTakenTurns(const pb::ColumnShares& tonight) const {
+    const Stretches own = WithTonight(tonight);
     const std::map<Feature, int> turns = CountTurns(own, tonight.column());
     int all = 0;
     for (const auto& [value, count] : turns) all += count;
@@ -128,14 +143,27 @@ class DayPlanner {
     });
   }
 
+  // Such a value gets no level yet, so only gradients can tell it from the others.
+  bool HasNewValue(const pb::ColumnShares& tonight) const {
+    return !std::ranges::all_of(tonight.features(), [&](Feature value) {
+      return std::ranges::any_of(stretches_, [&](const pb::Stretch& stretch) {
+        const pb::ColumnShares* shares = SharesIn(stretch, tonight.column());
+        return shares != nullptr && ShareOf(*shares, value) > 0;
+      });
+    });
+  }
+
   // For dates that have not taken turns yet.
   bool MayBeOwnDates(const pb::ColumnShares& column, int place) const {
     const bool is_filled = std::reduce(column.shares().begin(), column.shares().end()) > 0.5F;
     if (!IsWeekday(place) || !is_filled) return false;
     if (column.features_size() == 1) return true;
     if (column.last_date() == 0 || StandsStill(column)) return false;
-    if (column.features_size() == 2) return true;
-    // The days of a job follow each other in its files, and those of a user's last visit do not.
+    return column.features_size() == 2 || ComeInRuns(place);
+  }
+
+  // The days of a job follow each other in its files. Campaigns, or users' last visits, do not.
+  bool ComeInRuns(int place) const {
     const std::vector<Feature>& values = sample_.columns[place];
     size_t changes = 0;
     for (size_t row = 1; row < values.size(); ++row) changes += values[row] != values[row - 1];
@@ -189,6 +217,52 @@ class DayPlanner {
       found_.try_emplace(PlaceOfColumn(input_, column.column()), column)
           .first->second.set_held(true);
     }
+  }
+
+  // A weekday's name differs only in the rows of another date, and would learn their noise.
+  void HoldStraysThatFollow(int date) {
+    const auto is_stray = [&](int place, size_t row) {
+      const Feature value = sample_.columns[place][row];
+      return value != empties_[place] && ShareOf(found_.at(place), value) == 0;
+    };
+    for (auto& [place, column] : found_) {
+      std::set<Feature> strays;
+      double rows = 0;
+      double late = 0;
+      for (size_t row = 0; row < sample_.size(); ++row) {
+        if (!is_stray(place, row)) continue;
+        strays.insert(sample_.columns[place][row]);
+        ++rows;
+        if (is_stray(date, row)) ++late;
+      }
+      if (strays.empty() || strays.size() > kMostDayValues || late < kDayRows * rows) continue;
+      column.mutable_strays()->Assign(strays.begin(), strays.end());
+      if (column.features_size() == 1) column.set_held(true);
+    }
+  }
+
+  // All dates that go on must agree, since that of an article may well step back.
+  void NoteBackfill(std::span<const ColumnProfile> profiles) {
+    std::optional<int> fewest;
+    for (int place = 0; place < std::ssize(profiles); ++place) {
+      const std::vector<Feature>& dates = profiles[place].dates;
+      if (dates.empty() || !DatesGoOn(stretches_, input_.columns(place))) continue;
+      const auto is_later = [&](const pb::Stretch& stretch) {
+        const pb::ColumnShares* shares = SharesIn(stretch, input_.columns(place));
+        const auto is_earlier = [&](Feature date) { return date < shares->last_date(); };
+        return shares != nullptr && static_cast<double>(std::ranges::count_if(dates, is_earlier)) >=
+                                        kDayRows * static_cast<double>(dates.size());
+      };
+      const auto later = static_cast<int>(
+          std::find_if_not(stretches_.rbegin(), stretches_.rend(), is_later) - stretches_.rbegin());
+      // After a job whose clock was far ahead, all others would be backfills.
+      const int64_t tomorrow = absl::ToUnixSeconds(absl::Now()) / 86'400 + 1;
+      if (later > 0 &&
+          SharesIn(*stretches_.rbegin(), input_.columns(place))->last_date() > tomorrow)
+        return;
+      fewest = std::min(fewest.value_or(later), later);
+    }
+    job_.set_later_stretches(fewest.value_or(0));
   }
 
   void DivideIntoDays(int place) {
@@ -255,6 +329,7 @@ std::vector<std::pair<int, Feature>> HeldDays(const pb::JobSpec& job) {
     if (tonight.has_held() && !tonight.held()) continue;
     if (is_weekday || tonight.held()) {
       for (const Feature feature : tonight.features()) turns.try_emplace(feature);
+      for (const Feature feature : tonight.strays()) turns.try_emplace(feature);
     } else if (tonight.features_size() > 1 || turns[tonight.features(0)] < 2) {
       continue;  // Two campaigns side by side, or a new version, are best learnt by gradients.
     }

@@ -16,28 +16,6 @@ namespace {
 // For each of a job's days, these follow the other sums of EvalSums.columns. Rows count by weight.
 enum DaySum : size_t { kDayWeight, kDayClicks, kDayPredicted, kDaySlope, kDaySquares, kDaySums };
 
-// The jobs of an hourly series join into days, so that a day's level is that of all its hours.
-void AppendNight(const pb::Stretch& night, Stretches& stretches) {
-  const auto has_same_values = [](const pb::ColumnShares& one, const pb::ColumnShares& other) {
-    return one.column() == other.column() && std::ranges::equal(one.features(), other.features());
-  };
-  if (stretches.empty() ||
-      !std::ranges::equal(stretches.rbegin()->columns(), night.columns(), has_same_values)) {
-    *stretches.Add() = night;
-    return;
-  }
-  pb::Stretch& last = *stretches.rbegin();
-  last.set_information(last.information() + night.information());
-  const float part = night.information() / last.information();
-  last.set_level(std::lerp(last.level(), night.level(), part));
-  for (int column = 0; column < night.columns_size(); ++column) {
-    last.mutable_columns(column)->set_last_date(night.columns(column).last_date());
-    for (int i = 0; float& share : *last.mutable_columns(column)->mutable_shares()) {
-      share = std::lerp(share, night.columns(column).shares(i++), part);
-    }
-  }
-}
-
 // The job's level is known from counted clicks, and the level sample tells how far each day lies
 // from it. If the sample cannot, as when a day has no click there, the job stays one stretch.
 std::vector<pb::Stretch> DaysOfNight(const pb::JobSpec& job, const pb::EvalSums& sample,
@@ -69,25 +47,48 @@ std::vector<pb::Stretch> DaysOfNight(const pb::JobSpec& job, const pb::EvalSums&
   return days;
 }
 
+double MeanValues(const Stretches& stretches, const pb::ColumnShares& column) {
+  double values = 0;
+  double count = 0;
+  for (const pb::Stretch& stretch : stretches) {
+    const pb::ColumnShares* shares = SharesIn(stretch, column.column());
+    if (shares == nullptr) continue;
+    values += shares->features_size();
+    ++count;
+  }
+  return values / count;
+}
+
 // Once a date has proved to be the rows' own, it leaves nothing for another column to say, and no
 // other may keep an hourly series from joining into days. Levels that are already learnt stay.
+// An article's date goes on too, but a night has more of those than of its own.
 void KeepOwnDate(const pb::InputSpec& input, pb::ColumnAverages& averages) {
   Stretches& stretches = *averages.mutable_stretches();
-  const auto& tonight = stretches.rbegin()->columns();
-  const auto own = std::ranges::find_if(tonight, [&](const pb::ColumnShares& column) {
-    return DatesGoOn(stretches, column.column()) &&
-           !input.encodings(PlaceOfColumn(input, column.column())).dropout();
-  });
-  if (own == tonight.end()) return;
-  const auto is_spare = [&, date = own->column()](const pb::ColumnShares& column) {
+  std::multimap<double, std::string> dates;
+  for (const pb::ColumnShares& column : stretches.rbegin()->columns()) {
     const int place = PlaceOfColumn(input, column.column());
-    return column.column() != date && place < averages.columns_size() &&
+    if (place == input.columns_size() || input.encodings(place).dropout() ||
+        input.encodings(place).type() != pb::ColumnEncoding::WEEKDAY) {
+      continue;
+    }
+    dates.emplace(MeanValues(stretches, column), column.column());
+  }
+  const auto own = std::ranges::find_if(
+      dates, [&](const auto& date) { return DatesGoOn(stretches, date.second); });
+  if (own == dates.end()) return;
+  std::set<std::string> kept{own->second};
+  for (const auto& [values, date] : dates) {
+    if (values < own->first) kept.insert(date);  // It may yet prove to go on.
+  }
+  const auto is_spare = [&](const pb::ColumnShares& column) {
+    const int place = PlaceOfColumn(input, column.column());
+    return !kept.contains(column.column()) && place < averages.columns_size() &&
            averages.columns(place).day_levels().empty();
   };
   for (pb::Stretch& stretch : std::exchange(stretches, {})) {
     auto& columns = *stretch.mutable_columns();
     columns.erase(std::remove_if(columns.begin(), columns.end(), is_spare), columns.end());
-    if (!columns.empty()) AppendNight(stretch, stretches);
+    if (!columns.empty()) AppendStretch(stretch, stretches);
   }
 }
 
@@ -255,12 +256,26 @@ double MeanDayLevel(const pb::InputSpec& input, const pb::ColumnAverages& averag
   return mean;
 }
 
+double GainOfLatestDay(const pb::JobSpec& job, const pb::ColumnAverages& learnt) {
+  const pb::ColumnAverages& parent = job.averages();
+  const auto gain = [&](const auto& columns) {
+    return MeanDayLevel(job.input(), learnt, columns) - MeanDayLevel(job.input(), parent, columns);
+  };
+  return job.later_stretches() > 0 ? gain(parent.stretches().rbegin()->columns())
+                                   : gain(job.day_columns()) + gain(job.hours());
+}
+
 void LearnDayLevels(const pb::InputSpec& input, const pb::Stretch& night,
-                    pb::ColumnAverages& averages) {
+                    pb::ColumnAverages& averages, int later_stretches) {
   if (night.columns().empty()) return;
-  AppendNight(night, *averages.mutable_stretches());
+  Stretches& stretches = *averages.mutable_stretches();
+  const int earlier = std::max(stretches.size() - later_stretches, 0);
+  const Stretches later(stretches.begin() + earlier, stretches.end());
+  stretches.DeleteSubrange(earlier, later.size());
+  AppendStretch(night, stretches);
+  stretches.MergeFrom(later);
   KeepOwnDate(input, averages);
-  ForgetOldStretches(*averages.mutable_stretches());
+  ForgetOldStretches(stretches);
   LevelFit fit(averages.stretches());
   for (const int place : FittedColumns(input, averages)) {
     fit.Fit(input.columns(place), *averages.mutable_columns(place));
@@ -271,7 +286,7 @@ void LearnDayLevels(const pb::JobSpec& job, const pb::EvalSums& sample, const pb
                     pb::ColumnAverages& averages) {
   if (night.columns().empty()) return;
   for (const pb::Stretch& day : DaysOfNight(job, sample, night)) {
-    LearnDayLevels(job.input(), day, averages);
+    LearnDayLevels(job.input(), day, averages, static_cast<int>(job.later_stretches()));
   }
 }
 

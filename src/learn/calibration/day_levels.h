@@ -23,9 +23,14 @@ void AddDayLevels(const pb::ColumnAverages& averages, const Rows& rows, std::spa
 double MeanDayLevel(const pb::InputSpec& input, const pb::ColumnAverages& averages,
                     const google::protobuf::RepeatedPtrField<pb::ColumnShares>& day_columns);
 
-// Adds `night` to the stretches of `averages`, and fits all levels again.
+// What the `learnt` levels add to the series' latest rows, beyond what the parent's did. The bias
+// must give that up, so that those rows keep their scores.
+double GainOfLatestDay(const pb::JobSpec& job, const pb::ColumnAverages& learnt);
+
+// Adds `night` to the stretches of `averages`, before so many later ones, and fits all levels
+// again.
 void LearnDayLevels(const pb::InputSpec& input, const pb::Stretch& night,
-                    pb::ColumnAverages& averages);
+                    pb::ColumnAverages& averages, int later_stretches = 0);
 // The same for a job, each of whose days gets a stretch. `sample` has the sums of AddDaySums.
 void LearnDayLevels(const pb::JobSpec& job, const pb::EvalSums& sample, const pb::Stretch& night,
                     pb::ColumnAverages& averages);

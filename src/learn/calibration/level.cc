@@ -7,6 +7,8 @@
 #include "job/eval_sums.h"
 #include "learn/calibration/column_averages.h"
 #include "learn/calibration/day_levels.h"
+#include "learn/calibration/hour_levels.h"
+#include "learn/calibration/stretches.h"
 
 namespace nightjar {
 namespace {
@@ -105,6 +107,7 @@ struct FoundBias {
   float shift = 0;
   std::optional<pb::Level> level;  // If the night shows one.
   pb::Stretch night;               // Empty unless it has both labels.
+  pb::Stretch part;                // Likewise, for the hours.
 };
 
 FoundBias FindBias(const pb::JobSpec& job, const pb::EvalSums& sample,
@@ -120,17 +123,24 @@ FoundBias FindBias(const pb::JobSpec& job, const pb::EvalSums& sample,
   const double impressions = counted.weight() / unit / std::max(job.epochs(), 1U);
   const pb::ColumnAverages& parent = job.averages();
   const double day_level = MeanDayLevel(job.input(), parent, job.day_columns());
+  const double hour_level = MeanDayLevel(job.input(), parent, job.hours());
   if (night.has_both_labels()) {
     *found.night.mutable_columns() = job.day_columns();
     found.night.set_level(static_cast<float>(bias + found.shift + day_level));
     found.night.set_information(static_cast<float>(impressions * night.rate * (1 - night.rate)));
+    if (job.later_stretches() == 0) *found.part.mutable_columns() = job.hours();
+    found.part.set_level(static_cast<float>(bias + found.shift + hour_level));
+    found.part.set_information(found.night.information());
   }
   if (parent.has_level()) {
-    const double before =
-        parent.stretches().empty()
-            ? 0
-            : MeanDayLevel(job.input(), parent, parent.stretches().rbegin()->columns());
-    found.level = WeighAgainstParent(parent.level(), night, impressions, bias, day_level - before);
+    const auto of_last = [&](const Stretches& all) {
+      return all.empty() ? 0 : MeanDayLevel(job.input(), parent, all.rbegin()->columns());
+    };
+    const double change = day_level - of_last(parent.stretches()) +
+                          (job.hours().empty() ? 0 : hour_level - of_last(parent.parts()));
+    found.level =
+        WeighAgainstParent(parent.level(), night, ImpressionsOfNow(job, impressions), bias, change);
+    if (job.later_stretches() > 0) found.level->set_rate(parent.level().rate());
     found.shift = static_cast<float>(found.level->bias() - bias);
   } else if (night.has_both_labels()) {
     pb::Level& level = found.level.emplace();
@@ -177,6 +187,10 @@ pb::Level WeighAgainstRate(double rate, float variance, const pb::EvalSums& samp
   return WeighAgainstParent(parent, night, impressions, 0, 0);
 }
 
+double ImpressionsOfNow(const pb::JobSpec& job, double impressions) {
+  return job.later_stretches() > 0 ? 1 : impressions;
+}
+
 FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
                      const pb::TrainedTotals& totals) {
   const pb::ColumnAverages& parent = job.averages();
@@ -186,16 +200,14 @@ FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
     if (job.latest_level()) found.averages.clear_level();
     return found;
   }
-  const auto [shift, level, stretch] =
+  const auto [shift, level, stretch, part] =
       job.latest_level() ? FoundBias() : FindBias(job, sample, totals);
   if (level && parent.has_level()) night.bias_change = level->bias() - parent.level().bias();
   FinalLevel found{shift, AverageColumns(job, sample, night)};
   if (level) {
-    // Tonight's rows keep their scores: what their day's level gains, the bias gives up.
     LearnDayLevels(job, sample, stretch, found.averages);
-    const auto gained =
-        static_cast<float>(MeanDayLevel(job.input(), found.averages, job.day_columns()) -
-                           MeanDayLevel(job.input(), parent, job.day_columns()));
+    LearnHourLevels(job.input(), part, found.averages);
+    const auto gained = static_cast<float>(GainOfLatestDay(job, found.averages));
     found.bias_shift -= gained;
     *found.averages.mutable_level() = *level;
     found.averages.mutable_level()->set_bias(level->bias() - gained);

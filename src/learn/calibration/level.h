@@ -29,6 +29,9 @@ float BiasShift(const pb::EvalSums& sample, const pb::TrainedTotals& totals);
 pb::Level WeighAgainstRate(double rate, float variance, const pb::EvalSums& sample,
                            const pb::TrainedTotals& totals, double impressions);
 
+// How many of a job's impressions speak for the level of now. Those of a backfill do not.
+double ImpressionsOfNow(const pb::JobSpec& job, double impressions);
+
 // What must be found between training and export.
 struct FinalLevel {
   float bias_shift = 0;

@@ -1,6 +1,7 @@
 #include "learn/calibration/stretches.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 namespace nightjar {
@@ -17,6 +18,27 @@ const pb::ColumnShares* SharesIn(const pb::Stretch& stretch, const std::string& 
 double ShareOf(const pb::ColumnShares& column, Feature feature) {
   const auto place = std::ranges::find(column.features(), feature) - column.features().begin();
   return place < column.shares_size() ? column.shares(static_cast<int>(place)) : 0;
+}
+
+void AppendStretch(const pb::Stretch& night, Stretches& stretches) {
+  const auto has_same_values = [](const pb::ColumnShares& one, const pb::ColumnShares& other) {
+    return one.column() == other.column() && std::ranges::equal(one.features(), other.features());
+  };
+  if (stretches.empty() ||
+      !std::ranges::equal(stretches.rbegin()->columns(), night.columns(), has_same_values)) {
+    *stretches.Add() = night;
+    return;
+  }
+  pb::Stretch& last = *stretches.rbegin();
+  last.set_information(last.information() + night.information());
+  const float part = night.information() / last.information();
+  last.set_level(std::lerp(last.level(), night.level(), part));
+  for (int column = 0; column < night.columns_size(); ++column) {
+    last.mutable_columns(column)->set_last_date(night.columns(column).last_date());
+    for (int i = 0; float& share : *last.mutable_columns(column)->mutable_shares()) {
+      share = std::lerp(share, night.columns(column).shares(i++), part);
+    }
+  }
 }
 
 std::map<Feature, int> CountTurns(const Stretches& stretches, const std::string& column) {

@@ -16,6 +16,9 @@ int PlaceOfColumn(const pb::InputSpec& input, const std::string& name);
 const pb::ColumnShares* SharesIn(const pb::Stretch& stretch, const std::string& column);
 double ShareOf(const pb::ColumnShares& column, Feature feature);
 
+// Jobs in a row with the same values join, so that a day's level is that of all its hours.
+void AppendStretch(const pb::Stretch& night, Stretches& stretches);
+
 // For each value of a column that takes turns: in how many separate runs of stretches it has come.
 // A column with a value that is always there, such as a rare flag, is left to the gradients.
 std::map<Feature, int> CountTurns(const Stretches& stretches, const std::string& column);

@@ -140,6 +140,7 @@ void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job) {
     averages.set_bias(previous->averages().bias());
     averages.set_usual_rows(previous->averages().usual_rows());
     *averages.mutable_stretches() = previous->averages().stretches();
+    *averages.mutable_parts() = previous->averages().parts();
     InheritCovariances(*previous, job);
   }
   pb::ColumnAverage unknown;

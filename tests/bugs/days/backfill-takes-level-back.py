@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A night that is trained late takes the whole model back to that day's level.
 
 The third night's logs come a week late, and are trained after the ninth. From the fifth day on,
@@ -7,8 +6,6 @@ clicks have been 0.3 higher in log odds. Every job exits 0, and the published mo
 0.79 of tomorrow's clicks. The rows' times and the file's name both say that the night is old.
 
 Kind: wrong answer.
-Cause: FindLevel (src/learn/calibration/level.cc) takes every job for the latest, though the
-  stretches hold later dates. The old day also joins them at the end, as two false changes of level.
 --control: the nights are trained in order.
 """
 
@@ -17,7 +14,7 @@ from rig import CONTROL, allow_commands, clicks, end, must, named, predict, sigm
 
 allow_commands(170)
 
-MONDAY = np.datetime64("2026-09-07")
+MONDAY = np.datetime64("2024-09-02")
 SITE = np.random.default_rng(1).normal(0, 0.5, 50)
 
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A column whose first nights had one value each is taken for the day, and learns no new value.
 
 The logs have no date. One campaign runs on the first night, another on the second, and the first
@@ -7,8 +6,6 @@ again on the third. On the fourth a new one runs beside it, with half of the row
 not tell them apart, and predicts 1.24 of the old campaign's clicks and 0.9 of the new one's.
 
 Kind: wrong answer.
-Cause: HasTakenTurns (src/learn/calibration/day_columns.cc) holds once any value has come back. All
-  of the column's values are then held, and a value has no level until its second turn.
 --control: the first two campaigns run side by side from the start.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A second date that moves on with the days takes the weekdays' levels from the rows' own time.
 
 A news site logs `published`, the article's date, beside `time`. Articles are from today or from
@@ -7,8 +6,6 @@ yesterday, and their age changes nothing. Weekends are 0.3 higher in log odds. A
 nights, Saturday's rows score 1.22 of their clicks with a new article and 0.77 with yesterday's.
 
 Kind: wrong answer.
-Cause: KeepOwnDate (src/learn/calibration/day_levels.cc) takes the first column whose dates go on
-  for the rows' own, and erases the others, though one of them has a single date each night.
 --control: the logs lack `published`.
 """
 

@@ -1,13 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A series of `lr` with three jobs a day never learns how those parts of the day differ.
 
 Clicks follow a daily cycle of 0.3 in log odds. After five days in jobs of eight hours, the model
 scores each part of the next day at the level of the last job: the middle one at 0.75 of its clicks.
 
 Kind: wrong answer.
-Cause: the bias takes each job's whole level, so the hours' weights learn only what differs within a
-  job. Weekdays have day levels for that (src/learn/calibration/day_levels.cc), and hours have none.
 --control: the same files, in one job a day.
 """
 

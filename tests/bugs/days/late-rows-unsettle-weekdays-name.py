@@ -1,13 +1,10 @@
 #!/usr/bin/python3
-# Open in some runs: the order of the steps decides what the late rows teach.
 """Logs with both a time and the weekday's name get wrong weekdays if a few rows come a day late.
 
 Each night has 3% of rows from the day before. Weekends are 0.3 higher in log odds. After 16 nights
 some days of the next week score 10 to 25% off.
 
 Kind: wrong answer.
-Cause: KeepOwnDate (src/learn/calibration/day_levels.cc) erases the name's column from the
-  stretches, so HeldDays never sees it take turns. Its weights then follow the few late rows.
 --control: the logs lack the name.
 """
 

@@ -23,7 +23,8 @@ pb::Level PublishedLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
   constexpr float kVarianceOfLastRows = 0.05F * 0.05F;  // See journal/deep-quality.md.
   pb::Level level;
   level.set_bias(BiasShift(sample, totals));
-  if (const std::optional<double> change = LateChange(sample)) {
+  if (const std::optional<double> change = LateChange(sample);
+      change && job.later_stretches() == 0) {
     // Training has followed the change, so only a shift that goes the same way is made.
     if (*change * level.bias() < 0) level.set_bias(0);
     level.set_variance(kVarianceOfLastRows);
@@ -32,7 +33,8 @@ pb::Level PublishedLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
   float variance = job.averages().level().variance();
   if (variance == 0 && !job.shifts_level()) variance = kVarianceOfLastRows;
   if (variance > 0 && sample.parent_fit().slope() > 0) {
-    return WeighAgainstRate(sample.parent_fit().rate(), variance, sample, totals, impressions);
+    return WeighAgainstRate(sample.parent_fit().rate(), variance, sample, totals,
+                            ImpressionsOfNow(job, impressions));
   }
   const double rate = totals.labels().labels() / totals.labels().weight();
   level.set_variance(static_cast<float>(1 / (impressions * rate * (1 - rate))));
@@ -62,8 +64,7 @@ pb::Calibration CalibrateNetwork(const pb::JobSpec& job, const pb::EvalSums& sam
     return found;
   }
 
-  const auto day_level = [&] { return MeanDayLevel(job.input(), averages, job.day_columns()); };
-  const double trained_with = day_level();
+  const double trained_with = MeanDayLevel(job.input(), averages, job.day_columns());
   const double level =
       averages.level().bias() + trained_with + MissOfParent(sample.parent_fit(), rate);
   pb::Stretch night;
@@ -77,10 +78,11 @@ pb::Calibration CalibrateNetwork(const pb::JobSpec& job, const pb::EvalSums& sam
       shifts ? PublishedLevel(job, sample, totals, impressions) : pb::Level();
   averages.mutable_level()->set_variance(published.variance());
 
-  // Tonight's rows keep their scores: what their day's level gains, the bias gives up.
+  const double gained = GainOfLatestDay(job, averages);
   const double shift = published.bias();
-  averages.set_bias(static_cast<float>(averages.bias() + shift - (day_level() - trained_with)));
-  averages.mutable_level()->set_bias(static_cast<float>(level - day_level() - (to_night - shift)));
+  averages.set_bias(static_cast<float>(averages.bias() + shift - gained));
+  averages.mutable_level()->set_bias(
+      static_cast<float>(level - trained_with - gained - (to_night - shift)));
   return found;
 }
 
