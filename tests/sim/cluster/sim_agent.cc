@@ -244,9 +244,10 @@ class SimAgent : public Node, public AgentHost, public Launcher {
                         return (*notes)[{server, shard}];
                       },
                       .limits = job_->scenario.limits};
-    // Now and then a successor cannot read the model that the job started from.
+    // Now and then a successor cannot read the model that the job started from. If a server's
+    // successors all lacked it, the job would rightly fail.
     if (id.attempt() > 1 && stage_.scenario.weather == Weather::kStorm &&
-        stage_.world.random().OneIn(16)) {
+        stage_.world.random().OneIn(16) && ++job_->starts_without_init[id.id()] <= 2) {
       stage_.audit.Struck(process);
       setup.initial_weights = [](ShardId) { return absl::NotFoundError("--init has moved"); };
     }

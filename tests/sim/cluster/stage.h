@@ -48,6 +48,7 @@ struct StagedJob {
   uint32_t first_folder = 0;  // A machine numbers all jobs' servers in one series.
   // Makes the process a master. It calls `listens` once its address is in the store.
   std::function<void(Process&, AttemptNumber, std::function<void()> listens)> host_master;
+  std::map<ServerId, int> starts_without_init;
 };
 
 struct SecondJob {
