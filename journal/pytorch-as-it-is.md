@@ -32,4 +32,14 @@ A job resumes only while the hash of its module's description stays the same. So
 
 ## Cost
 
-Not yet measured.
+bb927ef7 and f302abf7 ran in turn, on processors without bfloat16 instructions. With those, autocast now converts the embeddings, which was not measured. Nor was a cluster, where pulls of matrices take twice the bytes.
+
+| Job | | Before | After |
+| --- | --- | --- | --- |
+| `bench/pytorch.py`: 4 million rows, 16 workers, 32 idle cores | CPU-seconds | 132.1, 136.3, 127.3, 133.3 | 138.0, 133.3, 121.8, 139.7 |
+| | Seconds | 44.0, 45.7, 42.7, 44.7 | 46.0, 44.2, 41.2, 45.7 |
+| | Loss | 0.12152, 0.12102, 0.12102, 0.12109 | 0.12116, 0.12100, 0.12104, 0.12107 |
+| `examples/torch_history.py`, which has a BatchNorm: 600,000 rows, 3 workers, a busy machine | CPU-seconds | 20.6, 21.5, 21.9 | 20.9, 22.3, 20.4 |
+| | Loss | 0.5538, 0.5546, 0.5533 | 0.5526, 0.5545, 0.5514 |
+
+The first job's median rose by 2%, which is within the runs' spread. A warm start with constants also reads the parent's tensors at submission, and starts the program up to twice more if one differs.

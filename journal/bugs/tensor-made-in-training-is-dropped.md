@@ -4,7 +4,7 @@
 
 **Cause,** as the code then was. python/nightjar/torch/_training.py, _Worker._tensor_names, lists only parameters and buffers. _tensors._named_tensors also lists plain attributes, but runs only after the constructor.
 
-**Fix.** A worker scores with a newly made module, which it loads and then puts in eval mode through the scorer's own `Model.serve`. The previous model gets another. Also, at its steps 1, 4, 16 and so on, a worker copies the attributes that training has changed into an untrained module. If that changes its scores, the job fails with the attribute's name. Refusing every new tensor would have refused modules that keep their last attention or an auxiliary loss.
+**Fix.** A worker scores with a newly made module, which it loads and then puts in eval mode through the scorer's own `Model.serve`. The previous model gets another. Also, at its steps 1, 4, 16 and so on, a worker scores some rows with and without the changes that training has made to attributes. If the scores differ, the job fails with the attribute's name. The first version made a second module for this, which took over the global through which a loss reached its module. Refusing every new tensor would have refused modules that keep their last attention or an auxiliary loss.
 
 **Cost.** See [the family's](../pytorch-as-it-is.md#cost).
 

@@ -12,6 +12,7 @@ from test_released import extract
 from test_torch import PYTHON, log_losses, pytestmark, python, python_path  # noqa: F401
 
 ODD = ROOT / "tests/cluster/odd_modules.py"
+BATCHES = "Norms.layers.3.num_batches_tracked"
 
 
 def write_night(path, count, seed, mean=100, sites=10):
@@ -38,14 +39,16 @@ def test_a_step_has_the_outputs_and_gradients_of_plain_pytorch(lab):
 
 
 def test_a_scorer_has_the_reported_loss_after_kills_and_a_warm_start(lab):
-    def check_served(report, mean):
+    def check_served(report, mean, earlier_batches=0):
         served = python(lab, ODD, "model", "test")
         loss = log_losses(clicks, served["scores"])
         assert math.isclose(loss, report["eval"]["logloss"], rel_tol=1e-5)
         assert served["Views.frozen"] == served["Views.odd"]
         assert served["Norms.resting.running_var"] == [1]
+        # Without momentum, the batches of all nights count alike.
+        overall = mean + (100 - mean) * earlier_batches / served[BATCHES]
         for layer in range(6):
-            own = (100 + mean) / 2 if layer == 3 else mean  # Without momentum, all nights count.
+            own = overall if layer == 3 else mean
             assert abs(served[f"Norms.layers.{layer}.running_mean"][0] - own) < 1.5, layer
             assert abs(served[f"Norms.layers.{layer}.running_var"][0] - 100) < 20, layer
         return served
@@ -67,7 +70,7 @@ def test_a_scorer_has_the_reported_loss_after_kills_and_a_warm_start(lab):
     second = start(
         lab, data="2024-01-02", servers=4, seed=9, param="freeze=true", **nightly
     ).finish()
-    assert check_served(second, 104)["vectors"] == before["vectors"]
+    assert check_served(second, 104, before[BATCHES])["vectors"] == before["vectors"]
     assert second["ids"] == first["ids"] == 10
     previous = second["gate"]["comparison"]["plain"]["previous_loss"]
     assert math.isclose(previous, first["eval"]["logloss"], rel_tol=1e-4)
@@ -104,6 +107,49 @@ def test_embeddings_are_float32_under_autocast_and_a_category_can_be_a_number(la
     start(lab, "both.py", data="night", workers=1, categorical="price", accept="all").finish()
     vectors, numbers = python(lab, "both.py", "score")
     assert vectors[0] != vectors[1] and numbers == [100.25, 100.5]
+
+
+STATEFUL = """
+import os, time, torch, nightjar.torch as nt
+
+class Tally:
+    def __init__(self):
+        self.calls = [0]
+
+class Stateful(torch.nn.Module):
+    def __init__(self, uses: str):
+        super().__init__()
+        self.site, self.uses = nt.Embedding("site", 1), uses
+        self.began, self.tally = time.time(), Tally()
+        self.salt = int("NIGHTJAR_DESCRIBE" in os.environ)
+        MADE.append(self)
+
+    def forward(self, batch):
+        self.tally.calls[0] += self.training
+        self.penalty = self.site(batch).square().mean()
+        shifts = {"salt": self.salt, "tally": self.tally.calls[0]}
+        return self.site(batch, "site") + shifts.get(self.uses, 0)
+
+MADE, LOSSES = [], []
+
+def loss(outputs, labels):
+    (module,) = MADE
+    LOSSES.append(len(labels))
+    assert module.training and module.tally.calls == [len(LOSSES)]
+    return (outputs.sigmoid() - labels).square() + module.penalty
+
+nt.train(Stateful, loss=loss)
+"""
+
+
+@pytest.mark.parametrize("uses", ["nothing", "salt", "tally"])
+def test_state_that_is_not_kept_is_refused_only_if_scores_use_it(lab, uses):
+    write_night(lab.folder / "night", 500, 1)
+    (lab.folder / "stateful.py").write_text(STATEFUL)
+    options = {"workers": 1, "step_rows": 25, "accept": "all", "param": f"uses={uses}"}
+    process = start(lab, "stateful.py", data="night", **options).process
+    assert process.wait() == (uses != "nothing"), process.output
+    assert (f"'{uses}'" in process.output) == (uses != "nothing")
 
 
 PARAMS = """

@@ -2,6 +2,7 @@
 kept, so it must be the same in every process, and scores must not depend on how it changes."""
 
 import copy
+import math
 import zlib
 from collections import deque
 from collections.abc import Iterator, Mapping
@@ -19,7 +20,6 @@ from nightjar import _core
 from nightjar.torch._inputs import Batch
 from nightjar.torch._model import Model, Recipe
 from nightjar.torch._probe import are_alike
-from nightjar.torch._stored import Constant
 from nightjar.torch._tensors import plain_name
 
 _OF_EVERY_MODULE = set(vars(nn.Module()))
@@ -27,6 +27,7 @@ _DEEPEST = 3  # Of containers and objects within each other.
 _MOST_SKETCHED = 1 << 20  # Of an array's values.
 _COMPARED_ROWS = 256
 _STEPS_BETWEEN_LOOKS = 4  # As a factor.
+_ABSENT = object()
 
 
 def _as_float(number: Any) -> float:
@@ -34,9 +35,10 @@ def _as_float(number: Any) -> float:
     return float(number % 2**53 if is_huge else number)
 
 
-@dataclass
+@dataclass(eq=False)
 class _Attribute:
-    path: str  # Of its module.
+    part: nn.Module
+    path: str  # Of that part.
     key: str
     value: Any
     arrays: list[NDArray[Any]]  # Of its tensors, arrays and collections of numbers.
@@ -48,14 +50,15 @@ class _Attribute:
 
     def collect(self, value: Any, kept: set[int], depth: int = 0) -> None:
         if isinstance(value, Tensor):
-            is_dense = value.layout == torch.strided and value.is_cpu and not value.is_quantized
-            if is_dense and kept.isdisjoint([id(value), value.untyped_storage().data_ptr()]):
+            if _is_loose(value, kept):
                 self.collect(value.detach().real.double().numpy(), kept)
         elif isinstance(value, np.ndarray):
-            if value.dtype.kind in "biuf":
+            if _is_loose(value, kept):
                 self.arrays.append(np.asarray(value).flat[:: 1 + value.size // _MOST_SKETCHED])
         elif isinstance(value, Real):
             self.scalars.append(_as_float(value))
+        elif isinstance(value, str | set):
+            self.scalars.append(_as_float(hash(value if isinstance(value, str) else len(value))))
         elif depth < _DEEPEST and isinstance(value, Mapping | list | tuple | deque):
             items = list(value)
             if isinstance(value, Mapping):  # The order of its keys may be that of a set.
@@ -77,15 +80,50 @@ class _Attribute:
         )
 
 
+def _kept(model: Model) -> set[int]:
+    """The ids and addresses of what is stored, or is walked by itself."""
+    objects = {id(each) for each in [*model.module.modules(), *model.module.parameters()]}
+    return objects | {stored.memory() for stored in model.tensors}
+
+
+def _is_loose(array: Tensor | NDArray[Any], kept: set[int]) -> bool:
+    """Whether it holds plain numbers, which are not those of a stored tensor."""
+    if isinstance(array, np.ndarray):
+        return array.dtype.kind in "biuf" and array.ctypes.data not in kept
+    is_dense = array.layout == torch.strided and not (array.is_quantized or array.is_nested)
+    return (
+        is_dense
+        and array.is_cpu
+        and kept.isdisjoint([id(array), array.untyped_storage().data_ptr()])
+    )
+
+
+def _copied(value: Any, kept: set[int], depth: int = 0) -> Any:
+    """A copy that later changes do not reach, of as much as is small and safe to copy."""
+    if isinstance(value, Tensor | np.ndarray):
+        if not _is_loose(value, kept) or math.prod(value.shape) > _MOST_SKETCHED:
+            return value
+        return value.detach().clone() if isinstance(value, Tensor) else value.copy()
+    if depth == _DEEPEST or id(value) in kept or hasattr(type(value), "__del__"):
+        return value
+    try:
+        twin = copy.copy(value)
+        members = twin if isinstance(twin, dict | list) else getattr(twin, "__dict__", {})
+        if twin is not value and members is not getattr(value, "__dict__", None):
+            for key in range(len(members)) if isinstance(members, list) else list(members):
+                members[key] = _copied(members[key], kept, depth + 1)
+    except Exception:  # It is a lock, a Python module or the like.
+        return value
+    return twin
+
+
 def _attributes(model: Model) -> Iterator[_Attribute]:
-    module = model.module
-    kept = {id(each) for each in [*module.modules(), *module.parameters()]}
-    kept |= {stored.memory() for stored in model.tensors}
-    for path, part in module.named_modules():
+    kept = _kept(model)
+    for path, part in model.module.named_modules():
         if isinstance(part, torch.jit.ScriptModule) or "_orig_mod" in part._modules:
             continue  # Their attributes are the compiler's.
         for key in sorted(vars(part).keys() - _OF_EVERY_MODULE - {"_compiled_call_impl"}):
-            attribute = _Attribute(path, key, vars(part)[key], [], [])
+            attribute = _Attribute(part, path, key, vars(part)[key], [], [])
             attribute.collect(attribute.value, kept)
             yield attribute
 
@@ -95,7 +133,7 @@ def sketches(model: Model) -> list[dict[str, Any]]:
     found = []
     for attribute in _attributes(model):
         # weight_norm and its like compute a tensor again, in a hook before each call.
-        has_hook = model.module.get_submodule(attribute.path)._forward_pre_hooks
+        has_hook = attribute.part._forward_pre_hooks
         if not attribute.arrays or (has_hook and isinstance(attribute.value, Tensor)):
             continue
         values = np.arcsinh(np.concatenate(attribute.arrays, dtype=np.float64))
@@ -106,18 +144,37 @@ def sketches(model: Model) -> list[dict[str, Any]]:
     return found
 
 
-class StateWatch:
-    """Finds an attribute that training has changed, and that changes scores. One that only counts
-    calls, or keeps the last batch's attention, does no harm."""
+def scalars(model: Model) -> dict[str, float]:
+    """ModuleSpec.scalars."""
+    found = {}
+    for each in _attributes(model):
+        is_users = not type(each.part).__module__.startswith(("torch.", "nightjar."))
+        if is_users and isinstance(each.value, Real) and math.isfinite(each.scalars[0]):
+            found[each.name] = each.scalars[0]
+    return found
 
-    def __init__(self, recipe: Recipe, job: _core.ModuleJob, model: Model) -> None:
+
+class StateWatch:
+    """Finds an attribute that changes scores, and that a scorer would not have as it is here. One
+    that only counts calls, tells the time or keeps the last batch's attention does no harm.
+
+    It makes no second module, since the loss may reach the module through a global.
+    """
+
+    def __init__(self, recipe: Recipe, model: Model, as_made: dict[str, float]) -> None:
+        """`as_made` has the module's scalars from before train(), which may set some."""
         self._recipe = recipe
-        self._job = job
         self._model = model
-        self._at_first = {each.name: each.checksum() for each in _attributes(model)}
-        self._untrained: Model | None = None
         self._steps = 0
         self._next_look = 1
+        self._at_first: dict[str, tuple[int | None, Any]] = {}  # A checksum and a value.
+        kept = _kept(model)
+        for each in _attributes(model):
+            self._at_first[each.name] = each.checksum(), _copied(each.value, kept)
+        for name, own in as_made.items():
+            if (submitted := self._model.spec["scalars"].get(name, own)) != own:
+                kind = type(self._at_first[name][1])
+                self._at_first[name] = None, kind(submitted)
 
     def lost_state(self, step: _core.ModuleBatch) -> str | None:
         """Call after each step's gradients, while it still has its values."""
@@ -125,42 +182,64 @@ class StateWatch:
         if self._steps < self._next_look or len(step) == 1:
             return None
         self._next_look *= _STEPS_BETWEEN_LOOKS
-        now = _attributes(self._model)
-        changed = [each for each in now if each.checksum() != self._at_first.get(each.name, 0)]
-        if not changed:
-            return None
-        self._untrained = self._untrained or Model(self._recipe, self._job)
-        if not self._objects(self._untrained).isdisjoint(self._objects(self._model)):
-            return None  # They are globals, so scoring would disturb the training.
-        served = self._score(self._untrained, step, [])
-        if are_alike(self._score(self._untrained, step, changed), served).all():
-            return None
-        alone = [
-            each
-            for each in changed
-            if not are_alike(self._score(self._untrained, step, [each]), served).all()
+        changed = [
+            each for each in _attributes(self._model) if each.checksum() != self._first(each)[0]
         ]
+        if not changed or (own := self._score(step, changed, [])) is None:
+            return None
+
+        def matter(undone: list[_Attribute]) -> bool:
+            other = self._score(step, changed, undone)
+            return other is not None and not are_alike(own, other).all()
+
+        if not matter(changed) or matter([]):  # The second shows scores that are random anyway.
+            return None
+        culprit = next((each for each in changed if matter([each])), changed[0])
+        if self._first(culprit)[0] is None:
+            return differs_by_process(culprit.name)
         return (
-            f"training changed '{(alone or changed)[0].name}', which changes the scores but is not "
-            "kept. Make it constant or a trained parameter, or use BatchNorm for a running mean"
+            f"training changed '{culprit.name}', which changes the scores but is not kept. Make it "
+            "constant or a trained parameter, or use BatchNorm for a running mean"
         )
 
-    @staticmethod
-    def _objects(model: Model) -> set[int]:
-        tensors = [stored.tensor for stored in model.tensors if not isinstance(stored, Constant)]
-        return {id(each) for each in [*model.module.modules(), *tensors]}
+    def _first(self, attribute: _Attribute) -> tuple[int | None, Any]:
+        return self._at_first.get(attribute.name, (0, _ABSENT))
 
-    def _score(self, model: Model, step: _core.ModuleBatch, given: list[_Attribute]) -> Tensor:
-        """Leaves the module's attributes as they were."""
-        before = {part: vars(part).copy() for part in model.module.modules()}
-        model.load(step)
-        for each in given:
-            value = each.value if isinstance(each.value, Tensor) else copy.copy(each.value)
-            vars(model.module.get_submodule(each.path))[each.key] = value
-        model.module.eval()
-        with torch.no_grad(), self._recipe.same_draws(0):
-            outputs = model.forward(Batch(step, 0, min(len(step), _COMPARED_ROWS)))
-        for part, attributes in before.items():
-            vars(part).clear()
-            vars(part).update(attributes)
-        return outputs
+    def _score(
+        self, step: _core.ModuleBatch, changed: list[_Attribute], undone: list[_Attribute]
+    ) -> Tensor | None:
+        """In eval mode, with some attributes as they were at first. It leaves the module as it was,
+        so it does not call eval(), which may fold weights. None if the module fails so."""
+        parts = list(self._model.module.modules())
+        before = [(part, part.training, vars(part).copy()) for part in parts]
+        kept = _kept(self._model)
+        try:
+            for each in changed:
+                # A part's own eval() may reset whatever training has changed.
+                may_reset = _has_own_modes(each.part) and self._first(each)[0] is not None
+                value = self._first(each)[1] if each in undone and not may_reset else each.value
+                vars(each.part)[each.key] = _copied(value, kept)
+                if value is _ABSENT:
+                    del vars(each.part)[each.key]
+            for part in parts:
+                part.training = False
+            with self._recipe.same_draws(0):
+                return self._model.try_out(Batch(step, 0, min(len(step), _COMPARED_ROWS)))
+        except Exception:  # If a scorer would fail too, the gate's scoring shows it.
+            return None
+        finally:
+            for part, was_training, attributes in before:
+                vars(part).clear()
+                vars(part).update(attributes)
+                part.training = was_training
+
+
+def _has_own_modes(part: nn.Module) -> bool:
+    return (type(part).train, type(part).eval) != (nn.Module.train, nn.Module.eval)
+
+
+def differs_by_process(name: str) -> str:
+    return (
+        f"'{name}' is not the same in each process, and is not kept. Make it a buffer, with "
+        "register_buffer and a detached tensor, or compute it from a fixed seed"
+    )

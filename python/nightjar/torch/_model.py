@@ -2,6 +2,7 @@
 
 import json
 import random
+import sys
 import traceback
 import weakref
 from collections.abc import Callable, Iterator, Sequence
@@ -136,6 +137,14 @@ class Model:
                 f"not {got}"
             )
         return outputs.reshape(wanted).float()
+
+    def try_out(self, batch: Batch) -> Tensor:
+        """As `forward`, for a check, which needs no gradient and is not worth compiling."""
+        with torch.no_grad():
+            if "torch._dynamo" not in sys.modules:  # Nothing is compiled, and importing it is slow.
+                return self.forward(batch).clone()
+            with torch.compiler.set_stance("force_eager"):
+                return self.forward(batch).clone()
 
     def blame(self, batch: Batch) -> str:
         """For outputs that are not finite: runs the batch again, to find where that begins."""

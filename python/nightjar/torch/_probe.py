@@ -73,12 +73,7 @@ class _MadeUpStep:
 
 
 def _outputs(model: Model, job: _core.ModuleJob, columns: NDArray[np.float64]) -> Tensor:
-    batch = Batch(cast(_core.ModuleBatch, _MadeUpStep(model, job, columns)), 0, _ROWS)
-    with torch.no_grad():
-        if "torch._dynamo" not in sys.modules:  # Nothing is compiled, and importing it is slow.
-            return model.forward(batch)
-        with torch.compiler.set_stance("force_eager"):
-            return model.forward(batch)
+    return model.try_out(Batch(cast(_core.ModuleBatch, _MadeUpStep(model, job, columns)), 0, _ROWS))
 
 
 class ProbeMaker:

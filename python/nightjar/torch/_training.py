@@ -12,7 +12,7 @@ import torch
 from nightjar import _core
 from nightjar._program import program_digests
 from nightjar.torch import _upgrade
-from nightjar.torch._attributes import sketches
+from nightjar.torch._attributes import differs_by_process, scalars, sketches
 from nightjar.torch._model import Maker, Model, Recipe
 from nightjar.torch._worker import Loss, Worker, log_loss
 
@@ -70,10 +70,7 @@ def _change_since_submission(model: Model, job: _core.ModuleJob) -> str | None:
     if change := model.change_since(job):
         return change
     if other := job.other_sketch(json.dumps({"sketches": sketches(model)})):
-        return (
-            f"'{other}' has other values in each process, and is not kept. Make it a buffer, with "
-            "register_buffer and a detached tensor, or compute it from a fixed seed"
-        )
+        return differs_by_process(other)
     return None
 
 
@@ -94,6 +91,7 @@ def _describe(
         "program": str(sum(files.values()) % 2**64),
         "late_files": {name: str(files[name]) for name in files.keys() - early.keys()},
         "sketches": sketches(model),
+        "scalars": scalars(model),
     }
     parts = [
         f"{json.dumps(each)}\n".encode() for each in (_upgrade.identity(description), description)

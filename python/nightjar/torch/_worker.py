@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from nightjar import _core
-from nightjar.torch._attributes import StateWatch
+from nightjar.torch._attributes import StateWatch, scalars
 from nightjar.torch._inputs import Batch, batches
 from nightjar.torch._model import Model, Recipe
 from nightjar.torch._probe import ProbeMaker
@@ -57,11 +57,12 @@ class Worker:
         self._bfloat16 = bfloat16
         self._batch_rows = batch_rows
         self._has_constants = False
+        as_made = scalars(model)
         _begin_training(model.module)
         self._norms = list(filter(is_batch_norm, model.module.modules()))
         self._names = self._tensor_names()
         self._recipe = recipe
-        self._state = StateWatch(recipe, job, model)
+        self._state = StateWatch(recipe, model, as_made)
         self._probe = ProbeMaker(model, job)
         # By job: a module for scoring, and the values that it was given, but for the constants.
         self._scorers: dict[str, tuple[Model, list[NDArray[np.float32]]]] = {}
