@@ -31,4 +31,4 @@ A script whose verdict depends on timing is marked as open in some runs. That wa
 | `lr`, one gzip | 3.97 (3.60 to 4.33) | 5.12 (4.66 to 5.56) |
 | `deep`, plain files | 10.3 (9.6 to 10.5) | 9.2 (9.0 to 9.4) |
 
-One archive takes 29% longer, since it is now sampled throughout. Recovery was not timed against the old code; the slowest of 8,000 simulated recoveries takes 26.7 s.
+One archive takes 29% longer, since it is now sampled throughout. [Recovery](ending-a-server.md#the-cost) takes up to half a second longer. The slowest of 8,000 simulated recoveries takes 26.7 s.

@@ -39,6 +39,18 @@ The searches have four epochs, which is too few for a release before an outage. 
 
 A failover waits for one more report and save. So does the successor of one of a shard's last two replicas. If the other of the two is lost in that moment, the withdrawn one leads after 10 s.
 
+The longest step after one fault, from `bench/two_replicas_lost.py --megabytes 100` on 32 EPYC cores. Three runs of each commit in turn: the median and range, in seconds. The host was busy in the first two pairs.
+
+| Servers | Fault | 5fde0656 | 8f0aa355 |
+| --- | --- | --- | --- |
+| 3 | One is killed | 0.01 (0.00 to 0.01) | 0.03 (0.03 to 0.07) |
+| 3 | One is paused | 1.16 (0.77 to 1.17) | 1.14 (0.80 to 1.42) |
+| 3 | A machine falls silent | 1.28 (1.25 to 1.62) | 1.84 (1.26 to 2.03) |
+| 3 | Two do | 1.31 (1.23 to 1.77) | 1.38 (1.33 to 1.73) |
+| 2 | One is killed | 0.09 (0.08 to 0.17) | 0.08 (0.07 to 0.20) |
+| 2 | One is paused | 1.45 (0.97 to 1.72) | 1.28 (0.98 to 1.51) |
+| 2 | A machine falls silent | 1.35 (1.34 to 1.43) | 1.51 (1.35 to 1.90) |
+
 ## What remains
 
 If a released pair loses one machine, and the other's agent stops before a bound is saved that its disk meets, [no proof exists](lone-disk.md). The simulator excuses that. If only the server's process ends, [its sync note](bugs/pause-in-write-and-one-loss.md) gives the bound.
