@@ -16,12 +16,13 @@ Carrier::~Carrier() {
   for (const auto& [connection, link] : links_) network_.Close(connection);
 }
 
-void Carrier::Add(const pb::ProcessId& process, ConnectionId link) {
+void Carrier::Add(Time now, const pb::ProcessId& process, ConnectionId link) {
   links_[link].process = process;
+  links_[link].started = now;
   by_process_[KeyOf(process)] = link;
 }
 
-void Carrier::OnFrame(ConnectionId link, FrameType type, ByteView payload) {
+void Carrier::OnFrame(Time now, ConnectionId link, FrameType type, ByteView payload) {
   const auto found = links_.find(link);
   if (found == links_.end()) return;
   Link& from = found->second;
@@ -35,6 +36,12 @@ void Carrier::OnFrame(ConnectionId link, FrameType type, ByteView payload) {
     return OnClosed(link);
   }
   *message.mutable_process() = from.process;
+  if (!from.first_report) from.first_report = now;
+  // A worker cannot know how long its program ran before it joined.
+  if (message.worker_report().has_start_ms()) {
+    message.mutable_worker_report()->set_start_ms(std::max(
+        message.worker_report().start_ms(), ToMilliseconds(*from.first_report - from.started)));
+  }
   queue_.push_back(std::move(message));
   if (!is_report) return;
   if (from.report) queue_.erase(*from.report);
@@ -124,7 +131,10 @@ void Carrier::Dispatch(Time now, pb::Control& message) {
 void Carrier::Forget() {
   queue_.clear();
   answering_.reset();
-  for (auto& [connection, link] : links_) link = {link.process, link.ready};
+  for (auto& [connection, link] : links_) {
+    link.awaited = false;
+    link.report.reset();
+  }
   awaited_ = 0;
   call_ends_ = Time::max();
 }

@@ -21,8 +21,8 @@ class Carrier {
   ~Carrier();
 
   // The processes' side. Connections that were never added are ignored.
-  void Add(const pb::ProcessId& process, ConnectionId link);
-  void OnFrame(ConnectionId link, FrameType type, ByteView payload);
+  void Add(Time now, const pb::ProcessId& process, ConnectionId link);
+  void OnFrame(Time now, ConnectionId link, FrameType type, ByteView payload);
   void OnClosed(ConnectionId link);
   void Deliver(const pb::ProcessId& process, ByteView order);
   void DismissAll();
@@ -51,6 +51,8 @@ class Carrier {
     bool ready = false;
     bool awaited = false;
     std::optional<Queue::iterator> report;  // Its newest, until that is dispatched.
+    Time started;
+    std::optional<Time> first_report;
   };
 
   bool calling() const { return call_ends_ != Time::max(); }

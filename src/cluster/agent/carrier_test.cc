@@ -14,7 +14,7 @@ using testing::IsEmpty;
 class CarrierTest : public testing::Test, public Network {
  protected:
   CarrierTest() {
-    for (const uint32_t task : {1, 2}) carrier_.Add(Worker(task), task);
+    for (const uint32_t task : {1, 2}) carrier_.Add(Time(), Worker(task), task);
     carrier_.StartOver(now_);
     for (const uint32_t task : {1, 2}) Report(task, 0);
     Dispatch();
@@ -38,7 +38,7 @@ class CarrierTest : public testing::Test, public Network {
     return process;
   }
   void Say(ConnectionId link, const pb::Control& message) {
-    carrier_.OnFrame(link, FrameType::kControl, message.SerializeAsString());
+    carrier_.OnFrame(Time(), link, FrameType::kControl, message.SerializeAsString());
   }
   void Report(ConnectionId link, uint64_t steps) {
     pb::Control message;

@@ -33,7 +33,7 @@ void JobSession::Attach(Time now, ConnectionId master) {
 void JobSession::OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) {
   if (connection != connection_) {
     slow_frames_.OnFrame(connection);
-    return carrier_.OnFrame(connection, type, payload);
+    return carrier_.OnFrame(now, connection, type, payload);
   }
   const std::optional<pb::Control> message = ParseControl(payload);
   if (type != FrameType::kControl || !message) return;
@@ -77,7 +77,7 @@ Time JobSession::Poll(Time now) {
     processes_.KillAll(pb::ProcessId::WORKER);
     return Time::max();
   }
-  const Time next_start = processes_.StartSome() ? now : Time::max();
+  const Time next_start = processes_.StartSome(now) ? now : Time::max();
   if (connection_ == 0) return next_start;
   if (!slow_frames_.Look(now, network_).empty()) {
     network_.Send(connection_, FrameType::kControl, SlowFrames::Notice(), nullptr);

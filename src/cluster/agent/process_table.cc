@@ -33,7 +33,7 @@ void ProcessTable::Discard(uint32_t server) {
   }
 }
 
-bool ProcessTable::StartSome() {
+bool ProcessTable::StartSome(Time now) {
   int started = 0;
   for (auto next = queue_.begin(); next != queue_.end();) {
     const bool is_worker = next->process().role() == pb::ProcessId::WORKER;
@@ -42,7 +42,7 @@ bool ProcessTable::StartSome() {
       continue;
     }
     if (started++ == kStartsPerPass) return true;
-    Start(*next);
+    Start(now, *next);
     next = queue_.erase(next);
   }
   return false;
@@ -61,14 +61,14 @@ bool ProcessTable::ClearFolder(const pb::ProcessId& process) {
   return is_free;
 }
 
-void ProcessTable::Start(const pb::Launch& launch) {
+void ProcessTable::Start(Time now, const pb::Launch& launch) {
   pb::ProcessReport& report = listed_[KeyOf(launch.process())];
   has_news_ = true;
   const absl::StatusOr<pb::ProcessReport> started = launcher_.Start(launch, listed_.size() - 1);
   if (started.ok()) {
     report.MergeFrom(*started);
     living_[report.pid()] = launch.process();
-    carrier_.Add(launch.process(), launcher_.LinkTo(report.pid()));
+    carrier_.Add(now, launch.process(), launcher_.LinkTo(report.pid()));
     return;
   }
   report.set_state(pb::ProcessReport::EXITED);

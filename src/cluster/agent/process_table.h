@@ -22,7 +22,7 @@ class ProcessTable {
   // Deletes the server's folder, unless an attempt of it is here.
   void Discard(uint32_t server);
   // Starts a few of the queued processes. Returns whether more could start now.
-  bool StartSome();
+  bool StartSome(Time now);
   void OnProcess(const pb::ProcessReport& change);
 
   // From now on nothing starts.
@@ -36,7 +36,7 @@ class ProcessTable {
   void FillReport(pb::AgentReport& report);
 
  private:
-  void Start(const pb::Launch& launch);
+  void Start(Time now, const pb::Launch& launch);
   bool ClearFolder(const pb::ProcessId& process);
 
   Launcher& launcher_;

@@ -425,7 +425,9 @@ TEST(Progress, ScoringThatTimesOutFailsTheJobHoweverManyTasksCouldTryIt) {
   cluster.edit = [&](pb::Control& message) {
     if (message.has_eval_result()) message.Clear();
     if (message.worker_report().done()) message.mutable_worker_report()->set_unaided_ms(3'600'000);
-    if (message.has_worker_report()) message.mutable_worker_report()->set_warmed_up(true);
+    if (!message.has_worker_report()) return;
+    message.mutable_worker_report()->set_warmed_up(true);
+    message.mutable_worker_report()->set_start_ms(0);
   };
   cluster.Run(200s);
   EXPECT_EQ(cluster.stored->summary().replaced_by_cause(pb::Replacement::HUNG), 4);

@@ -54,6 +54,7 @@ class SessionImpl final : public Session {
   Time Poll(Time now) override {
     if (end_) return Time::max();
     const Time next = failure_.empty() ? links_.Poll(now) : Time::max();
+    if (timed_steps_ < kWarmUpSteps) TimeStart(now);
     TimeWaits(now);
     TimeProgress(now);
     TimeSteps(now);
@@ -313,6 +314,17 @@ class SessionImpl final : public Session {
     }
   }
 
+  Duration Unaided(Time now) const {
+    const Duration unaided = std::max(now - progressed_at_.value_or(now), sought_for_.value_or(0s));
+    return std::min(unaided, now - std::min(setup_.storage().last, now));
+  }
+
+  // A pause counts only once its step is committed, or a hang would pass for a long start.
+  void TimeStart(Time now) {
+    longest_pause_ = std::max(longest_pause_, Unaided(now));
+    if (std::exchange(timed_steps_, worked_steps_) < worked_steps_) start_ = longest_pause_;
+  }
+
   void TimeComputing(Time now) {
     if (now - computing_sampled_at_ < kShortestComputingSample) return;
     const Duration passed = now - std::exchange(computing_sampled_at_, now);
@@ -537,6 +549,7 @@ class SessionImpl final : public Session {
     report.set_seeking_steps(seeking_steps_);
     report.set_rows(committed_rows_);
     report.set_warmed_up(worked_steps_ >= kWarmUpSteps);
+    if (start_) report.set_start_ms(ToMilliseconds(*start_));
     report.mutable_clocks()->Add(saved_clocks_.begin(), saved_clocks_.end());
     master_.DescribeSplits(report);
     if (HasInput()) report.set_saved_record(saved_record_);
@@ -547,12 +560,10 @@ class SessionImpl final : public Session {
     for (const ShardLink& link : links_.all()) {
       if (auto wait = link.Wait(now)) *report.add_shard_waits() = *std::move(wait);
     }
-    const StorageProgress storage = setup_.storage();
-    const Duration unaided = std::max(now - progressed_at_.value_or(now), sought_for_.value_or(0s));
-    report.set_unaided_ms(ToMilliseconds(std::min(unaided, now - std::min(storage.last, now))));
+    report.set_unaided_ms(ToMilliseconds(Unaided(now)));
     report.set_idle_ms(
         ToMilliseconds(std::min(1ms * report.unaided_ms() + Duration{}, now - computed_at_)));
-    report.set_awaits_input(storage.awaits_input);
+    report.set_awaits_input(setup_.storage().awaits_input);
     report.set_waited_ms(ToMilliseconds(waited_));
     for (const Duration wait : sole_waits_) report.add_sole_wait_ms(ToMilliseconds(wait));
     report.set_done(Done());
@@ -573,6 +584,9 @@ class SessionImpl final : public Session {
   bool joined_ = false;
   StepNumber seeking_steps_ = 0;
   uint64_t worked_steps_ = 0;
+  uint64_t timed_steps_ = 0;  // Those of them that `start_` covers.
+  Duration longest_pause_{};
+  std::optional<Duration> start_;
   uint64_t committed_rows_ = 0;
   ResumePoint resume_;
 

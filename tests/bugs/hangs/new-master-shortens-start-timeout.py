@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open in some runs: the new master must see the end of the worker's start.
 """A custom worker takes 24 s to start, and 23 s to score. All timeouts are at their defaults. The master is
 killed once, 20 s into that start. Its successor times only the last 4 s, and saves them as the job's longest
 start. Scoring then gets 20 s, where it should get 48. It is cut off five times, and the trained job fails.
 
 Kind: false refusal (a healthy job fails after one preemption of the master)
-Cause: src/core/master/judgement/stall.cc, StartCountsFrom, counts from when this master first saw the
-  process. Progress::Follow (progress.cc) takes that for the start's length, and takes a worker that was
-  already warm for a start of 0 s. TimeoutOf (step_timeout.cc) then trusts it.
-Fix: let the worker report how long its start took, or learn only from starts that this master saw whole,
-  as Follow already does for `usual`. A timeout's successor gets the same short limit, so it can never start.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the master is not killed.
 """
 

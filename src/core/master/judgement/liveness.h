@@ -12,7 +12,6 @@ class Liveness {
   // Gathers what the servers say, for the calls that follow.
   void Survey();
   std::optional<Verdict> Judge(Slot slot) const;
-  std::optional<Duration> longest_start() const { return progress_.longest_start(); }
 
  private:
   std::optional<Verdict> JudgeExit(Slot slot) const;

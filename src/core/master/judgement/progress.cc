@@ -142,14 +142,6 @@ void Progress::Follow(Slot slot) {
       slot.is_server() || !cluster_.task(slot.id).done() || cluster_.workers[slot.id].sent.scoring;
   if (before.on_trial && before.has_work && !now.on_trial && now.stalls <= before.stalls)
     cured_at_[slot.role] = cluster_.clock.now();
-  if (!slot.is_server() && cluster_.job.custom_worker()) {
-    if (before.attempt == now.attempt) now.longest_in_start = before.longest_in_start;
-    if (cluster_.workers[slot.id].report.warmed_up()) {
-      longest_start_ = std::max(longest_start_.value_or(Duration{}), now.longest_in_start);
-    } else if (now.stall) {
-      now.longest_in_start = std::max(now.longest_in_start, now.stall->lasted);
-    }
-  }
   const bool was_stalled = before.stall && before.attempt == now.attempt;
   const bool goes_on = was_stalled && now.stall && now.stall->activity == before.stall->activity &&
                        now.stall->lasted >= before.stall->lasted;

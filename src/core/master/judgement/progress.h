@@ -29,8 +29,6 @@ class Progress {
   void Survey();
   // `awaited`: the rest of the job is waiting for this attempt, or soon will be.
   std::optional<Verdict> Judge(Slot slot, bool awaited) const;
-  // A custom worker's longest pause before it warmed up. Nothing until one has.
-  std::optional<Duration> longest_start() const { return longest_start_; }
 
  private:
   struct Watch {
@@ -42,7 +40,6 @@ class Progress {
     Duration rested{};      // As in Contact, then.
     bool on_trial = false;  // Its predecessor was found hung, and it has made no progress yet.
     bool has_work = false;  // Only then can its trial show anything.
-    Duration longest_in_start{};  // Of a worker's stalls before it warmed up.
   };
   // All attempts that are at one activity.
   struct Peers {
@@ -66,7 +63,6 @@ class Progress {
   const Cluster& cluster_;
   std::vector<Watch> watches_;  // In the order of Cluster::slots.
   std::array<Peers, Stall::kActivities> peers_;
-  std::optional<Duration> longest_start_;
   std::array<uint32_t, 2> at_work_{};              // By role.
   std::array<std::optional<Moment>, 2> cured_at_;  // When replacing a hung attempt last helped.
 };

@@ -44,7 +44,6 @@ bool HasScorer(const Cluster& cluster) {
 
 void Attempts::Replace(size_t scorers_wanted) {
   liveness_.Survey();
-  if (const auto start = liveness_.longest_start()) state_.NoteStart(*start);
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     if (const auto cause = FindOtherRelease(cluster_, id)) return state_.Fail(*cause);
     TrackWholeness(id);

@@ -506,6 +506,7 @@ void Reports::NoteProgress(TaskIndex id) {
   const pb::WorkerReport& report = observed_.workers[id].report;
   const pb::TaskState& task = cluster_.task(id);
   state_.BeginTraining();
+  if (report.has_start_ms()) state_.NoteStart(Millis(report.start_ms()));
   state_.NoteStall(Seconds(Millis(report.longest_wait_ms())));
   state_.AdvanceTask(id, report);
   if (report.done() && !task.done()) {
