@@ -264,6 +264,21 @@ TEST(Progress, ANewMasterLetsAStepRunUpToItsTimeout) {
   EXPECT_EQ(cluster.Replaced(), 0);
 }
 
+TEST(Progress, AnEarlierFaultDoesNotShortenTheStepAfterAnOrdinaryWait) {
+  StallingCluster cluster;
+  cluster.UseCustomWorker();
+  cluster.Exit(cluster.Worker(0), SIGKILL);
+  cluster.Run(10s);
+  cluster.edit = [stall = cluster.edit](pb::Control& message) {
+    stall(message);
+    if (message.has_worker_report()) message.mutable_worker_report()->set_saved_steps(0);
+  };
+  cluster.Run(12s);
+  cluster.LongStep(1, 17s);
+  cluster.Run(20s);
+  EXPECT_EQ(cluster.Replaced(), 1);
+}
+
 TEST(Progress, WhenAllStallAlikeOnlyOneIsTried) {
   StallingCluster cluster({.workers = 8, .machines = 20});
   for (TaskIndex task = 0; task < 8; ++task) cluster.LongStep(task, 1h);

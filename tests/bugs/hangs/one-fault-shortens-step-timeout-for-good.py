@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open in some runs: it depends on when the workers report.
 """A custom worker is preempted once, in the job's first second, and replaced at once. A hundred quick steps
 follow. Then steps take 5 or 17 s, within the timeout of 20 s. Each task is killed as hung after 15 s of
 such a step, 44 and 77 s into the job, though no fault held it up. One task does not advance for 61 s.
 
 Kind: false refusal (healthy workers are killed), and a stall over 30 s
-Cause: Progress::IsPastDeadline (src/core/master/judgement/progress.cc) asks only whether the job has ever
-  replaced an attempt, or was resumed. It then takes any 20 s without a saved step for a fault's delay,
-  also an ordinary wait for another task at the staleness bound. JudgeByTimeout then allows 15 s.
-Fix: count the deadline only if a fault ended after the task last advanced. LeastLimit uses the same test
-  for the built-in workers and the servers.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: no worker is preempted. Nobody is killed, and no task waits over 29 s.
 """
 

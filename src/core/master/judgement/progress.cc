@@ -200,10 +200,10 @@ void Progress::Survey() {
 
 // Verdicts in series share one deadline, or their limits would add up to more than the promise.
 bool Progress::IsPastDeadline(Slot slot) const {
-  if (!cluster_.resumed && cluster_.draft.summary().attempts_replaced() == 0) return false;
   const std::vector<Moment>& advanced = cluster_.observed.task_advanced;
   const Moment since = slot.is_server() ? std::ranges::max(advanced) : advanced[slot.id];
-  return cluster_.phase() != pb::JobStatus::EXPORTING &&
+  // Without a fault, a task also stands still while it waits for a slower one.
+  return cluster_.observed.last_repair >= since && cluster_.phase() != pb::JobStatus::EXPORTING &&
          cluster_.clock.Since(since) >= kSeriesLimit;
 }
 

@@ -178,6 +178,8 @@ struct Observations {
   TimesByStage stage_times;
   Moment last_call_answered{};  // When the master made the latest roll call that has come back.
   Moment last_machine_loss{};
+  // When an attempt or the master was last replaced, or a worker's successor joined.
+  std::optional<Moment> last_repair;
   // Exports that were cut off as hung since a part was last finished, and when the latest was.
   uint32_t export_stalls = 0;
   Moment last_export_stall{};

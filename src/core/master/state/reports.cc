@@ -476,8 +476,9 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
     witnessed = std::max(witnessed, wait.saved_steps());
   }
   for (const std::string& example : report.damaged()) state_.AddDamagedExample(example);
-  if (report.joined() && cluster_.task(id).done() && !observed_.workers[id].report.joined()) {
-    state_.RequestReview();
+  if (report.joined() && !observed_.workers[id].report.joined()) {
+    if (cluster_.task(id).done()) state_.RequestReview();
+    if (report.attempt() > 1) observed_.last_repair = cluster_.clock.now();
   }
   if (const pb::WorkerReport& before = observed_.workers[id].report;
       before.joined() && report.saved_steps() > before.saved_steps()) {

@@ -38,7 +38,9 @@ StateEditor::StateEditor(MasterSetup setup, StateStore& store, Observations& obs
     : store_(store),
       draft_(store.draft()),
       observed_(observations),
-      cluster_(std::move(setup), store, observations) {}
+      cluster_(std::move(setup), store, observations) {
+  if (cluster_.resumed) observed_.last_repair = Moment{};
+}
 
 pb::AttemptState& StateEditor::attempt(Slot slot) {
   return *(slot.is_server() ? server(slot.id).mutable_attempt() : task(slot.id).mutable_attempt());
@@ -128,6 +130,7 @@ void StateEditor::FailOutdated(const std::string& evidence) {
 
 void StateEditor::RecordReplacement(Slot slot, const Verdict& verdict) {
   pb::JobStatus& summary = this->summary();
+  observed_.last_repair = cluster_.clock.now();
   summary.set_attempts_replaced(summary.attempts_replaced() + 1);
   summary.set_replaced_by_cause(verdict.cause, summary.replaced_by_cause(verdict.cause) + 1);
   if (summary.timeline_size() == kTimelineLength) summary.mutable_timeline()->DeleteSubrange(0, 1);
