@@ -1,16 +1,10 @@
 #!/usr/bin/python3
-# Open in some runs: the master must hear each passing machine.
 """About 2,000 preempted machines come and go during a job, never more than 100 at once. Five are left. The
 worker's agent now reports every 18 s, as if all were still there. After 4,000 it reports every 38 s, so
 `status` shows a healthy task standing still for longer than the promised 30 s. It never recovers.
 Lost, frozen and hung workers were still replaced in time (2, 3 and 21 s).
 
 Kind: untrue statement
-Cause: ReportIntervals::TurnOf (src/core/master/state/report_intervals.cc) shares the reports among
-  `cluster_.machines.size()`, and no machine is ever removed from that list, or from the saved state.
-Fix: count only machines that have lately reported, and forget those that are gone and hold nothing.
-  Liveness::LostMachineLimit counts in the same way.
-Seen: 3 of 3 runs, control 1 of 1.
 --control: the same 100 machines come back each time.
 """
 

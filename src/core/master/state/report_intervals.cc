@@ -30,14 +30,19 @@ bool ReportIntervals::IsWell(ShardId shard) const {
 }
 
 void ReportIntervals::Survey() {
+  machines_gone_ = std::ranges::count_if(cluster_.machines, [&](const MachineView& machine) {
+    return machine.load() == 0 && cluster_.Silence(machine) >= kPromise;
+  });
   for (ShardId shard = 0; shard < troubled_at_.size(); ++shard) {
     if (!IsWell(shard)) troubled_at_[shard] = cluster_.clock.now();
   }
 }
 
 Duration ReportIntervals::TurnOf(const MachineView& machine) const {
+  // Others may still be on their way to a new master.
+  const size_t expected = cluster_.clock.now() < kPromise ? cluster_.expected_agents : 0;
   const auto machines =
-      static_cast<uint32_t>(std::max<size_t>(cluster_.machines.size(), cluster_.expected_agents));
+      static_cast<uint32_t>(std::max(cluster_.machines.size() - machines_gone_, expected));
   const auto turn = [&](uint32_t sharers, uint32_t per_second) {
     return Duration(1s) * std::min(machines, sharers) / per_second;
   };

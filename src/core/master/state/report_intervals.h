@@ -11,7 +11,7 @@ class ReportIntervals {
   explicit ReportIntervals(const Cluster& cluster)
       : cluster_(cluster), troubled_at_(cluster.shards.size()) {}
 
-  // Notes which shards are in trouble now.
+  // Notes which shards are in trouble now, and how many machines are gone.
   void Survey();
   // The time in which all machines like this one can report once, within their share of reports.
   Duration TurnOf(const MachineView& machine) const;
@@ -21,6 +21,7 @@ class ReportIntervals {
 
   const Cluster& cluster_;
   std::vector<Moment> troubled_at_;
+  size_t machines_gone_ = 0;  // The cluster lists every machine that it has ever seen.
 };
 
 }  // namespace nightjar
