@@ -466,6 +466,8 @@ void Agent::Claim(Time now, pb::CurrentJob claim) {
   }
   if (const auto reason = session_->own_master().HopelessBecause()) {
     claim = GiveUpMaster(now, *reason);
+    // An agent that could take over may have joined since the seats were last read.
+    if (claim.ended() && member_ && member_->known_since() < session_->own_master().ended()) return;
   }
   const std::string& crash = session_->own_master().last_crash();
   if (!crash.empty()) claim.set_last_crash(crash);

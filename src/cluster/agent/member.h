@@ -54,6 +54,8 @@ class Member {
   void SetAside(bool aside) { stale_ |= std::exchange(aside_, aside) != aside; }
   // Some other delegate or reserve of this job has not yet had its masters crash.
   bool KnowsUntriedAgent() const;
+  // It has seen every seat that was taken before this time.
+  Time known_since() const { return known_since_; }
   // An agent that cannot reach the stranded master reaches this one.
   bool HearsStray() const;
 

@@ -44,6 +44,7 @@ bool OwnMaster::OnProcess(Time now, const pb::ProcessReport& change) {
 // Only a crash leaves last words.
 void OwnMaster::NoteEnd(Time now, std::string_view last_words) {
   pid_ = 0;
+  ended_ = now;
   state_ = Observation::kNone;
   if (now - started_ > kHealthyMasterLife) crashes_ = 0;
   if (last_words.empty()) return;

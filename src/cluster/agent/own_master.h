@@ -23,6 +23,7 @@ class OwnMaster {
   // The last words of a master that has crashed here, replaced or not, since ForgetCrash.
   const std::string& last_crash() const { return last_crash_; }
   void ForgetCrash() { last_crash_.clear(); }
+  Time ended() const { return ended_; }  // The latest master here.
   void Forgive() { crashes_ = 0; }
 
  private:
@@ -34,6 +35,7 @@ class OwnMaster {
   Pid predecessor_ = 0;  // While it lives.
   Observation::OwnMaster state_ = Observation::kNone;
   Time started_;
+  Time ended_;
   int crashes_ = 0;
   std::string last_words_;  // Of the last that crashed.
   std::string last_crash_;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the master must crash before its agent hears of the others.
 """One machine's bad disk ends the whole job, beside two healthy agents that could run the master.
 
 The two agents have just joined, and `nightjar agents` lists them. Then the disk under the running
@@ -8,11 +7,6 @@ job, since it has not yet heard of the others. It hears of them at its next read
 second later. To hit that window every time, the script watches those reads through a proxy.
 
 Kind: crash
-Cause: Agent::GiveUpMaster (src/cluster/agent/agent.cc) asks Member::KnowsUntriedAgent, which goes by
-  the seats as they were last read, and not by the store or the agent's own followers.
-Fix: abandon a job only on a read of the agents that began after the last crash. Agent::Claim asks the
-  same for a draining agent.
-Seen: 8 of 8 runs, control 3 of 3.
 --control: the two agents join 4 s earlier. Needs root and etcd.
 """
 
