@@ -1,17 +1,10 @@
 #!/usr/bin/python3
-# Open in some runs: a crash must fall within the reboot.
 """One of three machines makes every server crash, and the job trains on with the other two. One of those
 then reboots, and is back in 4 s with its disk whole. The job has failed by then, at the first crash for
 which the bad machine's server was needed. From its seventh crash on, it is tried every 8 s, so any
 absence of a peer for as long ends the job.
 
 Kind: false refusal (a job that could go on fails at one preemption)
-Cause: Attempts::Supersede (src/core/master/safety/attempts.cc) counts every crash, and CrashedTooOften
-  (judgement/replacement.cc) excuses only the latest. So the 15 s of tries are used up before they begin.
-Fix: count only the crashes that happened while the server was needed, or fail only once a shard has been
-  unable to commit for a time, as ShardsCanWait does for a failed disk. A kill for lack of memory counts
-  in the same way.
-Seen: 4 of 4 runs, control 2 of 2.
 --control: no machine reboots.
 """
 

@@ -39,6 +39,16 @@ bool ShardsCanWait(const Cluster& cluster, ServerId server) {
   });
 }
 
+// Each of its shards has two other servers that do not keep crashing, though one may be away.
+bool PeersAreSound(const Cluster& cluster, ServerId server) {
+  const auto is_sound = [&](ServerId peer) {
+    return peer != server && cluster.attempt(Slot::Server(peer)).crashes() < kCrashLimit;
+  };
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    return std::ranges::count_if(cluster.map.ServersOf(shard), is_sound) >= 2;
+  });
+}
+
 bool APeerCanBePlaced(const Cluster& cluster, ServerId server) {
   return std::ranges::any_of(cluster.map.PeersOf(server), [&](ServerId peer) {
     const Slot slot = Slot::Server(peer);
@@ -279,7 +289,8 @@ bool CrashedTooOften(const Cluster& cluster, Slot slot, const Verdict& verdict) 
   if (slot.is_server() && CanSpare(cluster, slot.id)) return false;
   if (OnlyUnprovenMachinesFailed(cluster, slot) && HasBlamelessMachine(cluster, slot)) return false;
   const bool bad_machine =
-      verdict.cause == pb::Replacement::DISK_FAILED || (slot.is_server() && verdict.never_ran);
+      verdict.cause == pb::Replacement::DISK_FAILED ||
+      (slot.is_server() && (verdict.never_ran || PeersAreSound(cluster, slot.id)));
   return cluster.attempt(slot).crashes() >= limit &&
          !(bad_machine && ShardsCanWait(cluster, slot.id));
 }
