@@ -123,6 +123,21 @@ absl::StatusOr<HttpResponse> FetchOnce(const HttpRequest& request, HttpTransfer&
       transfer.header("ETag"), VersionOf(transfer),  transfer.header("Nightjar-Syncs") == "yes"};
 }
 
+// S3 explains a refusal in the body, which the reply to a HEAD lacks.
+bool IsUnexplained(const HttpRequest& request, long http_code) {
+  return request.bucket != nullptr && request.method == "HEAD" &&
+         (http_code == 400 || http_code == 403 || http_code == 409);
+}
+
+// Asks for the object's first byte instead.
+absl::Status ExplainHead(HttpRequest request) {
+  request.method = "GET";
+  request.headers.emplace_back("Range: bytes=0-0");
+  HttpTransfer transfer(std::move(request));
+  const absl::Status status = transfer.Start();
+  return transfer.code() == 416 || absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
 }  // namespace
 
 // The multi handle keeps its connections open between transfers.
@@ -457,15 +472,25 @@ absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request,
   bool patient = !IsRead(request) || (waits_for_known_hosts && IsRecent(answered));
   for (Backoff backoff(/*counts_tries=*/IsRead(request));;) {
     absl::StatusOr<HttpResponse> response;
+    bool is_unexplained = false;
     {
       HttpRequest this_try = request;
       this_try.read_stall = backoff.read_stall();
       HttpTransfer transfer(std::move(this_try));
       response = FetchOnce(request, transfer);
+      is_unexplained = IsUnexplained(request, transfer.code()) && !IsTransient(response.status());
       if (transfer.code() != 0) {
         patient = true;
         answered = Time::clock::now();
       }
+    }
+    if (is_unexplained && !request.only_once) {
+      // If the GET works, the refusal has passed, or else a proxy refuses every HEAD.
+      const absl::Status cause = ExplainHead(request);
+      if (cause.ok() ? backoff.Retry(absl::UnavailableError(""), Backoff::kBrief)
+                     : backoff.Retry(cause, Backoff::kPatient))
+        continue;
+      if (IsTransient(cause)) return cause;
     }
     if (response.ok() && check) {
       if (absl::Status failure = check(*response); !failure.ok()) response = std::move(failure);

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One passing refusal from S3 ends the job if the request is a HEAD.
 
 S3 answers one request with 400 RequestTimeout, which Nightjar lists as passing. But the reply to a
@@ -7,9 +6,6 @@ HEAD has no body, as AWS's page on HeadObject says, so there is no code to read.
 taken for final. Here it meets the master's last look at an input file, after all training.
 
 Kind: false refusal
-Cause: src/io/blob/http.cc, CodeOf and MayPass know a passing refusal only by the XML in its body.
-Fix: after a bare 400 or 409 to a HEAD on S3, ask again a few times, or with a GET of one byte.
-Seen: 3 of 3 runs, control 2 of 2
 --control: the same reply goes to a GET of that file.
 """
 
