@@ -167,15 +167,15 @@ class AgentShell : public Node, public AgentHost {
     const absl::StatusOr<Stored<pb::CurrentJob>> current = store_.ReadCurrent();
     LogChange(current_error_, current.status());
     if (!current.ok()) return current.status();
-    // Only the masters' agents judge deadlines, so that no other machine's clock matters.
-    if (std::ranges::count(RunningJobs(current->record), machine_.name(), &pb::CurrentJob::agent) >
-        0) {
-      for (const pb::CurrentJob& job : JobRecords(current->record)) {
-        store_.EndIfOverdue(job).IgnoreError();
-      }
-    }
     UpholdCancellations(setup_.folder, store_, current->record).IgnoreError();  // Or the next will.
     return CurrentRecord{current->record, current->version};
+  }
+
+  int64_t WallMillis() const override { return UnixMillis(); }
+
+  void EndOverdueJobs(const pb::CurrentJob& seen, int64_t unix_ms) override {
+    for (const pb::CurrentJob& job : JobRecords(seen))
+      store_.EndIfOverdue(job, unix_ms).IgnoreError();
   }
 
   absl::Status CheckMayResume(const pb::CurrentJob& seen, const std::string& job) override {

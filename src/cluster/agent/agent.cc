@@ -239,6 +239,19 @@ Time Agent::NextRead() const {
   return !member_ || member_->follows_store() ? next_read_ : Time::max();
 }
 
+// Only the masters' agents judge deadlines. One wrong clock must not end a job, so the other
+// machines have to agree.
+std::optional<int64_t> Agent::TimeForDeadlines(Time now) const {
+  if (std::ranges::count(RunningJobs(current_.job), machine().name(), &pb::CurrentJob::agent) ==
+      0) {
+    return std::nullopt;
+  }
+  const int64_t own = host_.WallMillis();
+  if (!member_) return own;
+  if (const auto others = member_->OthersUnixMillis(now)) return std::min(own, *others);
+  return member_->IsAlone(now) ? std::optional(own) : std::nullopt;
+}
+
 // Reads the current record, after trying to swap it if asked. The read shows who won.
 void Agent::UseStore(Time now, std::optional<CurrentRecord> swap) {
   reading_ = true;
@@ -250,12 +263,13 @@ void Agent::UseStore(Time now, std::optional<CurrentRecord> swap) {
   const bool resumes = swap && !HaveSameLatestRun(swap->job, current_.job);
   background_.Run(
       kCurrentLane,
-      [&host = host_, answer, swap = std::move(swap),
+      [&host = host_, answer, swap = std::move(swap), unix_ms = TimeForDeadlines(now),
        seen = resumes ? std::optional(current_.job) : std::nullopt] {
         absl::Status status;
         if (swap && seen) status = host.CheckMayResume(*seen, swap->job.job());
         if (swap && status.ok()) status = host.SwapCurrent(swap->version, swap->job);
         *answer = status.ok() || absl::IsAborted(status) ? host.ReadCurrent() : status;
+        if (answer->ok() && unix_ms) host.EndOverdueJobs((*answer)->job, *unix_ms);
       },
       [this, answer] { answer_ = std::move(*answer); });
 }

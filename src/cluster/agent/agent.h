@@ -55,6 +55,7 @@ class Agent : public Node {
   void KeepStoreMark();
   void TryDisk(uint64_t bytes);
   void TryLink(const std::string& address);
+  std::optional<int64_t> TimeForDeadlines(Time now) const;
   void UseStore(Time now, std::optional<CurrentRecord> swap = std::nullopt);
   void OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer);
   void FollowCluster(Time now, CurrentRecord current);

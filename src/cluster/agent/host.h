@@ -63,6 +63,7 @@ class AgentHost {
   // What KeepStoreMark was last given for this job, also before the agent's last start.
   virtual pb::StoreMark RecallStoreMark(const std::string& job) = 0;
   virtual void OnNotice(const pb::Notice& notice) = 0;
+  virtual int64_t WallMillis() const { return 0; }
 
   // The rest block, so they belong in background work. Different lanes may call at once.
   virtual absl::StatusOr<CurrentRecord> ReadCurrent() = 0;
@@ -72,6 +73,8 @@ class AgentHost {
   virtual absl::Status CheckMayResume(const pb::CurrentJob& /*seen*/, const std::string& /*job*/) {
     return absl::OkStatus();
   }
+  // Ends the jobs whose deadline is not after that time.
+  virtual void EndOverdueJobs(const pb::CurrentJob& /*seen*/, int64_t /*unix_ms*/) {}
   virtual absl::StatusOr<DelegatesRecord> ReadDelegates() = 0;
   virtual absl::Status SwapDelegates(uint64_t expected, const pb::Delegates& delegates) = 0;
   // The agent expects to have no more use for the store.

@@ -94,6 +94,7 @@ void Hub::OnGreeting(Time now, ConnectionId connection, pb::Greeting greeting) {
     reserves_due_ = {};
   }
   entry->second.greeting = std::move(greeting);
+  entry->second.greeted = now;
   if (!is_new) return;
   network_.StopKeepalives(connection);
   SendNews(now, connection, entry->second);
@@ -193,6 +194,18 @@ void Hub::Schedule(ConnectionId connection, Follower& follower, Time due) {
 bool Hub::AnyFollowerMisses(const std::string& master) const {
   return std::ranges::any_of(
       followers_, [&](const auto& each) { return each.second.greeting.misses_master() == master; });
+}
+
+std::optional<int64_t> Hub::FollowersUnixMillis(Time now) const {
+  if (followers_.empty()) return std::nullopt;
+  std::vector<int64_t> clocks;
+  clocks.reserve(followers_.size());
+  for (const auto& [connection, follower] : followers_) {
+    clocks.push_back(follower.greeting.unix_ms() + (now - follower.greeted) / 1ms);
+  }
+  const auto middle = clocks.begin() + std::ssize(clocks) / 2;
+  std::ranges::nth_element(clocks, middle);
+  return *middle;
 }
 
 bool Hub::IsReserve(const pb::Greeting& greeting) const {

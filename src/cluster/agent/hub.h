@@ -31,10 +31,13 @@ class Hub {
   // This agent and its followers, by name. Valid until the next message or closure.
   PresentAgents ListAgents(Time now) const;
   bool AnyFollowerMisses(const std::string& master) const;
+  // The median of their clocks, each as it has run on from its last greeting. Nothing without any.
+  std::optional<int64_t> FollowersUnixMillis(Time now) const;
 
  private:
   struct Follower {
     pb::Greeting greeting;
+    Time greeted;
     Time heard;
     Time news_due;
     Time answer_due = Time::max();

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kCheckInRetry = 2s;
 constexpr Duration kDialledWithin = 2s;
+constexpr Duration kAloneAfter = 10s;
 
 }  // namespace
 
@@ -59,6 +60,7 @@ std::optional<CurrentRecord> Member::OnMessage(Time now, ConnectionId connection
   if (!message.has_news()) return std::nullopt;
   stale_ = true;
   OnNotice(message.news().notice());
+  greeting_.set_unix_ms(host_.WallMillis());
   return uplinks_.OnNews(now, connection, message.news(), current_);
 }
 
@@ -152,6 +154,10 @@ bool Member::KnowsAgents(Time now) const {
          now - seating_.seated_since() >= kDialledWithin + uplinks_.Spread();
 }
 
+bool Member::IsAlone(Time now) const {
+  return seated() && now - std::max(last_followed_, seating_.seated_since()) >= kAloneAfter;
+}
+
 bool Member::IsFirstDelegate(Time now) const {
   for (const pb::Seat& seat : uplinks_.known().record.seats()) {
     if (seat.agent() == greeting_.offer().machine().name()) return true;
@@ -194,6 +200,8 @@ bool Member::LeaveSeat(pb::Delegates& delegates) const {
 
 Time Member::Poll(Time now) {
   if (!checked_in_) return PollCheckIn(now);
+  greeting_.set_unix_ms(host_.WallMillis());
+  if (hub_.followers() > 0) last_followed_ = now;
   if (answer_) OnAnswer(now, *std::exchange(answer_, std::nullopt));
   if (std::exchange(stale_, false)) {
     UpdateGreeting();

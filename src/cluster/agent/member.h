@@ -62,6 +62,9 @@ class Member {
   // Whether it has been a delegate for so long that the agents have dialled it, and some have.
   bool KnowsAgents(Time now) const;
   PresentAgents ListAgents(Time now) const { return hub_.ListAgents(now); }
+  std::optional<int64_t> OthersUnixMillis(Time now) const { return hub_.FollowersUnixMillis(now); }
+  // No agent has been linked to this delegate for a good while.
+  bool IsAlone(Time now) const;
   // It hears nothing first-hand from any delegate whose seat comes before its own.
   bool IsFirstDelegate(Time now) const;
 
@@ -118,6 +121,7 @@ class Member {
   bool has_current_ = false;
   bool stale_ = true;  // The news and the next check-in may have changed.
   int64_t last_notice_ms_ = 0;
+  Time last_followed_;
 
   bool reading_ = false;
   bool uses_store_ = false;

@@ -49,7 +49,11 @@ std::optional<CurrentRecord> Uplinks::OnNews(Time now, ConnectionId connection,
   const JobsByRank running = RunningJobs(news.current());
   const bool reports =
       !IsShared(news.current()) && !running.empty() && LinkTo(running[0]->agent()) == connection;
-  if (now - link.greeted > kGreetingInterval && !reports) Greet(now, link);
+  const Duration since = now - link.greeted;
+  const bool clock_was_set =
+      own_.unix_ms() != 0 &&
+      std::chrono::abs((own_.unix_ms() - link.greeted_unix_ms) * 1ms - since) > kLateNews;
+  if ((since > kGreetingInterval && !reports) || clock_was_set) Greet(now, link);
   if (news.wants_answer()) SendCluster(network_, connection, {});
   is_seed_ |= news.boot() == own_.boot();
   if (known_.record.cluster() == 0 && news.delegates_version() > 0) {
@@ -143,6 +147,7 @@ void Uplinks::Greet(Time now, Link& link) {
   *message.mutable_greeting() = own_;
   SendCluster(network_, link.connection, message);
   link.greeted = now;
+  link.greeted_unix_ms = own_.unix_ms();
 }
 
 Time Uplinks::Poll(Time now) {

@@ -62,6 +62,7 @@ class Uplinks {
     Time dial_at;
     uint32_t failures = 0;
     Time greeted;
+    int64_t greeted_unix_ms = 0;
     uint64_t seat_boot = 0;  // As the record last had it,
     uint64_t peer_boot = 0;  // and as the other end says.
     bool answered = false;

@@ -151,9 +151,9 @@ absl::Status JobStore::Cancel(const std::string& job) const {
                    "finish; `nightjar rollback` then undoes it"));
 }
 
-absl::Status JobStore::EndIfOverdue(const pb::CurrentJob& seen) const {
-  const auto why = [now = UnixMillis()](const pb::CurrentJob& job) -> std::string {
-    if (job.deadline_unix_ms() == 0 || now < job.deadline_unix_ms()) return "";
+absl::Status JobStore::EndIfOverdue(const pb::CurrentJob& seen, int64_t unix_ms) const {
+  const auto why = [unix_ms](const pb::CurrentJob& job) -> std::string {
+    if (job.deadline_unix_ms() == 0 || unix_ms < job.deadline_unix_ms()) return "";
     return job.publishing() ? kOverdueWhilePublishing : kOverdue;
   };
   return seen.ended() || why(seen).empty() ? absl::OkStatus() : EndJob(seen.job(), why);

@@ -62,8 +62,8 @@ class JobStore {
   absl::Status UpdateCurrent(const std::function<bool(pb::CurrentJob&)>& change) const;
   // Ends a running or suspended job without asking its master. Does nothing to any other.
   absl::Status Abandon(const std::string& job, const std::string& reason) const;
-  // Likewise, if this machine's clock is past the job's deadline.
-  absl::Status EndIfOverdue(const pb::CurrentJob& seen) const;
+  // Likewise, if that time is past the job's deadline.
+  absl::Status EndIfOverdue(const pb::CurrentJob& seen, int64_t unix_ms = UnixMillis()) const;
   // Abandons a job so that it publishes nothing. Fails if it is too late for that.
   absl::Status Cancel(const std::string& job) const;
   // Records that no master of the run in `seen` can publish any more.

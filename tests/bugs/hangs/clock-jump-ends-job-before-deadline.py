@@ -1,14 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job has `--deadline 3h`. Seconds after its start, the wall clock of the master's machine jumps five hours
 ahead. The job fails at once with "its deadline passed", though the command's clock, and every other
 machine's, is right. It can be resumed. The manual does not ask for right clocks.
 
 Kind: false refusal
-Cause: the span is stored as a wall time. The master's agent compares that with its own wall clock alone
-  (src/cli/roles/agent_shell.cc, ReadCurrent; JobStore::EndIfOverdue).
-Fix: turn the deadline into a steady-clock time when an agent first sees it, or have a second machine agree.
-Seen: 3 of 3 runs, control 2 of 2.
 --control: the clock of the workers' machine jumps instead.
 """
 
