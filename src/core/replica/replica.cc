@@ -166,6 +166,7 @@ void Replica::Report(pb::ServerReport& report) const {
   if (storage_.predecessor().attempt() != 0)
     *replica.mutable_predecessor() = storage_.predecessor();
   replica.set_files_damaged(storage_.files_damaged());
+  replica.set_damage_recurs(storage_.damage_recurs());
   if (!storage_.ready()) return;
   const ReplicaState& state = storage_.state();
   replica.mutable_last()->set_term(LastTerm(state.log));

@@ -41,6 +41,7 @@ void ReplicaStorage::RunToRead(DiskLanes::Files files, DiskLanes::Work work,
       [this, status, done = std::move(done)] {
         if (!status->ok()) {
           spdlog::warn("shard {}: reading back: {}", shard_, std::string(status->message()));
+          damage_recurs_ |= mended_at_ && context_.now - *mended_at_ < kMendingLasts;
           files_damaged_ = true;
           damaged_through_ = state_->last();
           lanes_.Run(DiskLanes::kLog, [this] {
@@ -232,6 +233,7 @@ void ReplicaStorage::OnSnapshot(LogIndex index) {
   if (damaged_through_ && *damaged_through_ <= index) {
     DropLog(std::min(index, pin_.value_or(index)));
     damaged_through_.reset();
+    mended_at_ = context_.now;
   }
 }
 

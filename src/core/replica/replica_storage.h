@@ -45,6 +45,7 @@ class ReplicaStorage {
   std::optional<pb::LogPosition> SyncedPosition() const;
   const pb::LastSync& predecessor() const { return predecessor_; }
   bool files_damaged() const { return damaged_through_.has_value(); }
+  bool damage_recurs() const { return damage_recurs_; }
   LogIndex lost_through() const { return lost_through_; }  // As in LogFiles.
 
   void Append(SharedBytes entry);
@@ -150,6 +151,10 @@ class ReplicaStorage {
   // Reading back has failed. The files are whole again once a snapshot covers this entry.
   std::optional<LogIndex> damaged_through_;
   bool files_damaged_ = false;  // No snapshot has been finished since.
+  // Damage that is found this soon after the last was mended shows a disk that cannot be trusted.
+  static constexpr Duration kMendingLasts = 30s;
+  std::optional<Time> mended_at_;
+  bool damage_recurs_ = false;
   std::weak_ptr<const Weights> lent_weights_;
 };
 

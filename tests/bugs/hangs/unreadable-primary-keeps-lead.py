@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A primary whose disk fails every read keeps its lead, and no replica of its shard catches up.
 
 A job has the default three servers. The disk of server 0 begins to fail its reads with EIO, while
@@ -9,13 +8,6 @@ whole snapshot at full speed, fails to read that, and so on for ever. It is neve
 does not name its disk. If server 2 is then lost too, the job stands still.
 
 Kind: hang.
-Cause: ReplicaStorage::RunToRead in src/core/replica/replica_storage.cc forgives every failed read,
-  however often, and tells the master nothing. DoubtsAbout in leadership.cc so has no reason to move
-  the lead.
-Fix: report a failure to read back a snapshot that was just written. Such a primary should hand over
-  its lead, or be replaced, whenever another replica is in sync. A disk that garbles what it writes
-  takes the same path.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: no read fails.
 """
 

@@ -14,6 +14,7 @@ constexpr Duration kSlowJoinerWait = 4s;
 // Reasons not to let a replica lead, gravest first.
 struct Doubts {
   bool silent;
+  bool unreadable;
   bool draining;
   bool export_hangs;  // Another export would wait behind that one.
   bool slow;
@@ -21,7 +22,8 @@ struct Doubts {
   bool catches_up;  // On another shard.
   bool crowded;     // Its machine leads another shard.
   auto rank() const {
-    return std::tuple(silent, draining, export_hangs, slow, in_trouble, catches_up, crowded);
+    return std::tuple(silent, unreadable, draining, export_hangs, slow, in_trouble, catches_up,
+                      crowded);
   }
 };
 
@@ -44,6 +46,7 @@ bool JoinsAnotherShard(const Cluster& cluster, ShardId shard, const pb::Member& 
 Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& member) {
   const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
   return {!cluster.Responsive(cluster.servers[member.server()]),
+          cluster.servers[member.server()].HasUnreadableDisk(),
           machine == nullptr || machine->report.draining(),
           OutlastsCutExport(cluster, member.server()),
           machine != nullptr && FoundSlow(cluster, *machine),
@@ -72,6 +75,7 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
                      Contains(config.in_sync(), best) && !doubts(best).silent &&
                      !doubts(best).draining;
   const bool draining = doubts(config.primary()).draining;
+  const bool unreadable = doubts(config.primary()).unreadable && !doubts(best).unreadable;
   const bool slow = doubts(config.primary()).slow && !doubts(best).slow;
   // A backup with a machine to itself leads at full speed, so then the lead need not go back.
   const bool evens_load = cluster.map.spread()
@@ -80,8 +84,9 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   const bool preferred = evens_load && !doubts(best).in_trouble;
   const bool exporting = cluster.phase() == pb::JobStatus::EXPORTING;
   const bool hangs = ExportShouldMove(cluster, shard) && !doubts(best).export_hangs;
-  return ready && (draining || hangs || ((slow || preferred) && !exporting)) ? best
-                                                                             : config.primary();
+  return ready && (draining || unreadable || hangs || ((slow || preferred) && !exporting))
+             ? best
+             : config.primary();
 }
 
 bool JoinerHoldsCommits(const Cluster& cluster, ShardId shard) {

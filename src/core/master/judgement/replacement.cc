@@ -144,6 +144,11 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
   if (const auto failed = FailedReplica(server);
       failed && (others > 0 || KeepsLastReplicasInVain(cluster, id)))
     return Decision{*failed};
+  // Its memory is still right, so it helps to commit until its shards can do without it.
+  if (server.HasUnreadableDisk() && others > 0 &&
+      (CanSpare(cluster, id) || cluster.job.replicas() == 2)) {
+    return Decision{{pb::Replacement::DISK_FAILED, "it could not read back what it had written"}};
+  }
   const auto disk = AwaitedDisk(cluster, id);
   if (disk && &cluster.machines[*disk] != machine &&
       (others > 0 || !APeerCanBePlaced(cluster, id))) {

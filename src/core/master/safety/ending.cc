@@ -8,7 +8,8 @@ namespace {
 // Whether the shard could recover from its disks, were this server ended now.
 bool DisksHaveProof(const Cluster& cluster, ShardId shard, ServerId id, Moment wanted_since) {
   const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, id);
-  const bool is_damaged = replica != nullptr && replica->files_damaged();
+  const bool is_damaged =
+      replica != nullptr && (replica->files_damaged() || replica->damage_recurs());
   // A lost machine counts as responsive until its report is overdue.
   const auto is_heard = [&](const MachineView& machine) {
     return cluster.Responsive(machine) && machine.last_heard > wanted_since;

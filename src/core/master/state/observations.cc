@@ -33,6 +33,10 @@ bool MachineView::HasDisk(ServerId server) const {
   return std::find(disks.begin(), disks.end(), server) != disks.end();
 }
 
+bool ServerView::HasUnreadableDisk() const {
+  return std::ranges::any_of(report.replicas(), &pb::ReplicaReport::damage_recurs);
+}
+
 Observations::Observations(const pb::JobShape& job, const pb::MasterState& state)
     : clock(ReportInterval(job)),
       machines(static_cast<size_t>(state.machines_size())),

@@ -130,6 +130,9 @@ struct ServerView : ProcessView {
   // agent has reached it since.
   bool untried_by_workers = false;
   bool set_aside = false;  // See Decision::sets_aside.
+
+  // It cannot read back what it writes, so it can bring no joiner up to date.
+  bool HasUnreadableDisk() const;
 };
 
 // What the last review concluded about a shard that has no primary.
