@@ -27,6 +27,7 @@ class DenseTable final : public Table {
 
   bool Fill() {
     if (states_.data() == nullptr) return false;
+    states_.TouchIfLarge();
     rows_.resize(slice_.rows);
     std::iota(rows_.begin(), rows_.end(), 0);
     tracked_.Grow(rows_.size());

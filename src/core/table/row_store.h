@@ -31,7 +31,9 @@ class RowStore {
         direct_rows_(indexed_ ? 0 : slice.rows),
         direct_(direct_rows_ * row_bytes),
         zeros_(row_bytes),
-        index_(row_bytes) {}
+        index_(row_bytes) {
+    if (has_memory()) direct_.TouchIfLarge();
+  }
 
   static constexpr size_t kBatchValues = 2048;  // Or one row.
 

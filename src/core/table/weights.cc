@@ -21,7 +21,6 @@ constexpr int kBlocksPerChunk = 16;    // Bounds the time of a call that finds f
 constexpr uint64_t kLeastRowsToDefer = 1 << 20;  // Fewer stay in cache anyway.
 // In all matrices. A backup that takes over first spends about a tenth of a second on this many.
 constexpr uint64_t kMostUnindexedRows = 8 << 20;
-constexpr size_t kLeastBytesToTouch = size_t{64} << 20;
 
 // If a matrix has a schedule, the number of rows applied follows, in 8 bytes.
 struct ChunkHeader {
@@ -73,8 +72,7 @@ class ShardWeights final : public Weights {
     if (packed_rows >= kLeastRowsToDefer) defer_after_ = packed_rows / 64;
     auto* slots = packed_memory_.data<uint64_t>();
     if (slots == nullptr) return false;
-    // Or the first steps would fault it all in, and the server would fall silent for seconds.
-    if (packed_memory_.size() >= kLeastBytesToTouch) packed_memory_.Touch();
+    packed_memory_.TouchIfLarge();
     for (Slice& slice : slices_) {
       slice.most_queued = slice.rows / RowsPerQueuedSum(packed_rows);
       tables_.push_back(IsPacked(slice.spec)      ? MakePackedTable(slice, slots)

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <fstream>
 #include <map>
 #include <random>
 
@@ -19,6 +20,29 @@ using Spec = pb::MatrixSpec;
 
 std::unique_ptr<Weights> Fresh(const pb::JobShape& job, ShardId shard = 0) {
   return Weights::Create(job, shard).value();
+}
+
+TEST(Weights, ALargeDenseMatrixHasItsMemoryBeforeTheFirstStep) {
+  const auto resident_bytes = [] {
+    int64_t pages = 0;
+    std::ifstream("/proc/self/statm") >> pages >> pages;
+    return pages * getpagesize();
+  };
+  for (const Spec::Rule rule : {Spec::WINDOW_ADAGRAD, Spec::WINDOW_ADAM}) {
+    pb::JobShape job;
+    job.set_workers(1);
+    job.set_servers(1);
+    Spec& matrix = *job.add_matrices();
+    matrix.set_name("dense");
+    matrix.set_rule(rule);
+    matrix.set_learning_rate(0.1F);
+    matrix.set_beta(1);
+    matrix.set_rows(1 << 19);
+    matrix.set_width(16);
+    const int64_t before = resident_bytes();
+    const std::unique_ptr<Weights> weights = Fresh(job);
+    EXPECT_GT(resident_bytes() - before, 60 << 20) << rule;
+  }
 }
 
 // FTRL-Proximal as published, one step for each window, in doubles.

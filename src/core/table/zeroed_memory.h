@@ -33,6 +33,11 @@ class ZeroedMemory {
 
   // Pays for all pages now.
   void Touch() const;
+  // For a table, while its server loads. Otherwise the first steps would fault it all in, and the
+  // server would fall silent for seconds.
+  void TouchIfLarge() const {
+    if (size_ >= size_t{64} << 20) Touch();
+  }
   // Makes the rest zeros again, and gives its pages back to the system.
   void ClearFrom(size_t offset);
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: it depends on how fast the kernel hands out pages.
 """With no fault, the first push to a dense matrix of gigabytes gets a healthy server replaced.
 
 Two servers each hold 6.6 GB of an `adagrad` matrix with a size and a width of 16. The first step
@@ -9,12 +8,6 @@ shard, and depends on the machine: this was a virtual one, with transparent huge
 The script needs 14 GB of memory, and 45 GB of free disk that it does not use.
 
 Kind: hang.
-Cause: ShardWeights::Allocate in src/core/table/weights.cc touches only `packed_memory_` while it
-  loads, for this very reason. `direct_` in RowStore (row_store.h) is left to the first steps.
-Fix: touch every large dense table while loading, which counts as progress. A replica that replays
-  its first entries pays the same, and shows no progress within an entry.
-Seen: 2 of 3 runs on memory that had lain idle, with steps of 17 to 26 s; control 1 of 1 there.
-  Right after a like run, 0 of 2, with steps of 2 to 3 s.
 --control: as many bytes in a matrix of width 1.
 """
 
