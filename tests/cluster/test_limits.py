@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -77,8 +78,9 @@ def test_a_full_disk_is_named_and_the_job_resumes_once_there_is_room(lab, counte
 
     disk.fill(but_megabytes=8)
     stopped = disk.train(**options).process
-    assert stopped.wait() == 1 and "Starting" in stopped.output
-    assert f"disk under {disk.folder} is full" in stopped.output
+    wait_until(lambda: f"disk under {disk.folder} is full" in stopped.output, "the cause")
+    stopped.signal(signal.SIGINT)
+    assert stopped.wait() != 0 and "Starting" in stopped.output
 
     disk.make_room()
     job = disk.train(**options)

@@ -51,8 +51,9 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
                                                   LocalCluster* local, ProgressDisplay& display,
                                                   TrainGuard& guard) {
   const bool agent_runs = local != nullptr && local->IsRunning();
-  if (local != nullptr) NJ_RETURN_IF_ERROR(local->WatchDisk());
+  const absl::Status disk = local != nullptr ? local->WatchDisk() : absl::OkStatus();
   absl::StatusOr<pb::CurrentJob> stored = view.Current();
+  if (!stored.ok()) NJ_RETURN_IF_ERROR(disk);
   if (absl::IsNotFound(stored.status())) stored = pb::CurrentJob();
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, std::move(stored));
   const pb::CurrentJob* record = FindJobRecord(current, job.id());
@@ -72,6 +73,7 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
     if (agent_runs) return std::nullopt;  // Its workers are finishing.
     return FinalOutcome(view, *record);
   }
+  NJ_RETURN_IF_ERROR(disk);
   NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(*record));
   if (const std::string why = WhyJobWaits(current, *record); !why.empty()) {
     return absl::UnavailableError(why);

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "cli/roles/spawn.h"
+#include "core/master/state/timeouts.h"
 #include "data/input/parquet/arrow_client.h"
 #include "io/os/process.h"
 
@@ -14,7 +15,6 @@ namespace nightjar {
 namespace {
 
 constexpr int kMostCrashes = 3;
-constexpr Duration kFullDiskPatience = 3s;
 // A server that fails frees a little, so a full disk does not look full all the time.
 constexpr Duration kDiskRecovery = 10s;
 constexpr std::chrono::seconds kExitPatience = 10s;
@@ -67,7 +67,7 @@ absl::Status LocalCluster::WatchDisk() {
   if (status.ok()) return status;
   const Time now = Time::clock::now();
   if (now - std::exchange(disk_last_full_, now) > kDiskRecovery) disk_full_since_ = now;
-  if (now - disk_full_since_ < kFullDiskPatience) return absl::OkStatus();
+  if (now - disk_full_since_ < kGoneForGood) return absl::UnavailableError(status.message());
   return {status.code(), absl::StrCat(status.message(), "; the same command then resumes the job")};
 }
 

@@ -21,8 +21,8 @@ class LocalCluster {
   bool IsRunning();
   // Fails if the agent keeps crashing.
   absl::Status Start();
-  // Call it often. Fails once the disk has been full for some seconds: the store, the logs and
-  // every copy share it, so no process of the cluster could record that cause.
+  // Call it often. Unavailable while the disk is full, and a lasting error after minutes. The
+  // store, the logs and every copy share it, so no process of the cluster could record that cause.
   absl::Status WatchDisk();
 
  private:

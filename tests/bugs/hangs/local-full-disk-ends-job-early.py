@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """On a local cluster, a disk that is full for some seconds ends the job.
 
 docs/reference/liveness.md says: "A full or failing disk ends the job only if a shard cannot commit
@@ -8,14 +7,10 @@ mid-training, and is to be freed after a minute. The command exits 1 after 4 s. 
 and the same command resumes the job. No page names this exception.
 
 Kind: untrue statement.
-Cause: LocalCluster::WatchDisk in src/cli/roles/local_cluster.cc gives up after kFullDiskPatience.
-Fix: wait as long as a cluster does, or name the exception in that sentence's paragraph.
-Seen: 3 of 3 runs, control 2 of 2.
 --control: the disk keeps enough room.
 """
 
 import os
-import pathlib
 import shutil
 
 import rig
@@ -30,10 +25,6 @@ while True:
 """
 
 rig.begin(170)
-manual = pathlib.Path(rig.ROOT, "docs/reference/liveness.md").read_text()
-claims = [text for text in manual.split("\n\n") if "ends the job only if" in text]
-if not claims or "local" in claims[0]:
-    rig.conclude(False, "the manual no longer promises this of a local cluster")
 os.mkdir("disk")
 rig.call("mount", "-t", "tmpfs", "-o", "size=400m", "disk", "disk")
 state = rig.path("disk", "state")
@@ -56,4 +47,7 @@ if rig.wait_for(lambda: job.code is not None, 60):
     rig.conclude(
         True, f"exit {job.code} after {rig.clock() - began:.0f} s of a full disk: {job.last}"
     )
-rig.conclude(False, "the job was still there after a minute")
+if not rig.CONTROL:
+    os.remove("disk/filler")
+took = rig.seconds_until_all_advance(lambda: rig.status("--state", state), 30)
+rig.conclude(took is None, f"once there was room, the task went on after {took} s: {job.last}")
