@@ -160,15 +160,27 @@ def run_worker(
 def worker_sleeps(lab: Lab, full: bool) -> None:
     """A custom worker goes to sleep for good in its own code."""
     lines = "if task.step == 10 and first_to('sleep'): time.sleep(3600)"
-    stall, status = run_worker(lab, in_each_step=lines, step_timeout="5s")
-    assert stall < LONGEST_STALL and causes(status) == ["hung"]
+    stall, status = run_worker(lab, in_each_step=lines)
+    assert stall < PROMISE and causes(status) == ["hung"]
 
 
 def worker_never_joins(lab: Lab, full: bool) -> None:
     """One custom worker hangs before it joins."""
     lines = "if first_to('sleep'): time.sleep(3600)"
-    stall, status = run_worker(lab, before_joining=lines, step_timeout="5s", start_timeout="5s")
-    assert stall < LONGEST_STALL and causes(status) == ["hung"]
+    stall, status = run_worker(lab, before_joining=lines)
+    assert stall < PROMISE and causes(status) == ["hung"]
+
+
+def short_timeouts(lab: Lab, full: bool) -> None:
+    """Both of those hangs end sooner if the user says so."""
+    stall, status = run_worker(
+        lab,
+        before_joining="if first_to('wait'): time.sleep(3600)",
+        in_each_step="if task.step == 10 and first_to('sleep'): time.sleep(3600)",
+        step_timeout="5s",
+        start_timeout="5s",
+    )
+    assert stall < LONGEST_STALL and causes(status) == ["hung"] * 2
 
 
 def long_steps(lab: Lab, full: bool) -> None:
@@ -245,6 +257,7 @@ HANGS = {
     "slow-storage": slow_storage,
     "worker-sleeps": worker_sleeps,
     "worker-never-joins": worker_never_joins,
+    "short-timeouts": short_timeouts,
     "long-steps": long_steps,
     "long-steps-everywhere": long_steps_everywhere,
     "hung-sync": partial(hung_syncs, 1),

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One of four custom workers hangs in its first step, and the whole job stands still for ten minutes.
 
 All settings are the defaults. The three other workers started in about a second, and wait at the
@@ -7,10 +6,6 @@ staleness bound. The hang is in the first attempt only, so a replacement would g
 The script waits 45 s. A run that waited to the end measured 601 s.
 
 Kind: hang
-Cause: TimeoutOf (src/core/master/judgement/step_timeout.cc) gives a first attempt the whole start
-  timeout, though the job's other starts have been measured.
-Fix: once other tasks have started, allow a start a multiple of the longest of theirs.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the worker hangs in its tenth step, and is replaced after 20 s.
 """
 

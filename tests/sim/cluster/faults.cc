@@ -84,6 +84,7 @@ void Faults::OnFrame(Process& sender, Process& receiver, FrameType type, ByteVie
     const pb::Control message = ParseControl(payload).value_or(pb::Control());
     stage_.audit.probes.See(message);
     kind = KindOf(message);
+    if (message.worker_report().warmed_up()) warmed_up_.insert(&sender);
     for (const pb::ReplicaReport& replica : message.server_report().replicas()) {
       log_ends_[{replica.shard(), message.server_report().member().server()}] = {
           replica.last().term(), replica.last().index()};
@@ -122,6 +123,8 @@ void Faults::Heal() {
   active_ = false;
   world_.Heal();
   stage_.store.up = true;
+  EndHangsLikeLongStarts(stage_.first);
+  if (stage_.second) EndHangsLikeLongStarts(stage_.second->job);
   for (Machine& machine : machines_) {
     machine.CutNoticeShort();
     if (!stage_.scenario.MayStayAway(machine.id()) || random_.OneIn(2)) machine.Boot();
@@ -283,6 +286,37 @@ void Faults::HangSuccessor(const std::string& name) {
     }
     HangSuccessor(name);
   });
+}
+
+// Where the master has nothing to compare a custom worker's start with, or has already cut one off,
+// it waits for ten minutes: see tests/bugs/hangs/unmeasured-start-hang-costs-ten-minutes.py.
+void Faults::EndHangsLikeLongStarts(const StagedJob& job) {
+  pb::MasterState state;
+  NJ_CHECK(state.ParseFromString(job.saved.state.value_or("")));
+  if (!job.scenario.job.custom_worker()) return;
+  std::vector<std::pair<const pb::TaskState*, Process*>> hung;
+  size_t placed = 0;
+  for (int id = 0; id < state.tasks_size(); ++id) {
+    const pb::AttemptState& attempt = state.tasks(id).attempt();
+    placed += attempt.has_machine() ? 1 : 0;
+    for (const Machine& machine : machines_) {
+      const std::string name = absl::StrCat("worker", id, ".", attempt.number(), "@", machine.id(),
+                                            &job == &stage_.first ? "" : " too");
+      for (Process* process : machine.processes()) {
+        if (process->hangs > 0 && process->name() == name)
+          hung.emplace_back(&state.tasks(id), process);
+      }
+    }
+  }
+  const bool has_measure = state.has_longest_start_seconds() && 2 * hung.size() <= placed + 1;
+  for (const auto& [task, process] : hung) {
+    const bool first_scores = task->done() && task->attempt().number() == 1;
+    if (has_measure && !task->attempt().start_was_cut() && !first_scores) continue;
+    if (warmed_up_.contains(process)) continue;
+    world_.Trace("== ", process->name(), " was only slow to start");
+    process->hangs = 0;
+    process->Post([] {});
+  }
 }
 
 void Faults::Drain(Process& victim) {

@@ -59,6 +59,7 @@ class Faults {
   void SlowLink(Process& victim);
   void Hang(Process& victim);
   void HangSuccessor(const std::string& name);
+  void EndHangsLikeLongStarts(const StagedJob& job);
   void Drain(Process& victim);
   void Split(Process& victim);
   void CrashInDiskWork(Process& victim);
@@ -87,6 +88,7 @@ class Faults {
   std::optional<Damage> damage_;
   std::map<std::pair<ShardId, ServerId>, std::pair<uint64_t, uint64_t>> log_ends_;
   std::map<SimDisk*, DiskImage> old_disks_;  // Only looked up: addresses differ between runs.
+  std::set<const Process*> warmed_up_;       // Likewise.
   SimStore old_store_ = stage_.store;
 };
 

@@ -167,7 +167,6 @@ class Wrecker {
 
 void SetUpForDamage(Scenario& scenario, Random& random) {
   pb::JobShape& job = scenario.job;
-  job.clear_start_timeout_ms();
   job.set_report_interval_ms(1000);
   job.set_small_rings(true);
   scenario.reports_per_second = kOtherReportsPerSecond;

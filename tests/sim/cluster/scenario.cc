@@ -26,10 +26,6 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
   job.set_id("simulated");
   job.set_custom_worker(random.OneOf({false, true}));
   job.set_seed(random.Next());
-  // A hang may strike a worker that is starting, and must end within the promise too. A trial gives
-  // each fault only a third of that.
-  job.set_start_timeout_ms(overrides.trial ? 5'000 : 20'000);
-  if (overrides.trial) job.set_step_timeout_ms(5'000);
   job.set_max_damaged_share(1);
   job.set_workers(overrides.workers.value_or(random.Between(1, 5)));
   job.set_servers(overrides.servers.value_or(

@@ -36,7 +36,9 @@ TEST(Stalls, AHangAfterOneLongStepEndsWithinThePromise) {
 TEST(Stalls, EveryAttemptMayStartSlowlyAndALaterHangEndsWithinThePromise) {
   StalledJob job({});
   job.Submit();
-  job.LongStep(0, 150s);
+  for (const char* name : {"worker0.", "worker1.", "worker2."}) job.Victim(name).hangs = 1;
+  job.Run(150s);
+  for (Process* worker : job.Named("worker")) worker->hangs = 0;
   job.TimeUntilAllSave(20);
   EXPECT_EQ(job.status().attempts_replaced(), 0);
   job.Victim("worker1.1@").hangs = 1;
@@ -47,6 +49,28 @@ TEST(Stalls, EveryAttemptMayStartSlowlyAndALaterHangEndsWithinThePromise) {
   job.LongStep(2, 150s);
   job.TimeUntilAllSave(20);
   EXPECT_EQ(job.status().replaced_by_cause(pb::Replacement::HUNG), 2);
+}
+
+TEST(Stalls, HangsInAStartEndWithinThePromiseOnceOthersHaveStarted) {
+  for (const uint32_t hangs : {1, 2}) {
+    StalledJob job({});
+    job.Submit();
+    for (TaskIndex task = 0; task < hangs; ++task)
+      job.Victim(absl::StrCat("worker", task, ".")).hangs = 1;
+    EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
+    job.Run(2s);
+    job.Victim("worker0.2@").Kill();
+    job.Victim("worker0.3@").hangs = 1;
+    EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
+  }
+}
+
+TEST(Stalls, OneSlowStartAmongQuickOnesCostsOneRestart) {
+  StalledJob job({});
+  job.Submit();
+  job.LongStep(0, 150s);
+  job.TimeUntilAllSave(20);
+  EXPECT_EQ(job.status().attempts_replaced(), 1);
 }
 
 TEST(Stalls, AStartEndsAtItsTimeout) {

@@ -378,23 +378,25 @@ class TrialRun {
   }
 
   // The longest time in which no task saves a step.
-  void ShowStall(const char* figure) {
+  void ShowStall(const char* figure, Duration most = kOneFault) {
     double longest = 0;
     for (const Time end = world_.now() + kPromise; world_.now() < end;) {
       longest = std::max(
           longest, SecondsUntil([&, before = SavedSteps()] { return SavedSteps() > before; }));
     }
-    Show(figure, longest, Seconds(kOneFault));
+    Show(figure, longest, Seconds(most));
   }
 
   // None of these faults ever heals.
   void Hangs() {
     StartTraining();
+    // A custom worker's step may take 20 s.
+    const Duration for_worker = scenario_.job.custom_worker() ? kPromise : kOneFault;
     Victim("worker1.").hangs = UINT32_MAX;
-    ShowStall("seconds of stall when a worker hangs");
+    ShowStall("seconds of stall when a worker hangs", for_worker);
     Victim("worker2.1@").hangs = UINT32_MAX;
     Victim("worker2.2@").hangs = UINT32_MAX;
-    ShowStall("and when its successor hangs too");
+    ShowStall("and when its successor hangs too", for_worker);
     Victim("server1.").hangs = UINT32_MAX;
     ShowStall("when a server's disk hangs");
     const MachineId server = Named("server2.").at(0)->machine();

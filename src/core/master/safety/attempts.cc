@@ -193,7 +193,8 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   }
   if (verdict.cause == pb::Replacement::KILLED) state_.CountKill(slot);
   if (verdict.never_ran) state_.NoteFailedLaunch(slot);
-  if (BlamesMachine(cluster_, slot, verdict)) state_.BlameMachine(attempt.machine(), verdict);
+  if (!verdict.cuts_start && BlamesMachine(cluster_, slot, verdict))
+    state_.BlameMachine(attempt.machine(), verdict);
   if (verdict.cause == pb::Replacement::CRASHED && IsOnUnprovenMachine(cluster_, slot))
     state_.CountUnprovenCrash(slot.id);
   if (verdict.cause == pb::Replacement::MACHINE_LOST) state_.NoteLostMachine();
@@ -207,7 +208,8 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
                                     ". If it needs longer, repeat the command with a larger "
                                     "--step-timeout, or --start-timeout for its first steps"));
   }
-  if (!finished || stalled) state_.RecordReplacement(slot, verdict);
+  if (verdict.cuts_start) state_.NoteCutStart(slot.id);
+  if (!finished || stalled || verdict.cuts_start) state_.RecordReplacement(slot, verdict);
   state_.EndAttempt(slot);
   if (!finished) state_.NumberNextAttempt(slot);
 }

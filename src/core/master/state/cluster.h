@@ -39,6 +39,7 @@ struct Verdict {
   bool never_ran = false;            // Its machine could not start the program.
   bool out_of_memory = false;
   bool timed_out = false;   // By a custom worker's limits: see judgement/step_timeout.h.
+  bool cuts_start = false;  // Likewise, but by comparison with other starts.
   bool may_return = false;  // Its machine may only be paused, or cut off.
 };
 

@@ -466,7 +466,10 @@ void StateEditor::GrantNextSplit(TaskIndex id) {
 
 void StateEditor::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
   pb::TaskState& task = this->task(id);
-  if (report.warmed_up()) task.mutable_attempt()->clear_follows_timeout();
+  if (report.warmed_up()) {
+    task.mutable_attempt()->clear_follows_timeout();
+    task.mutable_attempt()->clear_start_was_cut();
+  }
   if (report.saved_steps() > task.steps()) {
     task.set_steps(report.saved_steps());
     // A successor also reports the empty steps that its predecessor saved just before it crashed.
