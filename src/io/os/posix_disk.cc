@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <future>
 #include <thread>
 
 #include "io/os/descriptor.h"
@@ -211,11 +212,18 @@ class PosixDisk final : public Disk {
     return absl::OkStatus();
   }
 
-  absl::Status SyncNames() override { return SyncFolder(folder_); }
+  absl::Status SyncNames() override {
+    absl::Status status = SyncFolder(folder_);
+    path_synced_.wait();
+    return status;
+  }
 
  private:
   fs::path folder_;
   DirectFile locked_;
+  // The agent may have just made this folder and those above it. A server must not wait for their
+  // syncs before it reports.
+  const std::shared_future<void> path_synced_ = std::async(std::launch::async, SyncPathTo, folder_);
 };
 
 }  // namespace
@@ -239,7 +247,7 @@ absl::Status TryPosixDisk(const fs::path& folder, uint64_t bytes) {
 }
 
 // Folders that cannot be read or synced are not ours, so they are not new. The syncs run side by
-// side, or a slow disk would keep a server from reporting in time.
+// side, or a slow disk would make a server's load look hung.
 void SyncPathTo(const fs::path& path) {
   std::error_code error;
   std::vector<std::jthread> syncs;
@@ -254,7 +262,6 @@ absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const fs::path& folder) {
   fs::create_directories(folder, error);
   const fs::path full = error ? folder : fs::canonical(folder, error);
   if (error) return FileError("create", folder, error.value());
-  SyncPathTo(full);  // The agent may have just made this folder and those above it.
   NJ_ASSIGN_OR_RETURN(DirectFile locked, DirectFile::Open(full, O_RDONLY | O_DIRECTORY));
   NJ_RETURN_IF_ERROR(locked.Check(flock(locked.fd(), LOCK_EX) == 0, "lock"));
   return std::make_unique<PosixDisk>(full, std::move(locked));
