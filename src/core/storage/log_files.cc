@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "base/storage_progress.h"
+
 namespace nightjar {
 namespace {
 
@@ -33,7 +35,8 @@ absl::Status CheckEntry(const std::optional<Bytes>& record, LogIndex index) {
 absl::StatusOr<LogIndex> SalvageCommitIndex(RecordReader reader, LogIndex next) {
   constexpr LogIndex kWidestGap = 1024;  // Rules out most offsets without a checksum.
   LogIndex commit_index = 0;
-  while (true) {
+  constexpr uint64_t kSlidesBetweenNotes = 1 << 16;
+  for (uint64_t slides = 0;;) {
     NJ_ASSIGN_OR_RETURN(const ByteView start, reader.Peek(kEmptyEntryBytes));
     if (start.size() < kEmptyEntryBytes) return commit_index;
     const EntryHeader header = HeaderOf(start);
@@ -44,10 +47,12 @@ absl::StatusOr<LogIndex> SalvageCommitIndex(RecordReader reader, LogIndex next) 
       if (record.ok() && CheckEntry(*record, header.index).ok()) {
         commit_index = std::max(commit_index, header.commit_index);
         next = header.index + 1;
+        NoteStorageProgress();
         continue;
       }
     }
     reader.Slide();
+    if (++slides % kSlidesBetweenNotes == 0) NoteStorageProgress();
   }
 }
 

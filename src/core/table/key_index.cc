@@ -166,6 +166,11 @@ void KeyIndex::Rebuild(size_t rows) {
   while (rows > bucket_count() * kKeysPerBucket) --homes_.shift;
   most_ = std::min(bucket_count() * kKeysPerBucket, kMostIndexedRows);
   buckets_.GrowTo(bucket_count() * sizeof(Bucket));
+  constexpr size_t kRowsBetweenNotes = size_t{1} << 20;
+  for (size_t end = kRowsBetweenNotes; end < size_; end += kRowsBetweenNotes) {
+    IndexThrough(end);
+    NoteStorageProgress();
+  }
   IndexThrough(size_);
 }
 

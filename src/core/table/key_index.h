@@ -63,6 +63,7 @@ class KeyIndex {
   void DropRowsIf(Drops drops) {
     size_t kept = 0;
     for (size_t place = 0; place < size_; ++place) {
+      NoteRowPassed(place);
       if (drops(RowAt(place)) || kept++ == place) continue;
       keys_.data<Key>()[kept - 1] = KeyAt(place);
       std::copy_n(RowAt(place), row_bytes_, RowAt(kept - 1));

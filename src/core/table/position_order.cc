@@ -4,6 +4,7 @@
 #include <bit>
 #include <numeric>
 
+#include "base/storage_progress.h"
 #include "core/protocol/shard_map.h"
 #include "core/table/zeroed_memory.h"
 
@@ -47,14 +48,20 @@ class SlotSorter {
 
 std::vector<uint32_t> OrderByPosition(std::span<const Key> keys) {
   std::vector<uint32_t> next(kSlotMask + 1);
-  for (const Key key : keys) ++next[SlotOf(key)];
+  for (uint32_t place = 0; const Key key : keys) {
+    ++next[SlotOf(key)];
+    NoteRowPassed(place++);
+  }
   std::exclusive_scan(next.begin(), next.end(), next.begin(), 0U);
   std::vector<uint32_t> places(keys.size());
-  for (uint32_t place = 0; const Key key : keys) places[next[SlotOf(key)]++] = place++;
+  for (uint32_t place = 0; const Key key : keys) {
+    places[next[SlotOf(key)]++] = place;
+    NoteRowPassed(place++);
+  }
   SlotSorter sorter;
   for (uint32_t begin = 0; const uint32_t end : next) {
     sorter.Sort(keys, std::span(places).subspan(begin, end - begin));
-    begin = end;
+    while (begin < end) NoteRowPassed(begin++);
   }
   return places;
 }

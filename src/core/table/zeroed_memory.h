@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/prefetch.h"
+#include "base/storage_progress.h"
 
 namespace nightjar {
 
@@ -14,6 +15,12 @@ namespace nightjar {
 inline void PrefetchFar(const void* address) {
   __builtin_prefetch(address, 0, 2);
   asm volatile("");  // Or GCC finds that callers which only prefetch do nothing, and drops them.
+}
+
+// For each row of a pass over a whole table, which can take longer than a load or an export may go
+// without progress.
+inline void NoteRowPassed(size_t place) {
+  if ((place + 1) % (size_t{1} << 20) == 0) NoteStorageProgress();
 }
 
 // The processor sees a stream in a longer row.
