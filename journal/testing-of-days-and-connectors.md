@@ -22,4 +22,4 @@ Each has a script of that name in `tests/bugs/days`, with a control that passes.
 - `count` read each of a million rows once from files, nginx and a mock S3, in ten packings of text and under names with `+ % # ? &`. So it did for Parquet from Polars and pyarrow, with delta encodings. `predict` gave the bits that Python gave a Polars frame.
 - 33 kinds of column were written by pandas, Polars and DuckDB as CSV and Parquet, and scored from each file and from frames. Each got its learnt score or a refusal, with two exceptions in which pandas loses the information: it writes an array's floats with eight digits, and reads `NA` as missing.
 
-Not tried: the C library by itself, faults during these jobs, and penalties on alike columns or huge weighted rows beyond reading their commits.
+Not tried: faults during these jobs, and penalties on alike columns or huge weighted rows beyond reading their commits.

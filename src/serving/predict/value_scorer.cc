@@ -75,6 +75,9 @@ absl::Status ValueScorer::CheckForm(bool sparse) const {
 // together as they do one by one.
 absl::Status ValueScorer::CheckSpelling(size_t column, std::string_view text) const {
   const ColumnEncoder& encoder = encoders_[column];
+  if (encoder.has_whole_ids(/*held_out=*/true) && IsRounded(text)) {
+    return absl::InvalidArgumentError(RoundedIdsFault(encoder.source(), text));
+  }
   const std::optional<std::string> learnt = RespellAsLearnt(text, encoder.encoding());
   if (!learnt) return absl::OkStatus();
   const auto has_weight = [&](std::string_view value) {

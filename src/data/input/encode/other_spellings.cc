@@ -22,6 +22,27 @@ std::optional<std::string> Utf8OfLatin1(std::string_view text) {
   return utf8;
 }
 
+bool LearntMoments(const ColumnEncoding& encoding) {
+  return encoding.form() == ColumnEncoding::DATES || encoding.form() == ColumnEncoding::TIMES;
+}
+
+// Data frames add or drop a date's midnight, and JSON writes a T before the time.
+std::optional<std::string> WithLearntTime(std::string_view text, const ColumnEncoding& encoding) {
+  constexpr size_t kDateSize = 10;
+  if (text.size() < kDateSize || text[4] != '-' || text[7] != '-') return {};
+  std::string_view time = text.substr(kDateSize);
+  if (!time.empty() && !TakePrefix(time, " ") && !TakePrefix(time, "T")) return {};
+  if (time.ends_with('Z')) time.remove_suffix(1);
+  if (time.find_first_not_of(".0", time.find('.')) == time.npos) {
+    time = time.substr(0, time.find('.'));
+  }
+  if (time.empty()) time = "00:00:00";
+  std::string learnt(text.substr(0, kDateSize));
+  if (encoding.form() == ColumnEncoding::TIMES || time != "00:00:00")
+    learnt.append(" ").append(time);
+  return learnt == text ? std::nullopt : std::optional(learnt);
+}
+
 }  // namespace
 
 std::optional<std::string> PlainDigitsOf(std::string_view text) {
@@ -68,6 +89,7 @@ std::optional<std::string> RespellAsLearnt(std::string_view text,
   if (text.empty()) return {};
   if (encoding.spelling() == ColumnEncoding::UUID) return UsualUuidOf(text);
   if (encoding.spelling() == ColumnEncoding::UTF8) return Utf8OfLatin1(text);
+  if (LearntMoments(encoding)) return WithLearntTime(text, encoding);
   // Where zeros count at all, 010 is a value of its own beside 10.
   if (!LearntPlainDigits(encoding) || std::ranges::all_of(text, absl::ascii_isdigit)) return {};
   const std::optional<bool> flag = ParseFlag(text);
@@ -77,7 +99,8 @@ std::optional<std::string> RespellAsLearnt(std::string_view text,
 bool HasLearntSpelling(const pb::ColumnEncoding& encoding) {
   return !encoding.passing() && !encoding.added() &&
          (encoding.spelling() == ColumnEncoding::UUID ||
-          encoding.spelling() == ColumnEncoding::UTF8 || LearntPlainDigits(encoding));
+          encoding.spelling() == ColumnEncoding::UTF8 || LearntPlainDigits(encoding) ||
+          LearntMoments(encoding));
 }
 
 }  // namespace nightjar
