@@ -64,14 +64,24 @@ std::string EscapeLogin(const std::string& login) {
   return escaped + '@';
 }
 
-// A password may hold almost anything unescaped, so only a line's end or a closing quote ends a
-// URL.
-size_t EndOfUrl(std::string_view text) {
-  for (size_t at = 0; at + 1 < text.size(); ++at) {
-    const bool is_quote = text[at] == '"' || text[at] == '\'';
-    if (text[at] == '\n' || (is_quote && absl::StrContains(" ,]}", text[at + 1]))) return at;
+// A password may hold almost anything unescaped, so only a line's end ends a URL, or a quote that
+// closes one in the text `before` it.
+size_t EndOfUrl(std::string_view before, std::string_view text) {
+  for (size_t at = 1; at + 1 < text.size(); ++at) {
+    const bool closes = (text[at] == '"' || text[at] == '\'') && text[at - 1] != '\\' &&
+                        before.find(text[at]) != kNowhere &&
+                        absl::StrContains(" ,]}", text[at + 1]);
+    if (text[at] == '\n' || closes) return at;
   }
   return text.size();
+}
+
+// Whether a supposed login may as well be the text between a URL and a later mail address, as in
+// "http://tracker:80,rate=2,ads@example.com". "user:pass,word@" may not, since no port is a word.
+bool MayBeOtherText(std::string_view login) {
+  const size_t separator = login.find_first_of(" \t\"',;&|");
+  return separator != kNowhere &&
+         (LooksLikeHost(login.substr(0, separator)) || login.find_first_of(" \t=/") != kNowhere);
 }
 
 // Lets `change` edit each URL in `text`. The next URL also ends one.
@@ -86,7 +96,7 @@ std::string ChangeUrls(std::string_view text, const std::function<void(UrlParts&
   while (begin < text.size()) {
     const size_t end = next_url(text.find("://", begin) + 3);
     const std::string_view stretch = text.substr(begin, end - begin);
-    const std::string_view line = stretch.substr(0, EndOfUrl(stretch));
+    const std::string_view line = stretch.substr(0, EndOfUrl(text.substr(0, begin), stretch));
     UrlParts url = SplitUrl(line);
     change(url);
     absl::StrAppend(&changed, url.scheme, url.login, url.host, url.path);
@@ -165,8 +175,7 @@ std::string HidePasswords(std::string_view output) {
 
 std::string WithoutCredentials(std::string_view text) {
   return ChangeUrls(text, [](UrlParts& url) {
-    // With one of these, it may as well be the text between a URL and a later mail address.
-    if (url.login.find_first_of(" \t\"',;&|") != kNowhere) return;
+    if (MayBeOtherText(url.login)) return;
     if (absl::StrContains(url.login, ':') || url.scheme.starts_with("http")) url.login.clear();
   });
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A param's password has a quote and then a comma, both of which a URL allows. report.json shows it.
 Nothing connects to the URL.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job fails because a param's password has expired. The command is repeated with the new password,
 which has an "&". It starts another job, and deletes the saved steps. Nothing connects to the URL.
 

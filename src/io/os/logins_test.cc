@@ -1,0 +1,29 @@
+#include "io/os/logins.h"
+
+#include <gtest/gtest.h>
+
+namespace nightjar {
+namespace {
+
+TEST(LoginsTest, APasswordWithSeparatorsIsHiddenAndMayBeRotated) {
+  for (const std::string password : {"a&b", "a;b", "a,b", "a|b", "a',b", "a\"]b", "1a&b"}) {
+    const std::string url = "postgres://ads:" + password + "@db/clicks";
+    EXPECT_EQ(HideLogins(url), "postgres://db/clicks");
+    EXPECT_EQ(WithoutCredentials(url), "postgres://db/clicks");
+  }
+  EXPECT_EQ(HideLogins(R"({"db": "redis://:a',b@db"})"), R"({"db": "redis://db"})");
+  EXPECT_EQ(HideLogins(R"({"db": "redis://:a\",b@db"})"), R"({"db": "redis://db"})");
+}
+
+TEST(LoginsTest, TheTextBeforeAMailAddressIsNoPassword) {
+  for (const char* text :
+       {R"({"to":"http://tracker","rate":2,"by":"ads@mail"})",
+        "{'to': 'http://tracker:$PORT', 'rate': 2, 'by': 'ads@mail'}", "http://tracker,2,ads@mail",
+        "http://tracker:80;rate:2;ads@mail", "http://tracker:$PORT,rate=2,ads@mail",
+        "http://tracker:$PORT 2 ads@mail", "http://tracker:$PORT/runs|2|ads@mail"}) {
+    EXPECT_EQ(WithoutCredentials(text), text);
+  }
+}
+
+}  // namespace
+}  // namespace nightjar
