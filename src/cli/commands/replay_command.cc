@@ -228,10 +228,28 @@ absl::Status CheckNoNewOverlap(const ReplayOptions& options,
   return absl::OkStatus();
 }
 
+// The version whose nights are replayed: the current one or, after a rollback to `start`, the
+// latest that was rolled back. A damaged base leaves no way to make that one current again.
+absl::StatusOr<Manifest> FindLastVersion(const std::string& model, const Manifest& current,
+                                         const Manifest& start) {
+  if (current.number != start.number) return current;
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(model));
+  for (const auto& [number, version] : folder.versions()) {
+    if (number < start.number || folder.StateOf(version) != VersionState::kRolledBack) continue;
+    NJ_ASSIGN_OR_RETURN(const pb::InputHistory history, ReadInputHistory(model, version));
+    if (std::ranges::count(history.nights(), start.job().id(), &pb::TrainedNight::job) == 0)
+      continue;
+    absl::FPrintF(stderr, "Replaying the nights of version %d, which was rolled back.\n", number);
+    return version;
+  }
+  return current;
+}
+
 absl::Status Replay(const ReplayOptions& options, int64_t deadline_unix_ms) {
   NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(options.model));
   NJ_ASSIGN_OR_RETURN(Manifest latest, ReadManifest(VersionUrl(options.model, options.version)));
-  NJ_ASSIGN_OR_RETURN(const pb::InputHistory history, ReadInputHistory(options.model, current));
+  NJ_ASSIGN_OR_RETURN(const Manifest last, FindLastVersion(options.model, current, latest));
+  NJ_ASSIGN_OR_RETURN(const pb::InputHistory history, ReadInputHistory(options.model, last));
   NJ_ASSIGN_OR_RETURN(const NightList nights, NightsAfter(options, latest, history));
   for (size_t done = 0; const pb::TrainedNight* night : nights) {
     absl::FPrintF(stderr, "Night %d of %d: %s\n", ++done, nights.size(), night->data(0));
