@@ -132,7 +132,7 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
   pb::Control question;
   question.mutable_cancel()->set_job(job);
   const Time deadline = Time::clock::now() + patience;
-  bool was_suspended = false;
+  bool ended_it = false;
   for (bool is_unanswered = false;;) {
     NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, Current());
     const pb::CurrentJob* record = FindJobRecord(current, job);
@@ -154,7 +154,7 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
     }
     // Not the master's answer, but this: only now can the job be resumed or replaced.
     if (record->ended()) {
-      if (was_suspended && record->abandoned() == kCancelledWithoutMaster) {
+      if (ended_it && record->abandoned() == kCancelledWithoutMaster) {
         if (const absl::Status noted = NoteCancelledInOut(*record); !noted.ok()) {
           spdlog::warn("only the store knows that the job is cancelled: {}",
                        std::string(noted.message()));
@@ -163,7 +163,7 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
       return Outcome(*record);
     }
     if (is_masterless) {
-      was_suspended = record->suspended();
+      ended_it = true;
       NJ_RETURN_IF_ERROR(store_.Cancel(job));
       continue;
     }
@@ -174,7 +174,7 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
   }
 }
 
-// No agent or server hears of this cancellation, so a restored store could undo it unnoticed.
+// No master saves this cancellation, so a restored store could undo it unnoticed.
 absl::Status ClusterView::NoteCancelledInOut(const pb::CurrentJob& record) const {
   NJ_ASSIGN_OR_RETURN(const pb::JobRecord job, store_.ReadJob(record.job()));
   ImportLogins(store_.secret(), record.logins());

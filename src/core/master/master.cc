@@ -197,6 +197,9 @@ class MasterImpl final : public Master {
   void Announce() {
     if (!store_.ever_saved() || outcome_) return;
     if (HasEnded(cluster_.saved().summary().state())) {
+      // A backup from just before a cancellation must not bring the job back unnoticed.
+      if (cluster_.saved().summary().state() != pb::JobStatus::SUCCEEDED)
+        reports_.store_witnesses().SendMarkToAll();
       AnnounceEnd(state_, outbox_);
       outcome_ = DescribeJob(cluster_.saved());
     }

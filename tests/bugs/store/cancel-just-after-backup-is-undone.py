@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: no agent may hear of a save between the snapshot and the cancellation.
 """An operator takes a snapshot of etcd, and at once cancels a running job. After a restore, the job
 runs on and publishes.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """While all agents are down, an operator takes a snapshot of etcd, and later cancels the job. When etcd
 has been restored and the agents return, the job runs on and publishes.
 
