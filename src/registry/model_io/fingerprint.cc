@@ -7,6 +7,7 @@
 
 #include "base/numbers.h"
 #include "data/input/read/tallying_reader.h"
+#include "registry/model_io/recurring_totals.h"
 
 namespace nightjar {
 namespace {
@@ -424,6 +425,7 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
         overlaps[i] = true;
     }
   }
+  if (totals_ && least == Least::kFew) shared.regrouped |= RepeatsRecurringTotals(whole_, nights);
   listed[0] = true;
   shared.all |= std::ranges::all_of(files_, [&](const File& file) { return listed[file.digest]; });
   for (size_t i = 0; i < files_.size(); ++i) {

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Every night has one row of totals for each page. In the third, half of the pages have the second
 night's row again, in another order. That night is published, and so those rows are trained twice.
 
-A quarter of such rows are equal by chance, and nothing measures a series' usual share.
+A quarter of such rows are equal by chance.
 
 --control: the third night is all new, and must be published.
 """

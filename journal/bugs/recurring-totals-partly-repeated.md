@@ -1,0 +1,22 @@
+# Half of a night's recurring totals were trained twice
+
+**Found by** a model acting as an independent tester. Each night had a row for each page. Half of the third night's rows were the second's, shuffled, and it was published.
+
+**Cause.** [Each changed row excused three equal ones](few-new-ratings-hide-repeated-ones.md) or more, whatever was usual for the series.
+
+**Fix.** Where two nights share most keys, Cohen's kappa of their outcomes is compared with its median over the last 7 pairs of neighbouring nights. An excess of 0.2 and five standard errors is a repeat. The stored samples of keys suffice.
+
+The plain share of equal rows would rise on quiet days. Kappa barely does. These are its ranges in a NumPy simulation of 10,000 pages, over 8 days with 0.1 to 2 times the usual traffic. No real logs were tried.
+
+| Trials of a page | 1% clicks | 20% clicks |
+| --- | --: | --: |
+| Poisson, with Zipf or log-normal levels | 0.00 to 0.15 | 0.00 to 0.08 |
+| The same every night | 0.90 to 0.91 | 0.35 to 0.36 |
+
+A second night has no earlier pair, so 0.15 counts as usual.
+
+**What stays.** A repeat of under about a quarter of a night is within the drift. Where the usual kappa is over 0.8, only the earlier rule of 90% is left.
+
+**Cost.** A series with fixed trials looks like a repeat on its second night, and needs `--accept overlap` once.
+
+**Test.** `tests/bugs/trained-once/recurring-totals-partly-repeated.py`, and `RecurringTotalsTest`.
