@@ -6,7 +6,7 @@
 
 **Fix.** Listings report folders without visible names, on every kind of storage, also where a wildcard could have matched something inside. The check `empty-folder` refuses a new job for them. Spark's and Hive's pass: one with `_SUCCESS`, a union's branch, and a `key=value` partition without `_temporary`.
 
-**What stays.** An unmounted share at `region=north` looks just like Hive's empty partition. Only `volume`, `hours` and `slices` can notice it.
+**What stays.** An unmounted share at `region=north` looks just like Hive's empty partition. [A later fix](unmounted-partition-drops-rows.md) tells them apart by the earlier nights.
 
 **Cost.** Other folders that are empty on purpose need `--accept empty-folder`.
 

@@ -12,7 +12,7 @@
 | A second hash in the workers | It cannot see an ignored column, or an old type's feature. |
 | Ask for `uncompared` on top of `columns` | A job file may lift `columns` for a column that comes and goes. That check's refusal now says that rows would not be recognized. |
 
-**What stays.** After those jobs, only a whole night is recognized. The same holds once the files lack a column, if `--accept` or `--ignore` lets that pass (`dropped-column-hides-overlap.py`). Refusing under `--ignore` was tried, and stopped the manual's way to drop a column (`accept-overlap-revives-column.py`).
+**What stays.** After those jobs, only a whole night is recognized. At first `--ignore` also waived the refusal, which was [a bug](dropped-column-hides-overlap.md).
 
 **Cost.** `train` reads all of the input, on up to 16 threads, for 8 jobs after a change, or for 100 if it has up to 256 MiB. `--accept uncompared` ends that.
 

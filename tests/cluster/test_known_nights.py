@@ -168,6 +168,18 @@ def test_rows_that_cannot_be_compared_are_refused_once(lab):
     assert warm(lab, "3.csv", renamed(3), "--model=count").returncode == 0
 
 
+@pytest.mark.parametrize(
+    "word", ["--ignore=desk --accept=uncompared:desk", "--accept=columns:desk"]
+)
+def test_a_lost_column_passes_only_by_an_accept_that_names_it(lab, word):
+    usual = "--accept=unseen,slices,no-signal,constant,calibration"
+    assert warm(lab, "1.csv", visits(1, desk=["a", "b"]), usual).returncode == 0
+    done = warm(lab, "2.csv", visits(2), usual, "--ignore=desk", "--accept=uncompared:user")
+    assert done.returncode == 2 and '["uncompared:desk"]' in done.stderr
+    assert warm(lab, "2.csv", visits(2), usual, *word.split()).returncode == 0
+    assert warm(lab, "3.csv", visits(3), usual).returncode == 0
+
+
 def totals(seed, kind, first_user):
     """One row for each of 6,000 users."""
     rng, user = np.random.default_rng(seed), first_user + np.arange(6000)

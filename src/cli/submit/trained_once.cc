@@ -10,6 +10,7 @@
 #include "learn/models/model_kind.h"
 #include "registry/gate/findings.h"
 #include "registry/gate/other_columns.h"
+#include "registry/gate/partitions.h"
 #include "registry/gate/refusal.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/fingerprint.h"
@@ -20,6 +21,7 @@ namespace {
 
 constexpr uint64_t kSampledHeldOutRows = 1024;  // They are kept in the master's state.
 constexpr size_t kPathsToReport = 100;
+constexpr char kColumnsCheck[] = "columns";
 constexpr char kCopiesCheck[] = "copies";
 constexpr char kUncomparedCheck[] = "uncompared";
 
@@ -31,6 +33,18 @@ bool AcceptsCopies(const JobOptions& options) {
   return std::ranges::any_of(options.accept, [](const std::string& check) {
     return check == kCopiesCheck || check == kEveryCheck;
   });
+}
+
+// The objection of the check `columns` says that rows would not be recognized, so the user who has
+// lifted it for these columns is not asked again.
+bool HasAcceptedLossOf(const std::vector<std::string>& columns, const pb::GatePlan& plan,
+                       const Findings& findings) {
+  const auto is_lifted = [&](const std::string& column) {
+    return std::ranges::count(plan.accept(), kColumnsCheck) > 0 ||
+           findings.IsLifted(Check::kColumns, column);
+  };
+  return std::ranges::count(plan.accepted(), kColumnsCheck, &pb::Finding::check) > 0 &&
+         !columns.empty() && std::ranges::all_of(columns, is_lifted);
 }
 
 // A URL's query may hold a secret, so it is not recorded. Without it, the URL may give other rows.
@@ -82,6 +96,7 @@ absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const
   night.set_inodes(DigestInodes(train.files));
   for (const std::string& path : options.data) night.add_data(PublicUrl(path));
   for (const BlobInfo& file : train.files) night.add_files(IdentifyFile(file));
+  RecordPartitions(train, night);
   if (CanBeReplayed(options)) RecordArguments(request, night);
   night.set_accepts_overlap(AcceptsOverlap(options));
   night.set_accepts_copies(AcceptsCopies(options));
@@ -167,12 +182,17 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
   return std::nullopt;
 }
 
-absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
-  const JobOptions& options = request_->job;
-  Findings findings;
+absl::Status NightlyInput::CheckEmptyFolders(const InputSurvey& eval, Findings& findings) const {
+  pb::InputHistory replaced;  // A series that starts from nothing every night has no other.
+  if (!parent_ && replaced_) {
+    NJ_ASSIGN_OR_RETURN(replaced,
+                        ReadHistoryToReplace(request_->job.out, *replaced_, /*waives=*/true));
+  }
   findings.Complete({Check::kEmptyFolder});
   for (const InputSurvey* input : {train_, &eval}) {
-    const std::vector<std::string>& empty = input->empty_folders;
+    std::vector<std::string> empty = input->empty_folders;
+    std::ranges::move(FindEmptiedPartitions(*input, parent_ ? history_ : replaced),
+                      std::back_inserter(empty));
     if (empty.empty()) continue;
     findings.Add(
         Check::kEmptyFolder,
@@ -181,6 +201,13 @@ absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
             " has no files to read, as when a share is not mounted or a writer has not finished",
             empty.size() > 1 ? absl::StrCat(". Nor have ", empty.size() - 1, " more") : ""));
   }
+  return absl::OkStatus();
+}
+
+absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
+  const JobOptions& options = request_->job;
+  Findings findings;
+  NJ_RETURN_IF_ERROR(CheckEmptyFolders(eval, findings));
   if (parent_) NoteChangeOfColumns(parent_->input(), train_->spec, history_);
   if (parent_ && train_->estimated_rows > 0 && !AcceptsOverlap(options)) {
     const bool may_read = std::ranges::count(options.accept, kUncomparedCheck) == 0;
@@ -189,14 +216,14 @@ absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
     if (across.known.any()) {
       return absl::InvalidArgumentError(DescribeOverlap(options.init, train_->files, across.known));
     }
-    // That check's objection to a lost column says that rows would not be recognized.
-    const bool was_told = std::ranges::count(plan.accepted(), "columns", &pb::Finding::check) > 0;
-    if (across.complete) findings.Complete({Check::kUncompared});
-    if (!across.obstacle.empty() && !was_told) {
-      findings.Add(Check::kUncompared,
-                   "rows that the model already holds would go unnoticed, since these files "
-                   "cannot be read as its earlier nights were: " +
-                       across.obstacle);
+    findings.Complete({Check::kUncompared});
+    for (const AcrossColumns::Obstacle& obstacle : across.obstacles) {
+      findings.LiftColumns(plan, train_->spec, obstacle.spec);
+      if (HasAcceptedLossOf(obstacle.columns, plan, findings)) continue;
+      findings.Add(Check::kUncompared, obstacle.columns,
+                   "rows of the model's earlier nights would go unnoticed from now on, since these "
+                   "files cannot be read as those were: " +
+                       obstacle.reason);
     }
   }
   const std::vector<Refusal> refusals = findings.Settle(plan);

@@ -4,6 +4,7 @@
 
 #include "cli/submit/option_table.h"
 #include "data/input/plan/planner.h"
+#include "registry/gate/findings.h"
 #include "registry/model_io/input_history.h"
 
 namespace nightjar {
@@ -44,6 +45,7 @@ class NightlyInput {
 
   absl::StatusOr<KnownFiles> FindIn(NightList nights) const;
   absl::StatusOr<std::optional<pb::JobSpec>> FindSameJobInOut() const;
+  absl::Status CheckEmptyFolders(const InputSurvey& eval, Findings& findings) const;
 
   const JobRequest* request_;
   const InputSurvey* train_;

@@ -12,8 +12,9 @@
 namespace nightjar {
 namespace {
 
-constexpr std::array kChecksOfColumns = {Check::kHours,  Check::kColumns, Check::kEmpty,
-                                         Check::kUnseen, Check::kSlices,  Check::kLeak};
+constexpr std::array kChecksOfColumns = {Check::kHours,     Check::kColumns, Check::kEmpty,
+                                         Check::kUnseen,    Check::kSlices,  Check::kLeak,
+                                         Check::kUncompared};
 
 std::string NameOfCheck(Check check) { return kCheckNames.at(static_cast<size_t>(check)); }
 

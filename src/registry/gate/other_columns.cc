@@ -5,7 +5,6 @@
 #include "data/input/plan/planner.h"
 #include "data/input/read/tallying_reader.h"
 #include "io/blob/parallel.h"
-#include "registry/gate/input_checks.h"
 #include "registry/gate/profile.h"
 #include "registry/model_io/fingerprint.h"
 #include "registry/model_io/versions.h"
@@ -17,12 +16,33 @@ namespace {
 constexpr uint64_t kBytesSoonRead = 256 << 20;
 constexpr char kGivenUp[] = "-";  // In place of TrainedNight.input.
 
+// Such a column added nothing to the hashes, so the files need not have it.
+bool WasAlwaysEmpty(const pb::ColumnEncoding& encoding) {
+  return encoding.untyped() && encoding.untyped_values().empty();
+}
+
+// The columns that were part of every row's hash, and that some of tonight's files lack.
+std::vector<std::string> LackingColumns(const pb::InputSpec& before, const pb::InputSpec& tonight) {
+  std::set<std::string> present;
+  for (const std::string& name : tonight.unused_columns()) present.insert(FoldName(name));
+  for (const pb::ColumnEncoding& now : tonight.encodings()) {
+    if (!now.optional() || now.dropout()) present.insert(FoldName(now.source()));
+  }
+  std::vector<std::string> lacking;
+  for (const pb::ColumnEncoding& was : before.encodings()) {
+    if (IsHashed(was) && !was.optional() && !WasAlwaysEmpty(was) &&
+        !present.contains(FoldName(was.source()))) {
+      lacking.push_back(was.source());
+    }
+  }
+  return lacking;
+}
+
 // An error that is not transient means that the files do not suit `spec`.
 absl::StatusOr<InputPrints> PrintsUnder(pb::InputSpec spec, const InputSurvey& input) {
   AdaptToFiles(input, spec);
-  // A column that was always empty added nothing to the hashes, so the files need not have it.
   for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) {
-    if (encoding.untyped() && encoding.untyped_values().empty()) encoding.set_optional(true);
+    if (WasAlwaysEmpty(encoding)) encoding.set_optional(true);
   }
   const pb::InputSummary bounds = SampleBoundsOf(input);
   NJ_ASSIGN_OR_RETURN(std::vector<pb::Split> splits, CutSplits(input, kUsualThreads));
@@ -65,39 +85,26 @@ bool KeepsHashes(pb::InputSpec before, const pb::InputSpec& tonight) {
   }
   return IsHashedAlike(EmptyPrint(before), EmptyPrint(tonight)) &&
          before.label() == tonight.label() && before.weight() == tonight.weight() &&
-         before.trials() == tonight.trials();
+         before.trials() == tonight.trials() && LackingColumns(before, tonight).empty();
 }
 
-// To name a lost column in --ignore is the user's word, as it is for the check `columns`.
-bool DropsAbsentColumn(const pb::InputSpec& before, const pb::InputSpec& tonight) {
-  for (int column = 0; column < before.encodings_size(); ++column) {
-    const std::string source = FoldName(before.encodings(column).source());
-    if (IsLeftOutByName(before, column, tonight) &&
-        std::ranges::count(tonight.unused_columns(), source, FoldName) == 0) {
-      return true;
-    }
-  }
-  return false;
-}
-
-// The spec of a night after which the hashes changed. Releases up to 0.4.0 stored none, but the
-// folder may still keep that night's version.
-absl::StatusOr<std::optional<pb::InputSpec>> SpecBeforeChange(const std::string& model,
-                                                              const pb::InputHistory& history,
-                                                              int index) {
-  const pb::TrainedNight& night = history.nights(index);
-  if (!night.input().empty()) {
-    pb::InputSpec spec;
-    if (night.input() == kGivenUp || !spec.ParseFromString(night.input())) return std::nullopt;
-    return spec;
-  }
-  if (night.rows().digest() == 0 || index + 1 == history.nights_size() ||
-      IsHashedAlike(night.rows(), history.nights(index + 1).rows())) {
-    return std::nullopt;
+// Releases up to 0.4.0 stored no spec with a night after which the hashes changed. This takes it
+// from the night's version, and fails if the folder no longer keeps that.
+absl::Status RestoreSpec(const std::string& model, int index, pb::InputHistory& history) {
+  pb::TrainedNight& night = *history.mutable_nights(index);
+  if (!night.input().empty() || index + 1 == history.nights_size()) return absl::OkStatus();
+  const pb::Fingerprint& next = history.nights(index + 1).rows();
+  if (night.rows().digest() == 0 || IsHashedAlike(night.rows(), next)) {
+    return absl::OkStatus();
   }
   const absl::StatusOr<Manifest> version = ReadVersionOfJob(model, night.job());
-  if (IsTransient(version.status())) return version.status();
-  return version.ok() ? std::optional(version->job().input()) : std::nullopt;
+  if (absl::IsNotFound(version.status())) {
+    if (next.digest() == 0) return absl::OkStatus();  // Nothing says that they did change.
+    return absl::NotFoundError("the columns changed after job " + night.job() +
+                               ", whose version is gone");
+  }
+  if (version.ok()) night.set_input(version->job().input().SerializeAsString());
+  return version.status();
 }
 
 }  // namespace
@@ -119,7 +126,10 @@ void AdaptToFiles(const InputSurvey& input, pb::Split& split) {
 
 void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonight,
                          pb::InputHistory& history) {
-  if (KeepsHashes(parent, tonight) || history.nights().empty()) return;
+  // A column's first type keeps the hashes, but only the spec can show that to later jobs.
+  const bool is_same =
+      KeepsHashes(parent, tonight) && IsHashedAlike(EmptyPrint(parent), EmptyPrint(tonight));
+  if (is_same || history.nights().empty()) return;
   pb::TrainedNight& last = *history.mutable_nights()->rbegin();
   if (last.rows().digest() != 0) last.set_input(parent.SerializeAsString());
 }
@@ -133,16 +143,20 @@ absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input,
     pb::TrainedNight& night = *history.mutable_nights(index);
     const bool is_recent = history.nights_size() - index <= kFullySampledNights;
     if (!is_recent && (night.input().empty() || input.text_bytes() > kBytesSoonRead)) continue;
-    NJ_ASSIGN_OR_RETURN(const auto spec, SpecBeforeChange(model, history, index));
-    if (!spec || KeepsHashes(*spec, input.spec)) continue;
-    const absl::StatusOr<InputPrints> prints =
-        may_read ? PrintsAsBefore(*spec, input) : absl::CancelledError("they were not read");
+    pb::InputSpec spec;
+    absl::StatusOr<InputPrints> prints = absl::CancelledError("they were not read");
+    if (const absl::Status restored = RestoreSpec(model, index, history); !restored.ok()) {
+      prints = restored;
+    } else if (night.input().empty() || night.input() == kGivenUp ||
+               !spec.ParseFromString(night.input()) || KeepsHashes(spec, input.spec)) {
+      continue;
+    } else if (may_read) {
+      prints = PrintsAsBefore(spec, input);
+    }
     if (IsTransient(prints.status())) return prints.status();
     if (!prints.ok()) {
-      if (!is_recent || night.input().empty()) continue;
-      if (!DropsAbsentColumn(*spec, input.spec))
-        found.obstacle = std::string(prints.status().message());
-      found.complete = false;
+      found.obstacles.push_back(
+          {std::string(prints.status().message()), spec, LackingColumns(spec, input.spec)});
       night.set_input(kGivenUp);
     } else if (const InputPrints::Shared shared = prints->FindIn(nights); shared.any()) {
       found.known = {.some = shared.files, .elsewhere = true};

@@ -15,9 +15,14 @@ void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonig
                          pb::InputHistory& history);
 
 struct AcrossColumns {
-  KnownFiles known;      // Those of the input's files whose rows an earlier night had.
-  std::string obstacle;  // Why the input cannot be compared with a recent night, or empty.
-  bool complete = true;  // False also for an obstacle that the user's options have waived.
+  // Why the input cannot be compared with the nights that were read under `spec`.
+  struct Obstacle {
+    std::string reason;
+    pb::InputSpec spec;
+    std::vector<std::string> columns;  // Those of `spec` that some file lacks.
+  };
+  KnownFiles known;  // Those of the input's files whose rows an earlier night had.
+  std::vector<Obstacle> obstacles;
 };
 // Compares the input with `model`'s nights before each change. It gives up a spec that is an
 // obstacle, so that the user has to accept that only once. Unless it `may_read`, each spec is one.

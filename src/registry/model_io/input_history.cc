@@ -63,7 +63,10 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
   for (int i = history.nights_size() - 1; i >= 0; --i) {
     pb::TrainedNight& earlier = *history.mutable_nights(i);
     const int age = history.nights_size() - i;
-    if (age >= kFullySampledNights) ThinSample(*earlier.mutable_rows(), 8192);
+    if (age >= kFullySampledNights) {
+      ThinSample(*earlier.mutable_rows(), 8192);
+      earlier.clear_partitions();
+    }
     if (age >= kWellSampledNights) {
       ThinSample(*earlier.mutable_rows(), 256);
       earlier.mutable_rows()->clear_click_bound();

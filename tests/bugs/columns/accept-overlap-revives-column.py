@@ -25,7 +25,7 @@ with scratch():
         write_csv(f"{n}.csv", columns)
     must(*job, "--data", "0.csv")
     must(*job, "--data", "1.csv")
-    must(*job, "--data", "2.csv", "--ignore", "referrer_id")
+    must(*job, "--data", "2.csv", "--ignore", "referrer_id", "--accept", "uncompared")
     n = 2 if CONTROL else 1
     write_csv(f"{n}.csv", {name: values[1000:] for name, values in days[n].items()})
     corrected = run(*job, "--data", f"{n}.csv", "--accept", "overlap")

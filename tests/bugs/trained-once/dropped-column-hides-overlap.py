@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A night's export has lost a column, which --ignore names. Half of its rows were in the night before.
 They cannot be compared without that column, and are trained twice.
 

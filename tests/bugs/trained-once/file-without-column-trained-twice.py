@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One of tonight's files is last night's export again, without one column. A model of counts trains
 it twice, with no option and no note.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Release 0.4.0 trained rows 0 to 399, and then 400 to 799 with one more column. Half of the first night
 is trained again, once the series has moved to another folder, or its first version is gone.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A share that belongs at region=north is not mounted. The folder looks like a partition that Hive has
 left empty, so a model of counts is published without its rows.
 

@@ -200,20 +200,24 @@ absl::StatusOr<BlobListing> ListWithEmptied(const std::string& url, const std::s
   return listing;
 }
 
+enum class Emptiness : uint8_t { kMeant, kOfPartition, kUnexplained };
+
 // Spark marks an output without rows by _SUCCESS. Hive makes a folder for each partition and each
 // branch of a union, whether or not that gets rows.
-Names UnexplainedEmptyFolders(const BlobListing& listing) {
+Names EmptyFolders(const BlobListing& listing, Emptiness wanted) {
   Names folders = listing.empty;
   std::ranges::sort(folders);
   folders.erase(std::unique(folders.begin(), folders.end()), folders.end());
   const absl::flat_hash_set<std::string_view> hidden(listing.hidden.begin(), listing.hidden.end());
-  std::erase_if(folders, [&](const std::string& folder) {
+  const auto emptiness = [&](const std::string& folder) {
     const Names path = PlainComponents(folder);
-    const bool is_hives = !path.empty() && (absl::StrContains(path.back(), "=") ||
-                                            path.back().starts_with("HIVE_UNION_SUBDIR_"));
-    return (is_hives && !hidden.contains(folder + "_temporary")) ||
-           hidden.contains(folder + "_SUCCESS");
-  });
+    const std::string name = path.empty() ? "" : path.back();
+    if (hidden.contains(folder + "_SUCCESS")) return Emptiness::kMeant;
+    if (hidden.contains(folder + "_temporary")) return Emptiness::kUnexplained;
+    if (name.starts_with("HIVE_UNION_SUBDIR_")) return Emptiness::kMeant;
+    return absl::StrContains(name, "=") ? Emptiness::kOfPartition : Emptiness::kUnexplained;
+  };
+  std::erase_if(folders, [&](const std::string& folder) { return emptiness(folder) != wanted; });
   return folders;
 }
 
@@ -344,12 +348,13 @@ absl::StatusOr<Files> ListUnjudged(const Names& paths) {
 }
 
 absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empty,
-                                Names* empty_folders) {
+                                Names* empty_folders, Names* empty_partitions) {
   std::vector<ListedRoot> roots;
   NJ_ASSIGN_OR_RETURN(BlobListing all, ListPaths(paths, roots));
   for (const ListedRoot& root : roots) NJ_RETURN_IF_ERROR(root.refusal);
   NJ_RETURN_IF_ERROR(RefuseManagedFolders(all, roots));
-  if (empty_folders != nullptr) *empty_folders = UnexplainedEmptyFolders(all);
+  if (empty_folders != nullptr) *empty_folders = EmptyFolders(all, Emptiness::kUnexplained);
+  if (empty_partitions != nullptr) *empty_partitions = EmptyFolders(all, Emptiness::kOfPartition);
   Files files = std::move(all.files);
   for (const BlobInfo& file : files) {
     if (file.size > 0) continue;

@@ -12,10 +12,11 @@ enum class Repeats { kRefused, kAllowed };
 // A glob, or a choice in its braces, that matches nothing is an error. So are a named folder
 // that holds no input, and what managed_folders.h refuses. `empty` receives the other files.
 // `empty_folders` receives the inner folders that have no files, unless Spark or Hive left them so.
-absl::StatusOr<std::vector<BlobInfo>> ListInput(const std::vector<std::string>& paths,
-                                                Repeats repeats,
-                                                std::vector<BlobInfo>* empty = nullptr,
-                                                std::vector<std::string>* empty_folders = nullptr);
+// `empty_partitions` receives the key=value folders that Hive may have left so.
+absl::StatusOr<std::vector<BlobInfo>> ListInput(
+    const std::vector<std::string>& paths, Repeats repeats, std::vector<BlobInfo>* empty = nullptr,
+    std::vector<std::string>* empty_folders = nullptr,
+    std::vector<std::string>* empty_partitions = nullptr);
 
 // The same files, without the refusals of folders and of emptied or repeated files. For a job that
 // was admitted under an earlier release's rules.

@@ -1,0 +1,13 @@
+# An unmounted partition passed for an empty one
+
+**Found by** a model acting as an independent tester. The share at `region=north` was not mounted, and the night was published with half of its rows.
+
+**Cause.** [`empty-folder`](empty-subfolder-drops-rows.md) let every `key=value` folder pass, since Hive leaves such folders empty.
+
+**Fix.** The history keeps the last nights' partitions with their estimated rows. An empty one is refused if it had 100 rows on the last night that listed it. Keys that share no value with that night, such as the date, are left out of the match. New, small and usually empty partitions pass, as do Spark's `_SUCCESS` and Hive's empty parts. The 100 is reasoned, and was not tried on real logs.
+
+**What stays.** A series' first night, and the first after the upgrade, have nothing to go by. There a mount point and Hive's empty partition are the same empty folder, so no rule can refuse one and pass the other. Naming the folder in `--data` has it refused.
+
+**Cost.** A large partition that is rightly empty needs `--accept empty-folder` on its first empty night. The history takes about 30 bytes for each partition of 8 nights.
+
+**Test.** `tests/bugs/trained-once/unmounted-partition-drops-rows.py`, and `PartitionsTest`.

@@ -1,0 +1,67 @@
+#include "registry/gate/partitions.h"
+
+#include <gmock/gmock.h>
+
+namespace nightjar {
+namespace {
+
+class PartitionsTest : public testing::Test {
+ protected:
+  // Adds a night with so many rows in each folder, and returns the folders that seem emptied.
+  std::vector<std::string> Night(const std::map<std::string, uint64_t>& folders) {
+    InputSurvey input;
+    for (const auto& [folder, rows] : folders) {
+      if (rows == 0) input.empty_partitions.push_back(folder);
+      if (rows > 0) input.files.push_back({.url = folder + "part.csv", .size = 10 * rows});
+      input.estimated_rows += rows;
+      input.bytes += 10 * rows;
+    }
+    std::vector<std::string> emptied = FindEmptiedPartitions(input, history_);
+    pb::TrainedNight night;
+    RecordPartitions(input, night);
+    AddNight(night, history_);
+    return emptied;
+  }
+
+  pb::InputHistory history_;
+};
+
+TEST_F(PartitionsTest, ARegionIsKnownWhereverTheDateStands) {
+  Night({{"/dt=1/r=east/", 500}, {"/dt=1/r=north/", 500}});
+  const pb::InputHistory first = history_;
+  for (const char* folder : {"/dt=2/r=north/", "/r=north/dt=2/", "/r=north/"}) {
+    history_ = first;
+    EXPECT_THAT(Night({{"/dt=2/r=east/", 500}, {folder, 0}}), testing::ElementsAre(folder));
+  }
+}
+
+TEST_F(PartitionsTest, NewSmallAndUsuallyEmptyPartitionsPass) {
+  EXPECT_THAT(Night({{"/r=east/h=3/", 500},
+                     {"/r=north/h=4/", 500},
+                     {"/r=north/h=3/", 0},
+                     {"/r=east/h=5/", 9}}),
+              testing::IsEmpty());
+  EXPECT_THAT(Night({{"/r=east/h=3/", 500},
+                     {"/r=north/h=4/", 500},
+                     {"/r=north/h=3/", 0},
+                     {"/r=east/h=5/", 0},
+                     {"/r=east/h=6/", 0}}),
+              testing::IsEmpty());
+}
+
+TEST_F(PartitionsTest, TomorrowsPartitionPasses) {
+  Night({{"/r=east/dt=1/", 500}});
+  EXPECT_THAT(Night({{"/r=east/dt=2/", 500}, {"/r=east/dt=3/", 0}}), testing::IsEmpty());
+  EXPECT_THAT(Night({{"/r=east/dt=3/", 500}, {"/r=east/dt=4/", 0}}), testing::IsEmpty());
+}
+
+TEST_F(PartitionsTest, AJobOfOneRegionDoesNotHideTheOthers) {
+  Night({{"/r=east/", 500}, {"/r=north/", 500}});
+  Night({{"/late/r=east/", 500}});
+  EXPECT_THAT(Night({{"/r=east/", 500}, {"/r=north/", 0}}), testing::ElementsAre("/r=north/"));
+  EXPECT_THAT(Night({{"/r=east/", 500}, {"/r=north/", 0}}),
+              testing::IsEmpty());  // It was accepted.
+}
+
+}  // namespace
+}  // namespace nightjar
