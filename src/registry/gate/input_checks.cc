@@ -274,6 +274,7 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
   const auto among = [](const auto& names, const std::string& name) {
     return std::ranges::count(names, name) > 0;
   };
+  constexpr char kUnrecognized[] = ". Rows that the model already holds would not be recognized";
   findings.Complete({Check::kColumns});
   std::vector<std::string> gone;
   std::vector<std::string> patchy;
@@ -290,8 +291,9 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
     }
   }
   if (!patchy.empty()) {
-    findings.Add(Check::kColumns, patchy,
-                 "some files lack the parent's '" + absl::StrJoin(patchy, "', '") + "'");
+    findings.Add(
+        Check::kColumns, patchy,
+        "some files lack the parent's '" + absl::StrJoin(patchy, "', '") + "'" + kUnrecognized);
   }
   if (gone.empty()) return;
   std::vector<std::string> added;
@@ -300,8 +302,7 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
   }
   std::string reason = "the input lacks the parent's '" + absl::StrJoin(gone, "', '") + "'";
   if (!added.empty()) reason += ", and has a new '" + absl::StrJoin(added, "', '") + "'";
-  findings.Add(Check::kColumns, gone,
-               reason + ". Rows that the model already holds would not be recognized");
+  findings.Add(Check::kColumns, gone, reason + kUnrecognized);
 }
 
 }  // namespace nightjar
