@@ -62,6 +62,21 @@ size_t Pacer::StepOf(size_t left) const {
   return left / std::max<size_t>((left + quota_ - 1) / quota_, 1);
 }
 
+size_t SpanPacer::MostRows(size_t step_rows) const {
+  constexpr size_t kFirstSteps = 4;
+  if (seconds_ == 0) return kFirstSteps * step_rows;
+  const auto timely = static_cast<size_t>(kLongestPeriod * rows_ / seconds_);
+  return std::max<size_t>(timely / step_rows, 1) * step_rows;
+}
+
+void SpanPacer::Observe(const Span& span) {
+  constexpr double kMemory = 0.5;
+  if (span.rows == 0) return;
+  const std::chrono::duration<double> longer = std::max(span.computed, span.travelled);
+  rows_ = kMemory * rows_ + span.rows;
+  seconds_ = kMemory * seconds_ + longer.count();
+}
+
 uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {
   const StepNumber behind = pace.mean_steps - std::min(pace.mean_steps, step);
   return static_cast<uint32_t>(std::min<StepNumber>(behind, staleness));

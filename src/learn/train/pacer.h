@@ -63,6 +63,25 @@ class Pacer {
   Duration usual_period_ = 2s;  // Of a whole step at the average worker's speed.
 };
 
+// Bounds a span by time. A task's clock stands still while the slow lane travels, and a new attempt
+// may have to compute a whole span again before it can commit anything.
+class SpanPacer {
+ public:
+  struct Span {
+    uint32_t rows = 0;
+    Duration computed{};
+    Duration travelled{};  // From the start of the span until its first fast step had weights.
+  };
+
+  // The most rows of a span whose steps have `step_rows`.
+  size_t MostRows(size_t step_rows) const;
+  void Observe(const Span& span);
+
+ private:
+  double rows_ = 0;  // These two are sums over the last few spans.
+  double seconds_ = 0;
+};
+
 // How many empty steps would bring a task at `step` level with the mean, up to `staleness`. Steps
 // with rows cannot close such a gap, since they queue at the servers like everyone's.
 uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness);

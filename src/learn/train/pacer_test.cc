@@ -46,6 +46,22 @@ TEST(Pacer, LargeStepsShrinkUntilEachTakesAFewSecondsOfASlowJob) {
   EXPECT_NEAR(pacer.quota(), 40'000, 400);
 }
 
+TEST(SpanPacer, ASpanTakesAFewSecondsToComputeAndToTravel) {
+  for (const auto& [computed, travelled] : {std::pair(1s, 0s), std::pair(0s, 1s)}) {
+    SpanPacer pacer;
+    for (const int speed : {100, 1, 100}) {
+      size_t steps = 0;
+      for (int i = 0; i < 8; ++i) {
+        steps = std::min<size_t>(pacer.MostRows(kRows) / kRows, 32);
+        const auto count = static_cast<uint32_t>(steps);
+        pacer.Observe({count * kRows, Duration(computed) * count / speed,
+                       Duration(travelled) * count / speed});
+      }
+      EXPECT_EQ(steps, speed == 1 ? 4 : 32);
+    }
+  }
+}
+
 TEST(Pacer, OnlyItsOwnTimeMakesATaskSlow) {
   for (const Duration waited : {0ms, 48ms}) {
     Pacer pacer(kRows, kWorkers);

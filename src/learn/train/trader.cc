@@ -66,7 +66,9 @@ void Trader::TradeStep(Lot& lot) {
 }
 
 // The slow lane's pull and push take long, so no turn is held during them.
-void Trader::TradeSpan(Lot& lot) {
+SpanPacer::Span Trader::TradeSpan(Lot& lot) {
+  span_ = {.rows = lot.summary.rows};
+  span_began_ = Time::clock::now();
   const bool was_pulled = lot.slow_pulled.valid();
   if (was_pulled) lot.slow_pulled.get();
   const Spending computing(Activity::kComputing);
@@ -91,6 +93,16 @@ void Trader::TradeSpan(Lot& lot) {
   task_.CountLabels({.skipped_clicks = lot.labels.skipped_clicks});
   KeepSample(lot);
   Commit({.cursor = lot.summary.cursor, .skipped = lot.summary.skipped});
+  return span_;
+}
+
+// The first weights of a span come behind its slow pull, and the slow push of the span before.
+double Trader::LearnRows(Lot& lot, uint32_t first_row, uint32_t rows) {
+  const Time began = Time::clock::now();
+  if (span_began_) span_.travelled = began - *std::exchange(span_began_, std::nullopt);
+  const double loss = lot.batch->LearnRows(first_row, rows);
+  span_.computed += Time::clock::now() - began;
+  return loss;
 }
 
 void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows) {
@@ -98,7 +110,7 @@ void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows) {
   AwaitTurn();
   const Time received = next_pull_ ? lot.fast.Receive(*std::exchange(next_pull_, std::nullopt))
                                    : Pull(*lot.batch, lot.fast);
-  const double loss = lot.batch->LearnRows(first_row, rows);
+  const double loss = LearnRows(lot, first_row, rows);
   Push(*lot.batch, lot.fast, loss);
   const Time pushed = Time::clock::now();
 
@@ -128,7 +140,7 @@ void Trader::RelearnForSlowLane(Lot& lot, uint32_t rows) {
   if (rows > 0) spdlog::info("this attempt relearns {} rows for the slow lane", rows);
   for (uint32_t first = 0; first < rows; first += job_.step_rows()) {
     Pull(*lot.batch, lot.fast);
-    lot.batch->LearnRows(first, std::min(job_.step_rows(), rows - first));
+    LearnRows(lot, first, std::min(job_.step_rows(), rows - first));
     if (!task_.redo(task_.step())) Skip(Behind());
   }
 }

@@ -42,7 +42,7 @@ class Trader {
   void Rejoin(Lot& empty);
   void TradeStep(Lot& lot);
   // See core/protocol/span.h. It also shows each fast step to the pacer.
-  void TradeSpan(Lot& lot);
+  SpanPacer::Span TradeSpan(Lot& lot);
   // Returns when the reply came. Another thread may call it while a lot is traded.
   Time Pull(const Batch& batch, const Exchange& exchange);
   // For weights that no longer change, of any size: it takes as many pulls as they need.
@@ -59,6 +59,7 @@ class Trader {
   void KeepSample(const Lot& lot);
   void Commit(const StepSummary& summary);
   void TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows);
+  double LearnRows(Lot& lot, uint32_t first_row, uint32_t rows);
   void RelearnForSlowLane(Lot& lot, uint32_t rows);
 
   uint32_t Behind() const;
@@ -73,7 +74,9 @@ class Trader {
   Time last_fast_step_ = Time::clock::now();
   std::optional<Pulled> next_pull_;  // With standing turns, it travels with the step before.
   Rows step_targets_;
-  bool has_lagged_ = false;  // Only the first time is logged.
+  SpanPacer::Span span_;            // The one that is being traded.
+  std::optional<Time> span_began_;  // Until its first fast step has weights.
+  bool has_lagged_ = false;         // Only the first time is logged.
 };
 
 }  // namespace nightjar

@@ -90,7 +90,7 @@ class Trainer {
       const size_t rows = LotRows();
       const Duration deadline = pacer_.deadline();
       std::future<void> traded = RunInLane(lanes, kTrading, [this] {
-        has_spans_ ? trader_.TradeSpan(now_) : trader_.TradeStep(now_);
+        has_spans_ ? span_pacer_.Observe(trader_.TradeSpan(now_)) : trader_.TradeStep(now_);
       });
       more = fill(next_, rows, deadline);
       const Time filled = Time::clock::now();
@@ -205,7 +205,9 @@ class Trainer {
   }
 
   size_t LotRows() const {
-    return pacer_.quota() * (has_spans_ ? StepsOfSpan(job_, task_.pace()) : 1);
+    const size_t step = pacer_.quota();
+    if (!has_spans_) return step;
+    return std::min(step * StepsOfSpan(job_, task_.pace()), span_pacer_.MostRows(step));
   }
 
   bool Fill(Feed& feed, Lot& lot, size_t most_rows, Duration deadline) {
@@ -250,6 +252,7 @@ class Trainer {
   Crew crew_{job_.threads()};
   const bool has_spans_ = job_.span_steps() > 1;
   Pacer pacer_;
+  SpanPacer span_pacer_;
   Trader trader_{task_, job_, pacer_};
   LotRoom room_{job_};
   ScoringLots scoring_lots_{FewestScoredRows(job_)};

@@ -1,18 +1,10 @@
 #!/usr/bin/python3
-# Open in some runs: it depends on the machine's speed and load.
 """A `deep` job has layers of 2,048 and 1,024 units, and default spans. A worker's machine is lost as it pushes
 a span's slow step, so only some shards have that step. The successor, which has a quarter of a core, computes
 the whole span again before it commits anything. The other task waits at the staleness bound. So every clock
 stands still, with no fault in force, for as long as a span takes there.
 
 Kind: hang
-Cause: src/learn/train/trader.cc, Trader::RelearnForSlowLane, skips steps only if the next one is not to be
-  redone. If the slow step is, nothing can be committed until all of the span has been relearnt. Pacer
-  bounds a step to 4 s, but a span is up to 32 steps, and a redone one keeps its size on a slower machine.
-Fix: redo a half-saved slow step without the relearning, or bound the relearning by time. By reading, the same
-  loop commits nothing when no other task is ahead: with one worker, or when all were preempted together.
-Seen: 2 of 2 runs (48 and 53 s; one with smaller layers), control 2 of 2 (4 and 7 s). With --whole-core, in
-  one run, the successor stood still for 32 s, and the other task stayed within the bound.
 --control: the machine is lost late in the next span, between two fast steps. The successor is as slow.
 --whole-core: a wider network, and a successor that is as fast as its predecessor. It takes five minutes.
 """
