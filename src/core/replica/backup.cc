@@ -117,7 +117,10 @@ void Backup::Poll() {
   if (!stream_) return;
   storage_.GiveUpUnreadable();
   const size_t partial = context_.network.PartialFrameBytes(stream_->connection);
-  if (partial > std::exchange(stream_->partial_frame_bytes, partial)) last_heard_ = context_.now;
+  if (partial > std::exchange(stream_->partial_frame_bytes, partial)) {
+    last_heard_ = context_.now;
+    stream_->frame_arrives = true;
+  }
   if (stream_->phase == Phase::kOwesCheckpoint) {
     storage_.Commit(storage_.state().last());
     if (storage_.state().tail.empty()) storage_.checkpointer().Demand();
@@ -143,6 +146,7 @@ void Backup::Poll() {
   if (synced != stream_->acknowledged || heartbeat_due) {
     stream_->acknowledged = synced;
     message.set_synced(synced);
+    message.set_frame_arrives(std::exchange(stream_->frame_arrives, false));
     Reply(message);
   }
 }

@@ -36,6 +36,7 @@ class Backup {
     LogIndex acknowledged = 0;
     Time last_sent;
     size_t partial_frame_bytes = 0;
+    bool frame_arrives = false;  // As in pb::Replication.
   };
 
   bool Accepts(ConnectionId connection, uint64_t stream);

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 150ms;
 constexpr Duration kLogKeptFor = 10s;
+// A server's link must carry a step of every worker in this time. A slower one may as well be hung.
+constexpr Duration kLongestFrame = 12s;
 // A backup is near if it has no more left to sync than it has just written in this time, or than
 // this size.
 constexpr Duration kNearTime = 250ms;
@@ -82,6 +84,10 @@ std::optional<double> BackupLink::SecondsLeft() const {
          static_cast<double>(throttle_.written());
 }
 
+Duration BackupLink::ReceivedFor(Time began) const {
+  return std::clamp<Duration>(receiving_at_ - began, {}, kLongestFrame);
+}
+
 void BackupLink::Report(pb::CatchUp& report) const {
   *report.mutable_member() = backup_;
   report.set_phase(phase_ == Phase::kStreaming ? pb::CatchUp::LOG
@@ -90,7 +96,8 @@ void BackupLink::Report(pb::CatchUp& report) const {
                                                : pb::CatchUp::CONNECTING);
   report.set_bytes_left(BytesLeft());
   report.set_bytes_done(throttle_.written());
-  report.set_idle_ms(context_.MillisSince(std::max(progressed_at_, starved_at_)));
+  const Time began = std::max(progressed_at_, starved_at_);
+  report.set_idle_ms(context_.MillisSince(began + ReceivedFor(began)));
 }
 
 void BackupLink::Enter(Phase phase) {
@@ -144,6 +151,7 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
   if (message.has_closed()) return Disconnect();
   last_heard_ = context_.now;
   ever_heard_ = true;
+  if (message.frame_arrives()) receiving_at_ = context_.now;
   if (message.has_history() && phase_ == Phase::kProbing) {
     message.needs_snapshot() ? StartFromSnapshot()
                              : OnHistory(message.history(), message.checkpoint_index());

@@ -39,6 +39,8 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   Time resent_at() const { return resent_at_; }
   ConnectionId connection() const { return connection_; }
   Time progressed_at() const { return progressed_at_; }
+  // For how much of a wait since `began` bytes were still reaching it, which is progress.
+  Duration ReceivedFor(Time began) const;
   Time last_heard() const { return last_heard_; }
   bool ever_heard() const { return ever_heard_; }
 
@@ -91,6 +93,7 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   Time polled_at_;
   Duration copied_for_{};  // The time that it has had for what throttle_ has seen it write.
   Time progressed_at_;
+  Time receiving_at_;
   Time starved_at_;            // It last had nothing to write, and waited for the primary's disk.
   Time sample_began_;          // Its speed is sampled over short spans.
   uint64_t sample_bytes_ = 0;  // What it has written in the latest.

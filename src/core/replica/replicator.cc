@@ -283,7 +283,13 @@ void Replicator::Report(pb::ReplicaReport& replica, pb::ServerReport& report) co
   *replica.mutable_commit_limit() = PositionInLog(
       state.log, serving() ? state.applied() : std::min(storage_.synced(), first_index_ - 1));
   if (!sealed_at_.empty()) replica.set_commit_wait_ms(context_.MillisSince(WaitBegan()));
-  for (const pb::Member* member : Lagging()) *replica.add_lagging() = *member;
+  for (const pb::Member* member : Lagging()) {
+    *replica.add_lagging() = *member;
+    const auto backup = std::ranges::find_if(
+        backups_, [&](const Progress& b) { return b.link->backup() == *member; });
+    replica.add_arrived_for_ms(
+        backup == backups_.end() ? 0 : ToMilliseconds(backup->link->ReceivedFor(WaitBegan())));
+  }
   for (const ServerId server : ShardMap(context_.job()).ServersOf(storage_.shard())) {
     const Times times = times_.contains(server) ? times_.at(server) : Times{};
     replica.add_waited_us(times.waited / 1us);

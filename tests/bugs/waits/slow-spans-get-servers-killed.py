@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the stall is sometimes just under 30 s.
 """After a loss, a `deep` job with spans stands still for 50 s, and the master keeps killing healthy servers.
 
 Three servers have links of 64 Mbit/s, on which a clock waits 15 s at most. One server's machine and one
@@ -10,14 +9,6 @@ left every shard with one replica. At 80 Mbit/s the resumed worker stood still f
 replaced. The manual allows long waits on such links, but not that working servers are taken for hung.
 
 Kind: hang.
-Cause: by reading. Trader::TradeSpan pushes a span's rare values as one large step. Pacer::Observe times
-only the fast steps, so a span hardly shrinks on a slow link. FollowerStall (src/core/master/judgement/
-stall.cc) counts all of a commit's wait against the backup, even while that entry's bytes are arriving, and
-Progress::Learn learns no usual length for it.
-Fix: bytes that arrive are progress. Bound a span's slow step by time or bytes too, as the Pacer bounds
-other steps.
-Seen: 3 of 3 runs (one with small disks in memory, where the successor was placed late),
-control 1 of 1 (11 s, and nobody taken for hung).
 --control: --span-steps 1, with the same links and the same loss.
 """
 

@@ -179,6 +179,18 @@ TEST(Stalls, NoTaskEverStandsStillForThePromiseOnSlowLinksAndDisks) {
   }
 }
 
+TEST(Stalls, ABackupIsNotHungWhileAnEntryIsStillArriving) {
+  StalledJob job({.workers = 24});
+  job.Submit();
+  job.TimeUntilAllSave(5);
+  for (Process* server : job.Named("server")) {
+    job.stage.audit.Struck(server->machine());
+    server->SlowLinks(1600);
+  }
+  for (int round = 0; round < 6; ++round) ASSERT_LT(job.TimeUntilAllSave(1), kPromise) << round;
+  EXPECT_EQ(job.status().attempts_replaced(), 0);
+}
+
 TEST(Stalls, AllWorkersOfASlowMachineMove) {
   for (const uint32_t each : {2, 4}) {
     StalledJob job({.workers = 3 * each, .worker_machines = 4, .cores = each});

@@ -36,6 +36,13 @@ std::optional<Stall> WorkerStall(const Cluster& cluster, TaskIndex id) {
   return Stall{cluster.job.custom_worker() ? Stall::kScoring : Stall::kStep, lasted};
 }
 
+Duration ArrivedFor(const pb::ReplicaReport& report, const pb::Member& follower) {
+  for (int i = 0; i < std::min(report.lagging_size(), report.arrived_for_ms_size()); ++i) {
+    if (report.lagging(i) == follower) return Millis(report.arrived_for_ms(i));
+  }
+  return {};
+}
+
 // Of a backup that commits wait for, or of a joiner. Broken links are judged elsewhere.
 std::optional<Stall> FollowerStall(const Cluster& cluster, const pb::ReplicaReport& report,
                                    const pb::Member& follower) {
@@ -50,7 +57,7 @@ std::optional<Stall> FollowerStall(const Cluster& cluster, const pb::ReplicaRepo
     return std::nullopt;
   Duration lasted{};
   if (Contains(report.lagging(), follower)) {
-    lasted = std::min(Millis(report.commit_wait_ms()),
+    lasted = std::min(Millis(report.commit_wait_ms()) - ArrivedFor(report, follower),
                       cluster.clock.Since(cluster.shards[report.shard()].changed));
   }
   for (const pb::CatchUp& joiner : report.catch_up()) {
