@@ -18,6 +18,7 @@ import rig
 
 whole_core = "--whole-core" in sys.argv
 layers, network_bytes = ("4096,2048", 22.3e6) if whole_core else ("2048,1024", 7e6)
+long_span = 36 if whole_core else 11  # CPU-seconds.
 folder = rig.begin(580)
 rig.must("generate", "ads", "--out", "logs", "--rows", 600000, "--test-rows", 5000, "--files", 4)
 cluster = rig.Machines(folder, ["master,server"] * 3 + ["worker"] * 2)
@@ -33,7 +34,7 @@ def limit_link(rate):
     rig.call("tc", "qdisc", "replace", "dev", f"p{cluster.boxes[2].number}", "root", *shaper)
 
 
-limit_link("800mbit")
+limit_link("200mbit")
 job = cluster.start("train", *data, *model, *shape, "--out", folder / "model")
 status = rig.until(lambda: (s := cluster.status()) and s["rows_trained"] and s, 90, "rows", 0.5)
 worker = status["tasks"][0]["pid"]
@@ -52,19 +53,20 @@ def cpu_seconds():
 
 
 def await_slow_step():
-    """Only a span's last two pushes have no pull between them."""
+    """Only a span's last two pushes have no pull between them. A very short span's may not show."""
     pulled, sent_then = traffic()
+    latest = cpu_seconds() + 3 * long_span
     while True:
         received, sent = traffic()
         if received > pulled + 500_000:
             pulled, sent_then = received, sent
-        if sent > sent_then + network_bytes + 3e6:
+        if sent > sent_then + network_bytes + 500_000 or cpu_seconds() > latest:
             return cpu_seconds()
         time.sleep(0.003)
 
 
 ended, spans = await_slow_step(), []
-while len(spans) < 20 and (not spans or spans[-1] < (36 if whole_core else 11)):
+while len(spans) < 20 and (not spans or spans[-1] < long_span):
     time.sleep(1)
     began, ended = ended, await_slow_step()
     spans.append(round(ended - began, 1))
