@@ -1,5 +1,6 @@
 #include "core/replica/disk_lanes.h"
 
+#include "base/storage_progress.h"
 #include "base/time_spent.h"
 
 namespace nightjar {
@@ -25,7 +26,8 @@ void DiskLanes::Start(const std::shared_ptr<DiskJob>& job) {
   ++started_[job->files];
   context_.background.Run(
       static_cast<uint32_t>(1 + kLanes * shard_ + lane),  // Lane 0 exports.
-      [job, &status = lane_status_[lane]] {
+      [job, &status = lane_status_[lane], wrote_at = &wrote_at_[lane]] {
+        const StoppableStorage watched({}, wrote_at);
         const Spending spending(Activity::kDisk);
         const Work work = std::exchange(job->work, nullptr);
         if (status.ok()) status = work();
@@ -35,6 +37,7 @@ void DiskLanes::Start(const std::shared_ptr<DiskJob>& job) {
         --started_[job->files];
         if (Wait() >= kSlowWrite) context_.slow_write_ended = context_.now;
         waiting_since_[lane].reset();
+        idle_since_[lane].reset();
         if (!job->status.ok() && !std::exchange(failed_, true)) fail_(job->status);
         const auto done = std::exchange(job->done, nullptr);
         if (!failed_ && job->era == era_ && done) done();
@@ -43,17 +46,25 @@ void DiskLanes::Start(const std::shared_ptr<DiskJob>& job) {
 }
 
 void DiskLanes::Watch(bool advanced) {
-  if (advanced) waiting_since_ = {};
+  if (advanced) waiting_since_ = idle_since_ = {};
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    if (wrote_at_[lane].load() == Time()) continue;
+    wrote_at_[lane] = Time();
+    idle_since_[lane].reset();
+    const Duration waited = context_.now - waiting_since_[lane].value_or(context_.now);
+    if (waited >= kSlowWrite) context_.slow_write_ended = context_.now;
+  }
   for (const Files files : {kLog, kCheckpoints, kOpened, kAll}) {
-    std::optional<Time>& since = waiting_since_[LaneOf(files)];
-    if (started_[files] > 0 && !since) since = context_.now;
+    if (started_[files] == 0) continue;
+    const size_t lane = LaneOf(files);
+    if (!waiting_since_[lane]) waiting_since_[lane] = context_.now;
+    if (!idle_since_[lane]) idle_since_[lane] = context_.now;
   }
 }
 
-Duration DiskLanes::Wait() const {
+Duration DiskLanes::SinceFirst(const Starts& starts) const {
   Time first = context_.now;
-  for (const std::optional<Time>& since : waiting_since_)
-    first = std::min(first, since.value_or(first));
+  for (const std::optional<Time>& since : starts) first = std::min(first, since.value_or(first));
   return context_.now - first;
 }
 

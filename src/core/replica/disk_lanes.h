@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 
 #include "core/replica/context.h"
@@ -34,7 +35,9 @@ class DiskLanes {
   // Call in each poll. `advanced` says that the work under way has shown some progress.
   void Watch(bool advanced);
   // How long any lane has had work to do, and has finished none of it.
-  Duration Wait() const;
+  Duration Wait() const { return SinceFirst(waiting_since_); }
+  // Likewise, but each single write of a large piece of work counts.
+  Duration Idle() const { return SinceFirst(idle_since_); }
 
  private:
   struct DiskJob {
@@ -47,6 +50,8 @@ class DiskLanes {
 
   static constexpr size_t kLanes = 3;
   static size_t LaneOf(Files files) { return files == kAll ? kLog : files; }
+  using Starts = std::array<std::optional<Time>, kLanes>;
+  Duration SinceFirst(const Starts& starts) const;
   void StartWaitingJobs();
   void Start(const std::shared_ptr<DiskJob>& job);
 
@@ -57,8 +62,10 @@ class DiskLanes {
   bool failed_ = false;
   std::deque<std::shared_ptr<DiskJob>> waiting_;
   std::array<size_t, kAll + 1> started_{};  // Unfinished jobs, by their Files.
-  std::array<std::optional<Time>, kLanes> waiting_since_;
-  std::array<absl::Status, kLanes> lane_status_;  // Each is touched only by its lane.
+  Starts waiting_since_;
+  Starts idle_since_;
+  std::array<std::atomic<Time>, kLanes> wrote_at_;  // Each lane sets its own, and Watch clears it.
+  std::array<absl::Status, kLanes> lane_status_;    // Each is touched only by its lane.
 };
 
 }  // namespace nightjar

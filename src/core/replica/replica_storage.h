@@ -85,6 +85,7 @@ class ReplicaStorage {
   // How long the disk has had work to do, and has finished none of it. While a replica loads, each
   // record counts, and so does any progress in making its weights.
   Duration DiskWait() const;
+  Duration DiskIdle() const { return std::min(DiskWait(), lanes_.Idle()); }
   // No single piece of that work writes more.
   uint64_t LargestWriteBytes() const;
   // When making or exporting weights last showed progress, for any shard of this server.

@@ -87,12 +87,14 @@ class ServerNode final : public Server {
 
   void WatchDisk() {
     const bool was_alarming = std::exchange(disk_wait_, {}) >= kAlarmingDiskWait;
-    load_wait_ = {};
+    load_wait_ = disk_idle_ = {};
     writing_log_ = false;
     for (const auto& [shard, replica] : replicas_) {
       writing_log_ = writing_log_ || replica.storage().writing_log();
       Duration& wait = replica.storage().ready() ? disk_wait_ : load_wait_;
       wait = std::max(wait, replica.storage().DiskWait());
+      if (replica.storage().ready())
+        disk_idle_ = std::max(disk_idle_, replica.storage().DiskIdle());
     }
     if (was_alarming != (disk_wait_ >= kAlarmingDiskWait)) context_.report_soon = true;
   }
@@ -234,6 +236,7 @@ class ServerNode final : public Server {
     report.set_address(context_.setup.address);
     report.set_queued_bytes(context_.parked_bytes);
     report.set_disk_wait_ms(ToMilliseconds(disk_wait_));
+    report.set_disk_advanced_ms(ToMilliseconds(disk_wait_ - disk_idle_));
     if (context_.slow_write_ended)
       report.set_since_slow_write_ms(context_.MillisSince(*context_.slow_write_ended));
     report.set_load_wait_ms(ToMilliseconds(load_wait_));
@@ -261,6 +264,7 @@ class ServerNode final : public Server {
   bool writing_log_ = false;
   Duration disk_busy_{};
   Duration disk_wait_{};
+  Duration disk_idle_{};
   Duration load_wait_{};
   ConnectionId master_ = 0;  // By way of the agent.
   std::optional<std::string> dismissal_;

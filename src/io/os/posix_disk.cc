@@ -9,6 +9,7 @@
 #include <future>
 #include <thread>
 
+#include "base/storage_progress.h"
 #include "io/os/descriptor.h"
 
 namespace nightjar {
@@ -18,13 +19,16 @@ namespace fs = std::filesystem;
 
 // Files bypass the page cache, so offsets, sizes and buffers are multiples of this.
 constexpr size_t kBlockBytes = 4096;
-constexpr size_t kStagingBytes = 1 << 20;
+// A commit waits for each write in turn, so a usual batch of the log must take only one.
+constexpr size_t kStagingBytes = 8 << 20;
+// Reads and padding use only this much of that, which stays in the processor's cache.
+constexpr size_t kCachedBytes = 1 << 20;
 constexpr size_t kSmallAppendBytes = 64 << 10;
 
 constexpr uint64_t FloorToBlock(uint64_t size) { return size & ~uint64_t{kBlockBytes - 1}; }
 constexpr uint64_t CeilToBlock(uint64_t size) { return FloorToBlock(size + kBlockBytes - 1); }
 
-// One for each thread, so that it stays in the processor's cache from file to file.
+// One for each thread. It takes memory only as far as it has been used.
 char* Staging() {
   struct alignas(kBlockBytes) Buffer {
     char bytes[kStagingBytes];
@@ -62,7 +66,7 @@ class DirectFile {
     while (out.size() < size) {
       const uint64_t at = offset + out.size();
       const size_t skip = at % kBlockBytes;
-      const size_t wanted = std::min(kStagingBytes, CeilToBlock(skip + size - out.size()));
+      const size_t wanted = std::min(kCachedBytes, CeilToBlock(skip + size - out.size()));
       const ssize_t count =
           TEMP_FAILURE_RETRY(pread(fd(), Staging(), wanted, static_cast<off_t>(at - skip)));
       if (count < 0) return ReadFailure(path_, errno);
@@ -76,6 +80,8 @@ class DirectFile {
     while (!bytes.empty()) {
       const ssize_t count = pwrite(fd(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
       NJ_RETURN_IF_ERROR(Check(count > 0, "write"));
+      // Only the thread's: the process's progress would hide an export that hangs.
+      if (auto* progress = StoppableStorage::progress()) *progress = Time::clock::now();
       offset += count;
       bytes.remove_prefix(count);
     }
@@ -150,7 +156,8 @@ class PosixAppendFile final : public AppendFile {
     const bool grows = tail_offset_ + staged > file_bytes_;
     const bool small =
         appended_bytes_ < appends_ * kSmallAppendBytes && tail_offset_ <= file_bytes_;
-    return CeilToBlock(grows && small ? std::clamp(tail_offset_, staged, kStagingBytes) : staged);
+    return CeilToBlock(
+        grows && small ? std::clamp(tail_offset_, staged, std::max(staged, kCachedBytes)) : staged);
   }
 
   DirectFile file_;

@@ -56,7 +56,10 @@ bool HasQuickDisk(const ServerView& server) {
 // ones do, unless the agent's trial has shown that the disk is quick.
 bool MayBeOnlySlow(const ServerView& server, const Stall& stall) {
   if (stall.activity != Stall::kSync && stall.activity != Stall::kLoading) return false;
-  if (WritesSlowly(server)) return stall.lasted < kPromise;
+  if (WritesSlowly(server)) {
+    const bool syncs = stall.activity == Stall::kSync;
+    return stall.lasted - Millis(syncs ? server.report.disk_advanced_ms() : 0) < kPromise;
+  }
   return stall.activity == Stall::kSync && stall.lasted < kOneFault &&
          (WasSlow(server) || !HangsOnWorkingDisk(server));
 }
