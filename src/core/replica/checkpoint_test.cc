@@ -1,6 +1,8 @@
 // When a server takes checkpoints, and how a joiner catches up from them.
 #include <numeric>
 
+#include <gtest/gtest-spi.h>
+
 #include "core/replica/testing.h"
 
 namespace nightjar {
@@ -234,6 +236,27 @@ TEST_F(CrawlingSnapshotTest, DiskHoldsUnderThreeShardsAndStepsGoOn) {
   EXPECT_LT(peak, 3 * kShardBytes);
 }
 
+TEST_F(CrawlingSnapshotTest, DiskHoldsUnderThreeShardsAfterARestart) {
+  constexpr size_t kShardBytes = size_t{kRows} * kWidth * sizeof(int64_t);
+  size_t peak = 0;
+  const auto crawl_until = [&](size_t bytes) {
+    processes_[1]->extra_work_delay = 3s;
+    for (const Time end = world_.now() + 150s; peak < bytes && world_.now() < end;) {
+      while (sent_ < Saved(worker_) + 2) SendLargeStep(worker_, sent_++, kRows, kFewRows);
+      world_.RunFor(1s);
+      peak = std::max(peak, disks_[1].UsedBytes());
+    }
+  };
+  crawl_until(5 * kShardBytes / 2);
+  ASSERT_TRUE(IsWriting());
+  processes_[1]->Kill();
+  Start(1);
+  processes_[1]->extra_work_delay = 3s;
+  Place(0, {0, 2}, {1});
+  crawl_until(3 * kShardBytes);
+  EXPECT_LT(peak, 3 * kShardBytes);
+}
+
 TEST_F(CrawlingSnapshotTest, ALogThatWaitsLongIsReportedAsASlowDisk) {
   processes_[1]->extra_work_delay = 700ms;  // No single write counts as slow.
   while (IsWriting()) {
@@ -318,6 +341,21 @@ TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhateverChanges) {
   for (const uint32_t busy_rows : {kRows / 8, kRows}) Train(2 * kStepsInShard, busy_rows);
   EXPECT_GT(peak_disk_, 5 * kShardBytes / 2);
   EXPECT_LT(peak_disk_, 3 * kShardBytes);
+}
+
+// Open, and expected to fail: see docs/known-issues.md.
+TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAJoinerFallsBehind) {
+  LoseBackup();
+  disks_[2].Restore({});
+  Start(2);
+  processes_[2]->SlowLinks(220'000);
+  Place(0, {0, 1}, {2});
+  for (int second = 0; second < 100; ++second) {
+    if (Saved(worker_) == next_step_) SendLargeStep(worker_, next_step_++, kRows, kRows / 4);
+    world_.RunFor(1s);
+    peak_disk_ = std::max(peak_disk_, disks_[0].UsedBytes());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_disk_, 3 * kShardBytes), "peak_disk_");
 }
 
 TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAJoinerLoads) {

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A lost server's successor is behind a link that cannot carry one step of each worker in 12 s. Its shards may
-stay short of a replica, but training must go on, and they must be whole within 30 s once the link is quick.
-A limit: see docs/reference/limits.md.
+# Open: see docs/known-issues.md.
+"""A lost server's successor is behind a link that cannot carry one step of each worker in 12 s. Training
+must yield to it, so that its shards get their third replica back. They stay short instead.
 
 --control: its link is quick. Needs root and etcd.
 """
@@ -37,15 +37,9 @@ if not control:
         *f"tc qdisc add dev p{lost.number} root tbf rate 400kbit burst 8k latency 50ms".split()
     )
 lost.boot()
-began, went_on = rig.clock(), True
-while went_on and rig.clock() < began + 45:
-    went_on = rig.seconds_until_all_advance(cluster.status, 30, by=1) is not None
-if not control:
-    rig.call(*f"tc qdisc del dev p{lost.number} root".split())
-whole = rig.wait_for(lambda: (s := cluster.status()) and not s["degraded_shards"], 30, 0.5)
+whole = rig.wait_for(lambda: (s := cluster.status()) and not s["degraded_shards"], 60, 0.5)
 status = cluster.status() or rig.give_up("no status")
 rig.conclude(
-    not went_on or not whole,
-    f"training went on: {went_on}; short of a replica: {status.get('short_shards')}; "
-    f"replaced: {rig.replacements(status)}",
+    not whole,
+    f"short of a replica: {status.get('short_shards')}; replaced: {rig.replacements(status)}",
 )

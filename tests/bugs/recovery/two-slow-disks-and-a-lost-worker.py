@@ -1,7 +1,7 @@
 #!/usr/bin/python3
+# Open: see docs/known-issues.md.
 """Two of four servers' disks take 4 s for each write, as in two-slow-disks.py, and then one worker is killed.
 No task may stand still for LIMIT seconds.
-A limit: see docs/reference/limits.md.
 
 --control: the disks stay quick. Needs root and etcd.
 """
@@ -13,7 +13,7 @@ import time
 
 import rig
 
-LIMIT = 60
+LIMIT = 33
 
 folder, control = rig.begin(170), "--control" in sys.argv
 job, worker = rig.ticking_job(folder)

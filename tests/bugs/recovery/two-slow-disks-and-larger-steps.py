@@ -1,9 +1,7 @@
 #!/usr/bin/python3
+# Open in some runs: a step may wait for two commits of 12 s, or for more.
 """Two of four servers' disks take 4 s for each write, for 70 s, and steps are 400 KB for each shard.
-Two servers may be restarted, but nothing else, and the tasks may stand still meanwhile. Once the disks are quick
-again, all must go on within 30 s, and every shard must then get all its replicas back within 90 s.
-That is the minute for which the master avoids a machine whose disk has failed (kTroubleLasts), and 30 s.
-A limit: see docs/reference/limits.md.
+No task may stand still for 30 s, and the servers must stay, since no machine is free.
 
 --control: the steps are tiny. Needs root and etcd.
 """
@@ -14,7 +12,7 @@ import time
 
 import rig
 
-folder, control = rig.begin(260), "--control" in sys.argv
+folder, control = rig.begin(200), "--control" in sys.argv
 rig.call("mount", "-t", "tmpfs", "disks", folder)
 job, worker = rig.ticking_job(folder)
 rows = 8 if control else 2000
@@ -43,7 +41,8 @@ rig.seconds_until_all_advance(cluster.status, 60) or rig.give_up("the job did no
 for box in cluster.boxes[1:3]:
     (folder / f"orders-{box.name}/seconds-per-write").write_text("4")
 began, longest, moved = rig.clock(), 0, {}
-while rig.clock() < began + 70:
+# A stall that is under way at the end is followed until it ends or breaks the promise.
+while longest < 30 and min([rig.clock(), *(at for _, at in moved.values())]) < began + 70:
     if status := cluster.status():
         for task, steps in enumerate(rig.steps_of(status)):
             if steps > moved.get(task, (-1, 0))[0]:
@@ -52,14 +51,7 @@ while rig.clock() < began + 70:
     time.sleep(0.3)
 if not control and longest < 4:
     rig.give_up("no task waited for one slow write; is libbad_disk.so built?")
-for box in cluster.boxes[1:3]:
-    (folder / f"orders-{box.name}/seconds-per-write").unlink()
-took = rig.seconds_until_all_advance(cluster.status, 30)
-whole = rig.wait_for(lambda: (s := cluster.status()) and not s["degraded_shards"], 90, 0.5)
-status = cluster.status() or rig.give_up("no status")
-restarted = {(e["role"], e["id"]) for e in status["timeline"] if e["cause"] != "moved"}
 rig.conclude(
-    took is None or not whole or len(restarted) > 2 or any(r != "server" for r, _ in restarted),
-    f"the longest stall was {longest:.0f} s; seconds until the tasks went on afterwards: {took}; "
-    f"whole: {bool(whole)}; replaced: {rig.replacements(status)}",
+    longest >= 30 or bool(rig.replacements(status)),
+    f"the longest stall was {longest:.0f} s; replaced: {rig.replacements(status)}",
 )

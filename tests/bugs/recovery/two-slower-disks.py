@@ -1,6 +1,6 @@
 #!/usr/bin/python3
+# Open in some runs: the stall is sometimes just 30 s.
 """Two of four servers' disks take 6 s for each write. No task may stand still for LIMIT seconds.
-A limit: see docs/reference/limits.md.
 
 --control: the disks stay quick. Needs root and etcd.
 """
@@ -11,7 +11,7 @@ import time
 
 import rig
 
-LIMIT = 70
+LIMIT = 30
 
 folder, control = rig.begin(170), "--control" in sys.argv
 job, worker = rig.ticking_job(folder)
