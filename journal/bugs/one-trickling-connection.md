@@ -20,9 +20,11 @@ which points to its network. Why one connection would stay slow is not known.
 | Replies | Once the others reached the bound, the job took three more steps, with the same "which is alive". The connection stayed, and nobody was replaced. Training had not resumed 12 s after the limit was removed, which drops its queued packets |
 | Requests | The same two messages as in the real run, in the same order. Then the connection was given up, and the job ran at full speed on a new one |
 
-**Fix.** A worker gives a connection up once one frame has been under way for 12 s, the time in which a server's link must carry a step of every worker. It times a reply itself, and the primary's heartbeats say how long a request has been arriving.
+**Fix.** A worker gives a connection up once one frame has been under way for 12 s, the time in which a server's link must carry a step of every worker, and would need over 30 s at that rate.
+The first version lacked the second condition. It threw away frames that were nearly whole, and `large-steps-take-turns` then took 33 s for 21.
+The worker times a reply itself, and the primary's heartbeats say how long a request has been arriving.
 On a link that is slow for all connections, that only starts the frame over. So `TrickleWatch` gives the next connection eight times as long, until a minute has passed without such a frame.
 
-**Cost.** Where every frame needs over 12 s, the first is sent twice. If the new connection trickles too, it is kept for 96 s. Many small frames that each take under 12 s are not noticed.
+**Cost.** Where every frame needs over 30 s, the first is sent twice. If the new connection trickles too, it is kept for 96 s. Frames that each take under 30 s are not noticed.
 
 **Tests.** `tests/bugs/waits/one-trickling-connection.py` for replies, and `SessionTest.ARequestThatTricklesGetsANewConnectionWhichHasLonger`.

@@ -80,6 +80,9 @@ constexpr ShardId kTurnKeeper = 0;
 // Takes a JobShape, or the whole description that it comes from.
 bool AsksForTurns(const auto& job) { return job.rows_in_flight() > 0 && !job.standing_turns(); }
 
+// A frame trickles only until this share of it has arrived. See core/session/trickle_watch.h.
+constexpr double kTricklesBelow = 0.4;
+
 struct RequestHeader {
   ShardId shard = 0;
   uint32_t flags = 0;
@@ -126,7 +129,7 @@ struct ReplyHeader {
   uint32_t parked_reads = 0;   // Other reads now waiting at the bound: a hint to slow tasks.
   StepNumber saved_steps = 0;  // This shard has saved the task's steps below this.
   uint64_t read = 0;           // 0 in a bare acknowledgement.
-  // How long this read waited at the bound. In a heartbeat: how long a request has been arriving.
+  // How long this read waited at the bound. In a heartbeat: how long a request has trickled.
   uint32_t parked_micros = 0;
   uint32_t workers = 0;   // How many the job has now.
   uint64_t job_rows = 0;  // In all tasks' saved steps.

@@ -50,6 +50,8 @@ class Network {
   // How much has arrived of a frame that is not yet whole. On a slow link, this shows that the peer
   // is alive long before the frame does.
   virtual size_t PartialFrameBytes(ConnectionId /*connection*/) const { return 0; }
+  // The same, as a share of that frame.
+  virtual double PartialFrameShare(ConnectionId /*connection*/) const { return 0; }
   // How long ago the peer's machine last got any packet through, if that is known. Packets go on
   // arriving while a lost one holds up the stream, and while the peer's process is busy or paused.
   virtual std::optional<Duration> SinceLastPacket(ConnectionId /*connection*/) const { return {}; }

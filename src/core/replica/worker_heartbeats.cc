@@ -28,6 +28,7 @@ void WorkerHeartbeats::Poll(LogIndex applied) {
     const size_t partial = context_.network.PartialFrameBytes(connection);
     if (partial > 0 && !back_pressure_.IsPaused(connection))
       session.arriving_for += kHeartbeatInterval;
+    if (context_.network.PartialFrameShare(connection) >= kTricklesBelow) session.arriving_for = {};
     if (quiet_.QuietFor(session.task) < kHeartbeatInterval) continue;
     const bool arriving = partial > std::exchange(session.partial_frame_bytes, partial);
     if (arriving) quiet_.Hear(session.task);

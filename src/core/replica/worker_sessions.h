@@ -23,7 +23,7 @@ struct WorkerSession {
   std::vector<uint64_t> open_reads;
   std::optional<Time> read_at;     // When a read was last answered, if one was since its last step.
   size_t partial_frame_bytes = 0;  // At the last round of heartbeats.
-  Duration arriving_for{};         // The next request, while this server was reading it.
+  Duration arriving_for{};         // The next request, while it is read and trickles.
   RecentKeys recent_keys;
 };
 

@@ -235,7 +235,9 @@ void ShardLink::Probe(Time now) {
   const size_t partial = network_.PartialFrameBytes(connection_);
   if (std::exchange(partial_frame_bytes_, partial) != partial && partial > 0) {
     if (!reply_began_) reply_began_ = now;
-    trickle_.OnFrameUnderWay(now, now - *reply_began_);
+    if (network_.PartialFrameShare(connection_) < kTricklesBelow) {
+      trickle_.OnFrameUnderWay(now, now - *reply_began_);
+    }
     return Heard(now, saved_steps_);
   }
   if (++unanswered_probes_ == 1) first_probe_at_ = now;

@@ -12,7 +12,8 @@ namespace nightjar {
 
 class TrickleWatch {
  public:
-  // One frame has been arriving for `age`, at either end.
+  // One frame has been arriving for `age`, at either end, and is still short of kTricklesBelow.
+  // After the first patience, it would thus need more than the promised 30 s.
   void OnFrameUnderWay(Time now, Duration age) {
     if (age < kFirstPatience) return;
     if (now - std::exchange(slow_at_, now) > kForgottenAfter) patience_ = kFirstPatience;

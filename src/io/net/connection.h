@@ -45,6 +45,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const std::string& peer() const { return peer_; }
   size_t unsent_bytes() const { return unsent_.size() + encrypted_.size(); }
   size_t partial_frame_bytes() const { return reader_.partial_bytes(); }
+  double partial_frame_share() const { return reader_.partial_share(); }
   std::optional<Duration> since_last_packet();
   Bytes TakeDelivered(ByteView part) { return reader_.TakeDelivered(part); }
   // The node dialled it or has had a frame from it, and so must be told when it closes.

@@ -129,6 +129,11 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
     return connection != nullptr ? connection->partial_frame_bytes() : 0;
   }
 
+  double PartialFrameShare(ConnectionId id) const override {
+    const Connection* connection = Find(id);
+    return connection != nullptr ? connection->partial_frame_share() : 0;
+  }
+
   std::optional<Duration> SinceLastPacket(ConnectionId id) const override {
     Connection* connection = Find(id);
     return connection != nullptr ? connection->since_last_packet() : std::nullopt;

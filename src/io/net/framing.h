@@ -23,6 +23,10 @@ class FrameReader {
   // `count` bytes arrived, in Gap() and then in `scratch`, which is aligned to 8 bytes.
   absl::Status Received(size_t count, const char* scratch, Deliver deliver);
   size_t partial_bytes() const { return filled_; }
+  double partial_share() const {
+    return filled_ == 0 ? 0
+                        : static_cast<double>(filled_) / static_cast<double>(unfinished_.size());
+  }
   // See Network::Keep.
   Bytes TakeDelivered(ByteView part);
   // How much scratch space to fill. Among large frames a little is best: it shows the next one's

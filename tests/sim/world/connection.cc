@@ -150,6 +150,11 @@ size_t Connection::PartialFrameBytes(int side) const {
          (frame.arrival - frame.first_byte);
 }
 
+double Connection::PartialFrameShare(int side) const {
+  const auto bytes = static_cast<double>(PartialFrameBytes(side));
+  return bytes == 0 ? 0 : bytes / static_cast<double>(ends_[side].inbox.front().payload.size());
+}
+
 void Connection::Leave(int side, bool silently) {
   ends_[side].open = false;
   ends_[side].vanished = silently;

@@ -24,6 +24,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void LowerPriority(int side) { ends_[side].low_priority = true; }
   size_t UnsentBytes(int side) const;
   size_t PartialFrameBytes(int side) const;
+  double PartialFrameShare(int side) const;
   // That side closed it, or died.
   void Leave(int side, bool silently);
   void Reset();

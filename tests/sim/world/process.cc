@@ -144,6 +144,11 @@ size_t Process::PartialFrameBytes(ConnectionId connection) const {
   return socket == nullptr ? 0 : socket->connection->PartialFrameBytes(socket->side);
 }
 
+double Process::PartialFrameShare(ConnectionId connection) const {
+  const Socket* socket = Find(connection);
+  return socket == nullptr ? 0 : socket->connection->PartialFrameShare(socket->side);
+}
+
 void Process::Run(uint32_t lane, std::function<void()> work, std::function<void()> done) {
   if (!alive()) return;
   Lane& queue = lanes_[lane];

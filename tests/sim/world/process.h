@@ -71,6 +71,7 @@ class Process : public Network, public Background {
   void LowerPriority(ConnectionId connection) override;
   size_t UnsentBytes(ConnectionId connection) const override;
   size_t PartialFrameBytes(ConnectionId connection) const override;
+  double PartialFrameShare(ConnectionId connection) const override;
   void Run(uint32_t lane, std::function<void()> work, std::function<void()> done) override;
 
  private:
