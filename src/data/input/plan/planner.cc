@@ -221,12 +221,13 @@ absl::StatusOr<TrainingOrder> ChooseOrder(const InputSurvey& train, const pb::Jo
     spdlog::info("the rows are grouped by something other than time, so they are mixed");
     return TrainingOrder::kMixed;
   }
-  // In a history, or a log for each host, a step would hold a few neighbouring hours. The bias
+  // In time order, a step would hold a few neighbouring hours. The bias
   // takes each step's own level, so noon would never be compared with midnight.
   // But where days are mixed, a model with interactions takes a drift for the weekdays' tastes.
   const bool may_blur =
       job.model() == pb::JobSpec::LR || (job.model() != pb::JobSpec::TORCH && time.weekdays < 3);
-  return may_blur && time.rounds > 1.5 ? TrainingOrder::kBlurred : TrainingOrder::kFiles;
+  return may_blur && time.rounds > (getenv("NJX") ? 0.2 : 1.5) ? TrainingOrder::kBlurred
+                                                               : TrainingOrder::kFiles;
 }
 
 // The last rows keep their order, so a history's model still follows a drift. Each of the other
