@@ -226,8 +226,7 @@ absl::StatusOr<TrainingOrder> ChooseOrder(const InputSurvey& train, const pb::Jo
   // But where days are mixed, a model with interactions takes a drift for the weekdays' tastes.
   const bool may_blur =
       job.model() == pb::JobSpec::LR || (job.model() != pb::JobSpec::TORCH && time.weekdays < 3);
-  return may_blur && time.rounds > (getenv("NJX") ? 0.2 : 1.5) ? TrainingOrder::kBlurred
-                                                               : TrainingOrder::kFiles;
+  return may_blur && time.rounds > 0 ? TrainingOrder::kBlurred : TrainingOrder::kFiles;
 }
 
 // The last rows keep their order, so a history's model still follows a drift. Each of the other

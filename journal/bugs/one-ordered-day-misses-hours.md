@@ -1,0 +1,23 @@
+# One day in time order gave wrong hours (partly fixed)
+
+**Found by** a model, while it checked the order of histories. With default options, `lr` scored three hours of its own training day 14% off. Shuffled, they were within 3%.
+
+**Cause.** A step held one hour, and [the bias takes each step's level](../centring.md). Only input whose hours went round more than once was [blurred](../true-samples.md#the-order-of-a-history).
+
+**Fix.** That threshold is deleted.
+
+Predicted over true clicks for each three hours of the next day, with 300 campaigns and 20,000 users. One run each:
+
+| Night | `lr` before | After | Its loss | `fm` before | After | Its loss |
+| --- | --- | --- | --: | --- | --- | --: |
+| 600,000 rows | 0.94 to 1.13 | 0.94 to 1.05 | -0.11% | 0.91 to 1.15 | 0.94 to 1.05 | -0.14% |
+| Effects keep 0.99 an hour | 0.88 to 1.25 | 0.92 to 1.03 | -0.32% | 0.90 to 1.10 | 0.92 to 1.04 | -0.10% |
+| They keep 0.95 | 0.89 to 1.15 | 0.91 to 1.04 | -0.12% | 0.93 to 1.09 | 0.91 to 1.03 | +0.61% |
+| They are all new from 18:00 | 0.91 to 1.11 | 0.93 to 1.03 | -0.05% | 0.89 to 1.14 | 0.94 to 1.05 | -0.17% |
+| 3 million rows | 0.90 to 1.19 | 0.96 to 1.04 | -0.14% | 0.89 to 1.15 | 0.96 to 1.05 | -0.24% |
+
+**Cost.** `fm` lost 0.6% under the fastest drift. A split now reads up to 16 places.
+
+**Left.** Hours can still be 5 to 9% off.
+
+**Test.** `tests/bugs/days/one-ordered-day-misses-hours.py`, which allows 5% and is open in some runs.
