@@ -1,5 +1,7 @@
 #include "cli/submit/learning_settings.h"
 
+#include "core/table/matrix_spec.h"
+#include "learn/models/deep/kind.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/heirs.h"
 
@@ -21,6 +23,16 @@ NamedSettings NamedFor(const JobOptions& options, const pb::JobSpec& job, int ma
           options.l2 || (table != nullptr && table->l2)};
 }
 
+// Adam and Shampoo take the same settings. But a network has a default rate for each, so only a
+// rate that was chosen passes from one to the other.
+bool SettingsCarryOver(const pb::JobSpec& job, const pb::MatrixSpec& before,
+                       const pb::MatrixSpec& now) {
+  if (before.rule() == now.rule()) return true;
+  const bool has_network = job.model() == pb::JobSpec::DEEP || job.has_module();
+  return UsesAdam(before) && UsesAdam(now) &&
+         !(has_network && before.learning_rate() == DefaultLayerRate(before.rule()));
+}
+
 }  // namespace
 
 void KeepLearningSettings(const JobOptions& options, const Manifest& parent, pb::JobSpec& job) {
@@ -32,7 +44,7 @@ void KeepLearningSettings(const JobOptions& options, const Manifest& parent, pb:
   const float growth = GradientGrowth(old, job);
   const auto keep = [&](const pb::MatrixSpec& before, int heir) {
     pb::MatrixSpec& matrix = *job.mutable_matrices(heir);
-    if (matrix.rule() != before.rule()) return;  // Its settings would not suit.
+    if (!SettingsCarryOver(job, before, matrix)) return;
     const NamedSettings named = NamedFor(options, job, heir);
     // No option sets the rate of a deep model's embeddings, which suits each job's length.
     const bool has_own_rate = job.model() == pb::JobSpec::DEEP && heir == kEmbeddingMatrix;

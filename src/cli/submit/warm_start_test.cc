@@ -277,6 +277,36 @@ TEST_P(WarmStartTest, CustomWorker) {
   EXPECT_THAT(Plan().status().ToString(), testing::HasSubstr("would be lost"));
 }
 
+TEST_P(WarmStartTest, ACustomMatrixKeepsItsExpiryByName) {
+  options_.model = pb::JobSpec::CUSTOM;
+  options_.matrix_tables = {{.name = "users", .expire_after = 2}, {.name = "sites"}};
+  ASSERT_NO_FATAL_FAILURE(Run());
+  options_.matrix_tables = {{.name = "sites"}, {.name = "users"}};
+  EXPECT_EQ(Plan()->matrices(0).expire_after(), 0);
+  EXPECT_EQ(Plan()->matrices(1).expire_after(), 2);
+  options_.expire_after = 255;
+  EXPECT_EQ(Plan()->matrices(1).expire_after(), 255);
+}
+
+TEST_P(WarmStartTest, ANetworksNewOptimizerKeepsOnlyAChosenRate) {
+  const bool is_chosen = GetParam() % 2 == 0;
+  options_.model = pb::JobSpec::DEEP;
+  options_.input.set_format(pb::InputSpec::CSV);
+  options_.input.set_label("label");
+  options_.input.set_weight("w");
+  options_.layers = {8};
+  options_.optimizer = pb::MatrixSpec::WINDOW_ADAM;
+  if (is_chosen) options_.learning_rate = 0.05F;
+  options_.data = {Write({"a", "b"})};
+  Manifest parent;
+  *parent.index.mutable_job() = Plan().value();
+  options_.learning_rate.reset();
+  options_.optimizer = pb::MatrixSpec::SHAMPOO;
+  pb::JobSpec job = Plan().value();
+  KeepLearningSettings(options_, parent, job);
+  EXPECT_EQ(job.matrices(kFirstLayerMatrix).learning_rate(), is_chosen ? 0.05F : 0.0035F);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, WarmStartTest, testing::Range(0, 8));
 
 }  // namespace

@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A custom worker's warm start forgets --expire-after, so its rows never expire.
+"""A custom worker's warm start keeps --expire-after.
 
-The first night of `run` has --expire-after 2. The manual says that this holds "for later warm starts
-too", as the job's --learning-rate and --l2 do. Five more days follow without the option, and without
-a push to the first night's user. The user's row is still there, and the report has expire_after 0.
+The first night of `run` has --expire-after 2. Five more days follow without the option, and without
+a push to the first night's users. Their rows must be gone.
 
-Kind: untrue statement
-Cause: src/learn/models/custom/kind.cc, Custom::Configure, falls back on 0. The other kinds fall back
-  on the parent's value: AddFactors in mf/kind.cc, and SetExpiry and RenewTable in table_sizing.cc.
-Fix: take the value of the parent's matrix of the same name.
-Seen: 3 of 3 runs, control 3 of 3
 --control: every night has the option.
 """
 

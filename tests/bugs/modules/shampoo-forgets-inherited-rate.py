@@ -1,17 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A warm start that changes a matrix from `adam` to `shampoo` silently drops the series' learning rate.
+"""A warm start that changes a matrix from `adam` to `shampoo` keeps the series' learning rate.
 
-The first job has --learning-rate 0.05. The next names none, and trains at 0.001: its weights move a
-fiftieth as far. The manual says that a warm start "keeps the model's learning rate, L1, L2 and matrices,
-unless it is given others", and the two rules have one default rate.
+The first job has --learning-rate 0.05. The next names none, and its weights must move as far.
 
-Kind: untrue statement
-Cause: KeepLearningSettings (src/cli/submit/learning_settings.cc) keeps nothing when the rule differs, though
-  CheckSuits lets these two start from each other. The rate of SetAdamDefaults (custom/kind.cc) stays.
-Fix: keep a rate that was named across the two rules, or say that it is dropped, in a note and the manual.
-  By reading, `--optimizer` of `deep` and of PyTorch jobs takes the same path.
-Seen: 3 of 3 runs, control 2 of 2
 --control: the rule stays `adam`.
 """
 

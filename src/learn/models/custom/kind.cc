@@ -1,5 +1,7 @@
 #include "learn/models/custom/kind.h"
 
+#include <algorithm>
+
 #include "core/protocol/shard_map.h"
 #include "core/table/matrix_spec.h"
 #include "learn/models/feature_matrices.h"
@@ -26,6 +28,16 @@ absl::Status Schedule(const ModelRequest& request, const pb::JobSpec& job, const
   return absl::OkStatus();
 }
 
+// As the table, the job or the parent's matrix of that name says. 0 is never.
+uint32_t ExpiryOf(const ModelRequest& request, const MatrixOptions& table) {
+  if (table.expire_after) return *table.expire_after;
+  if (request.options.expire_after) return *request.options.expire_after;
+  if (request.previous == nullptr) return 0;
+  const auto& before = request.previous->matrices();
+  const auto found = std::ranges::find(before, table.name, &pb::MatrixSpec::name);
+  return found == before.end() ? 0 : found->expire_after();
+}
+
 class Custom : public ModelKind {
  public:
   // The worker scores held-out rows itself. A margin is what the click formats expect of it.
@@ -42,8 +54,7 @@ class Custom : public ModelKind {
       matrix.set_bfloat16(table.bfloat16);
       matrix.set_min_count(table.min_count);
       if (!table.size) {
-        matrix.set_expire_after(
-            table.expire_after.value_or(request.options.expire_after.value_or(0)));
+        matrix.set_expire_after(ExpiryOf(request, table));
         matrix.set_age(matrix.expire_after() > 0 ? 1 : 0);
       } else if (table.expire_after) {
         return absl::InvalidArgumentError("matrix " + table.name +

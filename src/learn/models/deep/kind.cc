@@ -282,11 +282,15 @@ double ShareOfNetworkRate(const ModelRequest& request, const pb::JobSpec& job) {
 
 }  // namespace
 
+float DefaultLayerRate(pb::MatrixSpec::Rule rule) {
+  return rule == pb::MatrixSpec::SHAMPOO ? 0.0035F : 0.002F;
+}
+
 void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job,
                        pb::MatrixSpec& matrix) {
   const bool shampoo = UsesShampoo(request);
   matrix.set_rule(shampoo ? pb::MatrixSpec::SHAMPOO : pb::MatrixSpec::WINDOW_ADAM);
-  matrix.set_learning_rate(request.options.learning_rate.value_or(shampoo ? 0.0035F : 0.002F));
+  matrix.set_learning_rate(request.options.learning_rate.value_or(DefaultLayerRate(matrix.rule())));
   matrix.set_beta(1e-6F);
   // Longer slopes lower tonight's rate, and leave the setting that the next night inherits.
   pb::RateSchedule& schedule = *matrix.mutable_schedule() = LinearSchedule(request, job);

@@ -11,6 +11,7 @@ const ModelKind& DeepKind();
 void PlanAdmission(const ModelRequest& request, const Rows& sample, std::optional<uint32_t> named,
                    pb::JobSpec& job);
 
+float DefaultLayerRate(pb::MatrixSpec::Rule rule);
 // The rule, the rate and its schedule, for a layer or a PyTorch module's parameter.
 void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job, pb::MatrixSpec& matrix);
 
