@@ -55,6 +55,19 @@ TEST_F(DecisionLogTest, GivesEachDecisionOnceItIsSavedAndIsOtherwiseSilent) {
   EXPECT_THAT(lines, HasSubstr("server 1 takes back its lead"));
 }
 
+TEST_F(DecisionLogTest, BlamesNoDiskForAWithdrawalAndNoJoinerForAHold) {
+  RunningCluster cluster({.servers = 3});
+  cluster.joiners_catch_up = false;
+  for (const ServerId lost : {1, 2}) {
+    cluster.Freeze(cluster.Server(lost).machine);
+    cluster.Run(5s);
+  }
+  const std::string lines = TakeLines();
+  EXPECT_THAT(lines, HasSubstr("its replicas have reported, and may commit"));
+  EXPECT_THAT(lines, HasSubstr("server 2 was taken out"));
+  EXPECT_THAT(lines, testing::Not(ContainsRegex("lost its replica|waited too long")));
+}
+
 TEST_F(DecisionLogTest, SaysWhatItWaitsFor) {
   FakeCluster cluster({.servers = 3, .machines = 2});
   cluster.Run(5s);

@@ -31,6 +31,7 @@ std::string NameServers(const Members& members) {
 std::string WhyItLeft(const Cluster& cluster, ShardId shard, const pb::Member& member) {
   if (!cluster.IsCurrent(member)) return "was replaced";
   if (cluster.servers[member.server()].set_aside) return "is silent and has no other machine";
+  if (!cluster.HasFailed(shard, member.server())) return "was taken out";
   const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, member.server());
   return absl::StrCat("lost its replica (", replica != nullptr ? replica->error() : "", ")");
 }
@@ -73,6 +74,7 @@ std::string ExplainChange(const Cluster& cluster, const pb::ShardConfig& before,
     note(now.primary(), WhyItLeads(cluster, before, now));
   }
   if (!changes.empty()) return absl::StrJoin(changes, ", ");
+  if (before.on_hold() && !now.on_hold()) return "its replicas have reported, and may commit";
   return std::ranges::equal(before.joining(), now.joining())
              ? "commits waited too long for a joiner"
              : "its replicas are named";
