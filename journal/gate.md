@@ -276,5 +276,5 @@ A slice is a value that has at least 0.5% of the rows, a range of a number, an h
 
 The manual states the rules that a user needs. These complete them.
 
-- A loss has diverged, and `constant` objects, if its mean over training is twice (ratings: 2.25 times) that of the first step, of a custom worker's parent, of a coin's toss, and of an error of half the ratings' range.
+- A loss has diverged, and `constant` objects, if its mean over training is twice (ratings: 2.25 times) that of the first step, of a custom worker's parent, of a coin's toss, and of an error of half the ratings' range. A job without scores is also judged by [its last steps](bugs/custom-divergence-published.md).
 - The gate's `lost-clicks` weighs the clicks on damaged lines by their trials and weights. A line with too many or too few fields counts one click at most, since its weight cannot be known.

@@ -19,6 +19,19 @@ std::vector<uint32_t> Ticked(std::span<const Section> sections) {
   return ticked;
 }
 
+// A moving mean of the steps' losses, each for a row, or for a unit of weight if rows weigh more.
+// The mean is geometric, so one step with an outlier moves it little.
+void NoteLateLoss(const Step& step, pb::Counters& totals) {
+  constexpr double kLeastSteps = 16;
+  constexpr double kLeastRows = 2000;
+  const StepSummary& summary = step.header.summary;
+  if (summary.rows == 0 || summary.loss <= 0) return;
+  const double loss = summary.loss / std::max<double>(summary.rows, step.trailer.counters.weight);
+  const double before = totals.late_loss() > 0 ? totals.late_loss() : loss;
+  const double share = std::min(1 / kLeastSteps, summary.rows / kLeastRows);
+  totals.set_late_loss(std::pow(before, 1 - share) * std::pow(loss, share));
+}
+
 }  // namespace
 
 absl::Status ParseStep(const pb::JobShape& job, ByteView bytes, Step& step, SectionKind kind) {
@@ -162,6 +175,7 @@ void Ledger::Record(const Step& step) {
   if (totals_.counters.first_loss() == 0 && summary.rows > 0) {
     totals_.counters.set_first_loss(summary.loss / summary.rows);
   }
+  NoteLateLoss(step, totals_.counters);
   AddCounters(step.trailer.counters, totals_.counters);
   totals_.keyed_counters.Add(step.trailer.keyed_counters);
   const ByteView kept = step.trailer.kept.value_or("");

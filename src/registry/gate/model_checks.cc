@@ -239,11 +239,24 @@ void CheckDivergence(const pb::JobSpec& job, const pb::GatePlan& plan, const Evi
   const double parents =
       plan.parent_binds() && !nights.empty() ? nights.rbegin()->worker_loss() : 0;
   const double loss = evidence.mean_loss();
-  if (loss <= factor * std::max({evidence.first_loss, parents, weight * untrained})) return;
-  findings.Add(
-      Check::kConstant,
-      absl::StrFormat("the training loss diverged: it began at %.4g a row, and averaged %.4g",
-                      evidence.first_loss, loss));
+  const double start = std::max({evidence.first_loss, parents, weight * untrained});
+  const auto object = [&](const char* verb, double figure) {
+    findings.Add(Check::kConstant,
+                 absl::StrFormat("the training loss diverged: it began at %.4g a row, and %s %.4g",
+                                 evidence.first_loss, verb, figure));
+  };
+  if (!(loss <= factor * start)) return object("averaged", loss);
+
+  // The mean hides the last steps. Without scores, only they tell of the final weights.
+  if (evidence.training.loss() || evidence.held_out.value_or(Metrics()).loss()) return;
+  // Their rows may be as hard as a coin's toss, which this puts into the worker's own scale.
+  const double constant =
+      PredictsRatings(job) || totals.weight() <= 0 ? 0 : Entropy(totals.labels() / totals.weight());
+  const double hardest =
+      constant > 0 ? (parents > 0 ? parents : loss) * Entropy(0.5) / constant : 0;
+  const double late = evidence.late_loss * std::max(weight, 1.0);
+  // A loss that grows steadily by design ends at twice its mean.
+  if (late > factor * std::max({start, hardest, 2 * loss})) object("ended at", late);
 }
 
 void CheckTrainingScores(const pb::JobSpec& job, const pb::Night& night, const Metrics& scores,

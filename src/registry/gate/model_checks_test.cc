@@ -78,6 +78,26 @@ TEST(ModelChecksTest, AnotherModuleIsHeldToThePreviousReport) {
   EXPECT_TRUE(is_refused(100'000, 0.3, 0.95)) << "other rows, with a lower loss";
 }
 
+TEST(ModelChecksTest, RefusesALateDivergenceButNotHardLastRows) {
+  const auto is_refused = [](double mean_loss, double late_loss) {
+    Evidence evidence{.loss = 1000 * mean_loss,
+                      .rows_trained = 1000,
+                      .first_loss = mean_loss,
+                      .late_loss = late_loss};
+    evidence.totals.set_rows(1000);
+    evidence.totals.set_weight(1000);
+    evidence.totals.set_labels(10);
+    pb::GatePlan plan;
+    Findings findings;
+    CheckModel({}, plan, evidence, findings);
+    return !findings.Settle(plan).empty();
+  };
+  for (const double scale : {1, 1000}) {
+    EXPECT_TRUE(is_refused(0.056 * scale, 2 * scale));
+    EXPECT_FALSE(is_refused(0.056 * scale, 0.69 * scale)) << "half of the last rows are clicks";
+  }
+}
+
 TEST(ModelChecksTest, SortedRatingsHaveNotDiverged) {
   pb::JobSpec job;
   job.mutable_input()->set_format(pb::InputSpec::RATINGS);

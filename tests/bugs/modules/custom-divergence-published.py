@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A custom worker's model diverges late in the night, and replaces the good one with exit code 0.
+"""A custom worker's model that diverges late in the night must not replace the good one.
 
 The worker is plain logistic regression by SGD, and reports each step's loss. In the last 2% of the
-second night its rate is a thousand times too high, as after a slip in a schedule. The published
-model's loss is fifty times its parent's. There is no --eval.
+second night its rate is a thousand times too high, as after a slip in a schedule. There is no --eval.
 
-Kind: wrong answer
-Cause: the gate (src/registry/gate/model_checks.cc) compares only the whole job's mean loss with its
-  starting point, and the mean hides the last steps. The published weights are those of the end.
-Fix: judge the loss of the last steps too, and keep it in the ledger as the first step's is.
-Seen: 3 of 3 runs, control 3 of 3.
 --control: the rate stays as it was.
 """
 
