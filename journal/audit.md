@@ -976,6 +976,8 @@ In two lanes a row is saved twice, in a fast step and in its span's slow step, a
 
 `lanes` trains a model that barely learns, so a row's label and weight fix its gradient. In each column, runs of 1, 2 or 4 rows share an id. An id of one row takes the slow lane, and the others mostly the fast one.
 An id's sum of squares must be what one of the ways to cut its run into steps gives. `test_deep_audit.py` forges a lost row, a doubled row, a doubled step, each total, and one count.
+
+With `--defaults`, the job chooses its own steps, spans, staleness and checkpoints, under Shampoo. That takes 480,000 rows, and the faults end in about the first quarter of them. The check is exact for embeddings and totals, but not for the network. Spans of the full 32 steps remain unaudited.
 `lanes` strikes until a worker has resumed inside a span, and `replicas` until a delta was sent, so neither passes without its path.
 
 ### Runs

@@ -46,7 +46,8 @@ CHECKS = ["bits", "warm", "redone", "crowd", "lanes", "admitted", "replicas", "d
 MACHINES = ["server"] * 4 + ["master,worker"] * 2
 SERVERS = 3  # So each has a replica of every shard.
 NETWORK = {"model": "deep", "width": 8, "layers": "32,16", "servers": SERVERS, "accept": "all"}
-CSV = {"format": "csv", "label": "click", "categorical": ",".join(COLUMNS), "snapshot_bytes": 20000}
+SCHEMA = {"format": "csv", "label": "click", "categorical": ",".join(COLUMNS)}
+CSV = SCHEMA | {"snapshot_bytes": 20000}
 # Larger steps and spans are cut short by the worker's speed. Shampoo's updates depend on how long
 # the primary has led, so only `replicas` and `deltas` can compare its bits.
 IN_TURN = {"workers": 1, "staleness": 0, "step_rows": 1, "span_steps": 1, "optimizer": "adam"}
@@ -58,6 +59,9 @@ MOST_NETWORK_GAP = 0.1  # In steps at the full rate.
 ROWS_FOR_A_ROUND = 500  # A job trains on while it recovers, for longer on a busy machine.
 WAITS_FOR_A_ROUND = 100  # The same for a job in lanes: each task waits so often at the bound.
 WRITE_SECONDS = 0.02  # Keeps a struck job from ending before its faults do.
+# By default so many rows get two lanes, and only 300 round trips, which need a harder brake.
+ROWS_OF_DEFAULT_JOB = 480_000
+WRITE_SECONDS_OF_DEFAULT_JOB = 0.06
 LONGEST_HOLD = 2
 SPARE_THE_WORKER = [
     *("kill-server", "pause-server", "kill-master", "pause-master", "fail-sync", "hang-sync"),
@@ -138,6 +142,7 @@ class DeepJobs(Cluster):
 
     elastic = False
     staleness: int | None = None  # Of every job in lanes.
+    defaults = False  # Jobs in lanes choose their own steps, spans and staleness.
 
     def __init__(
         self, lab: Lab, shape: Shape, names: list[str], rounds: int, step_rows: int
@@ -193,7 +198,8 @@ class DeepJobs(Cluster):
         self.options = NETWORK | {"out": f"model-{self.jobs}", "report_interval_ms": 200} | options
         if self.machines:
             self.options |= self.etcd.options | {"agents": len(self.machines)}
-        self.pace(WRITE_SECONDS if rounds else 0)
+        brake = WRITE_SECONDS_OF_DEFAULT_JOB if self.defaults else WRITE_SECONDS
+        self.pace(brake if rounds else 0)
         self.submit()
         self.start_recording(self.lab.folder / f"records-{self.jobs}", resumes=True)
         try:
@@ -278,6 +284,8 @@ class DeepJobs(Cluster):
 
     def in_lanes(self, workers: int, staleness: int) -> tuple[int, dict]:
         """Enough rows for the planned rounds and three more, and the job's options."""
+        if self.defaults:
+            return ROWS_OF_DEFAULT_JOB, SCHEMA | {"workers": workers}
         staleness = self.staleness or staleness
         steps = (self.rounds + 3) * WAITS_FOR_A_ROUND * workers * (staleness + 1)
         options = CSV | {"workers": workers, "staleness": staleness, "span_steps": 6}
@@ -382,6 +390,9 @@ def main() -> None:
         help="in lanes (96). From 512, threads share a step, and pairs take the slow lane",
     )
     parser.add_argument("--staleness", type=int, help="in lanes. From 3, a long job's turns stand")
+    parser.add_argument(
+        "--defaults", action="store_true", help="in lanes: the job's own steps, spans and staleness"
+    )
     parser.add_argument("--elastic", action="store_true", help="all tasks but the first join")
     add_folder_option(parser)
     options = parser.parse_args()
@@ -398,6 +409,7 @@ def main() -> None:
         shape = Shape() if local else on_agents
         jobs = DeepJobs(lab, shape, options.faults, options.rounds, options.step_rows)
         jobs.elastic, jobs.staleness = options.elastic, options.staleness
+        jobs.defaults = options.defaults
         try:
             for seed, check in enumerate(options.checks, options.seed):
                 print(f"Seed {seed}: {check}", flush=True)

@@ -27,6 +27,20 @@ def test_faults_leave_no_trace(check, tmp_path):
     run("deep.py", words, tmp_path, needs_root=False)
 
 
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer's runtime must be loaded before bad_disk")
+def test_faults_leave_no_trace_under_the_default_spans_and_staleness(tmp_path):
+    words = [
+        "lanes",
+        "--defaults",
+        "--seed=1",
+        "--rounds=2",
+        "--faults",
+        "kill-server",
+        "empty-disk",
+    ]
+    run("deep.py", words, tmp_path, needs_root=False)
+
+
 def honest_model():
     def rows(keys, value):
         return {int(key): np.full(4, value, np.float32) for key in keys}
