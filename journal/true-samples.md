@@ -32,4 +32,4 @@ The check also failed on its plain file. A week of 400,000 rows in order, withou
 | As the third, but at most a day early | Hours and days within 9%, but `fm` was still 1.3 to 2.6% worse. |
 | **The same, but a dated history only for `lr`** | `fm` and `deep` are blurred only where fewer than three weekdays follow file order. The losses under drift were not measured again. |
 
-**Left.** `fm` and `deep` learn wrong hours from a small week in order (`week-in-order-teaches-wrong-hours`), now also from one archive, which the wrong sample had got mixed. [One day in order](bugs/one-ordered-day-misses-hours.md) is blurred too.
+Since then, `fm` and `deep` [mix each day of a dated history by itself](bugs/week-in-order-teaches-wrong-hours.md). [One day in order](bugs/one-ordered-day-misses-hours.md) is blurred too.

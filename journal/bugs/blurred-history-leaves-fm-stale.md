@@ -6,8 +6,6 @@
 
 **Cause.** `PlanBlurred` mixed days, so the factors took the drift for each weekday's taste. The next day has the weekday of the oldest.
 
-**Fix.** `fm` and `deep` again train a dated history in file order. Mixing within one day still left 1.3 to 2.6%.
-
-**Cost.** `week-in-order-teaches-wrong-hours` stays open for those two models.
+**Fix.** `fm` and `deep` [keep a dated history's days apart](week-in-order-teaches-wrong-hours.md). Letting rows come a day early still left 1.3 to 2.6%.
 
 **Test.** `tests/bugs/days/blurred-history-leaves-fm-stale.py`, which fails without the fix.

@@ -18,6 +18,6 @@ Predicted over true clicks for each three hours of the next day, with 300 campai
 
 **Cost.** `fm` lost 0.6% under the fastest drift. A split now reads up to 16 places.
 
-**Left.** Hours can still be 5 to 9% off.
+**Left.** Hours can still be 5 to 10% off.
 
 **Test.** `tests/bugs/days/one-ordered-day-misses-hours.py`, which allows 5% and is open in some runs.

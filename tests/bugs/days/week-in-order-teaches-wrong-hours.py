@@ -1,14 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`fm` and `deep` learn wrong hours from a small history of one week in time order.
 
 On 400,000 rows, parts of the day score 25 to 35% off, and under `fm` so do weekdays. The same rows,
 shuffled, are within a few percent.
 
 Kind: wrong answer.
-Cause: a step holds a few neighbouring hours, and the biases take its level.
-Fix: not known. PlanBlurred (src/data/input/plan/planner.cc) mends it, but these two models then take a
-  drift for the weekdays' tastes: see blurred-history-leaves-fm-stale.
 --control: the rows are shuffled.
 """
 

@@ -262,13 +262,20 @@ absl::StatusOr<bool> HasTimeOfDay(const InputSurvey& input) {
 
 absl::StatusOr<TimeOrder> FindTimeOrder(const InputSurvey& input) {
   NJ_ASSIGN_OR_RETURN(const std::vector<Rows> places, ReadOrderPlaces(input, kOrderPlaceRows));
-  size_t days = 0;
+  TimeOrder order{CountRounds(input, places)};
   for (int column = 0; column < PlainColumns(input.spec); ++column) {
     if (input.spec.encodings(column).type() != pb::ColumnEncoding::WEEKDAY) continue;
     const std::vector<Feature> usual = UsualFeatures(places, column);
-    days = std::max(days, absl::flat_hash_set<Feature>(usual.begin(), usual.end()).size());
+    const size_t weekdays = absl::flat_hash_set<Feature>(usual.begin(), usual.end()).size();
+    if (weekdays <= order.weekdays) continue;
+    order.weekdays = weekdays;
+    order.day_starts.clear();
+    for (size_t place = 1; place < usual.size(); ++place) {
+      if (usual[place] == usual[place - 1]) continue;
+      order.day_starts.push_back(static_cast<double>(place) / static_cast<double>(usual.size()));
+    }
   }
-  return TimeOrder{CountRounds(input, places), days};
+  return order;
 }
 
 absl::flat_hash_map<Feature, int> HoursByFeature(const ColumnEncoder& encoder) {

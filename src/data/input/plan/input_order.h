@@ -26,6 +26,7 @@ absl::StatusOr<bool> HasTimeOfDay(const InputSurvey& input);
 struct TimeOrder {
   double rounds = 0;    // Of the hours, if they follow file order. Over 20 are undercounted.
   size_t weekdays = 0;  // Of a date that follows file order, as an ad's date does not.
+  std::vector<double> day_starts;  // About where that date changes, as shares of the input.
 };
 absl::StatusOr<TimeOrder> FindTimeOrder(const InputSurvey& input);
 

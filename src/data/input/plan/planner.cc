@@ -14,6 +14,7 @@
 #include "data/input/plan/cut_input.h"
 #include "data/input/plan/input_order.h"
 #include "data/input/plan/label_runs.h"
+#include "data/input/plan/sampler.h"
 #include "data/input/read/packing.h"
 #include "io/blob/parallel.h"
 #include "io/os/machine.h"
@@ -203,10 +204,10 @@ bool LearnsClicks(const InputSurvey& train, const pb::JobSpec& job) {
          train.spec.format() != pb::InputSpec::RATINGS;
 }
 
-enum class TrainingOrder { kFiles, kBlurred, kMixed };
+enum class TrainingOrder { kFiles, kBlurred, kBlurredByDay, kMixed };
 
 // If each hour comes only a few times, a network follows the daily cycle with its biases.
-bool WouldForgetHours(TimeOrder time) {
+bool WouldForgetHours(const TimeOrder& time) {
   // Without dates, a few rounds may as well be the logs of a few hosts.
   if (time.weekdays == 0) return time.rounds < 6.5;
   return time.weekdays < 3 || (time.rounds > 0 && time.rounds < 2.5);
@@ -214,7 +215,7 @@ bool WouldForgetHours(TimeOrder time) {
 
 // For a night of clicks that is large enough to go in file order, and is not sorted by label.
 absl::StatusOr<TrainingOrder> ChooseOrder(const InputSurvey& train, const pb::JobSpec& job,
-                                          TimeOrder time) {
+                                          const TimeOrder& time) {
   if (job.shifts_level() && WouldForgetHours(time)) return TrainingOrder::kMixed;
   NJ_ASSIGN_OR_RETURN(const bool grouped, IsGrouped(train));
   if (grouped) {
@@ -223,30 +224,39 @@ absl::StatusOr<TrainingOrder> ChooseOrder(const InputSurvey& train, const pb::Jo
   }
   // In time order, a step would hold a few neighbouring hours. The bias
   // takes each step's own level, so noon would never be compared with midnight.
-  // But where days are mixed, a model with interactions takes a drift for the weekdays' tastes.
-  const bool may_blur =
-      job.model() == pb::JobSpec::LR || (job.model() != pb::JobSpec::TORCH && time.weekdays < 3);
-  return may_blur && time.rounds > 0 ? TrainingOrder::kBlurred : TrainingOrder::kFiles;
+  if (time.rounds == 0 || job.model() == pb::JobSpec::TORCH) return TrainingOrder::kFiles;
+  if (job.model() == pb::JobSpec::LR || time.weekdays < 3) return TrainingOrder::kBlurred;
+  // Where days are mixed, a model with interactions takes a drift for the weekdays' tastes.
+  const bool sample_shows_days = 4 * time.day_starts.size() < kOrderPlaces;
+  return sample_shows_days ? TrainingOrder::kBlurredByDay : TrainingOrder::kFiles;
 }
 
 // The last rows keep their order, so a history's model still follows a drift. Each of the other
-// segments comes up to a day early, so steps hold many hours. See journal/true-samples.md.
-absl::StatusOr<Splits> PlanBlurred(InputSurvey& train, const pb::JobSpec& job, double rounds,
-                                   bool sorted_parts) {
+// segments comes up to a day early, or `by_day` anywhere in its own day, so steps hold many hours.
+// See journal/true-samples.md.
+absl::StatusOr<Splits> PlanBlurred(InputSurvey& train, const pb::JobSpec& job,
+                                   const TimeOrder& time, bool by_day, bool sorted_parts) {
   // A network's rates fade over up to a quarter of its rows, and it keeps what came just before.
-  const uint64_t in_order = train.text_bytes() / (job.model() == pb::JobSpec::DEEP ? 4 : 16);
+  uint64_t in_order = train.text_bytes() / (by_day ? 64 : 16);
+  if (job.model() == pb::JobSpec::DEEP) in_order = by_day ? 0 : train.text_bytes() / 4;
   const uint64_t split_bytes = SplitBytes(train, job.workers());
   const uint64_t piece_bytes =
       std::max({split_bytes / kInterleavedPieces, kMinSplitBytes, train.text_bytes() / kMaxSplits});
   NJ_ASSIGN_OR_RETURN(const auto segments,
                       CutInput(train, piece_bytes, {kInterleavedPieces, 1, sorted_parts}));
-  const double day_bytes = static_cast<double>(train.text_bytes()) / rounds;
+  const auto total = static_cast<double>(train.text_bytes());
+  std::set<double> midnights{0, total - static_cast<double>(in_order)};  // As distances.
+  for (const double start : time.day_starts)
+    midnights.insert((1 - start) * total - static_cast<double>(in_order));
   std::multimap<double, Segment, std::greater<>> by_age;
   for (uint64_t age = train.text_bytes(); age > in_order;) {
     const Segment& segment = segments[by_age.size()];
     const double draw = std::fmod(static_cast<double>(by_age.size()) * std::numbers::phi, 1);
     const auto distance = static_cast<double>(age - in_order);
-    by_age.emplace(distance + draw * std::min(2 * distance, day_bytes), segment);
+    const auto day = midnights.lower_bound(distance);
+    by_age.emplace(by_day ? std::lerp(*std::prev(day), *day, draw)
+                          : distance + draw * std::min(2 * distance, total / time.rounds),
+                   segment);
     age -= segment.bytes();
   }
   std::vector<Segment> blurred;
@@ -321,7 +331,8 @@ absl::StatusOr<Splits> PlanTraining(InputSurvey& train, const pb::JobSpec& job, 
   NJ_RETURN_IF_ERROR(states.Commit({&train.indexes, &eval.indexes}));
   if (mixed) return PlanMixed(train, job, by_label, kPiecesInMixedArchive, sorted_parts);
   if (order == TrainingOrder::kMixed) return PlanMixed(train, job, false, 1, sorted_parts);
-  if (order == TrainingOrder::kBlurred) return PlanBlurred(train, job, time.rounds, sorted_parts);
+  if (order != TrainingOrder::kFiles)
+    return PlanBlurred(train, job, time, order == TrainingOrder::kBlurredByDay, sorted_parts);
   const ArchiveCuts cuts{.between_points = std::max(pieces, ArchiveCuts().between_points)};
   return PlanInOrder(train, SplitBytes(train, job.workers()), false, cuts);
 }
