@@ -393,6 +393,24 @@ TEST(Liveness, TheMastersOwnAgentProvesNothingAboutTheQueue) {
   }
 }
 
+TEST(Liveness, AMachineThatCrashesEveryServerFailsNoJobWhileAnotherIsAway) {
+  RunningCluster cluster({.workers = 1, .servers = 3, .machines = 3, .cores = 4});
+  const size_t bad = cluster.Server(0).machine;
+  const size_t away = cluster.Server(1).machine;
+  const auto has_failed = [&] {
+    for (ServerId id = 0; id < 3; ++id) {
+      FakeCluster::Process* server = cluster.Find(kServer, id);
+      if (server != nullptr && server->machine == bad) cluster.Exit(*server, SIGABRT);
+    }
+    return cluster.stored->summary().state() == pb::JobStatus::FAILED;
+  };
+  ASSERT_EQ(cluster.RunUntil(has_failed), Duration::max());
+  cluster.Freeze(away);
+  const Duration waited = cluster.RunUntil(has_failed, 6min);
+  EXPECT_GT(waited, 290s) << cluster.stored->summary().explanation();
+  EXPECT_LT(waited, 6min);
+}
+
 TEST(Liveness, ALaunchWhoseConfirmationIsStillQueuedHasNotFailed) {
   RunningCluster cluster;
   // The queue grows so slowly that no report is ever overdue.

@@ -109,10 +109,10 @@ TEST(Membership, DisksThatKeepFailingFailTheJobOnceAShardHasNotCommittedForMinut
   spoil({1}, 60s);
   EXPECT_FALSE(cluster.master->outcome());
   for (ShardId shard = 0; shard < 3; ++shard) EXPECT_GE(cluster.Config(shard).in_sync_size(), 2);
-  spoil({1, 2}, 200s);
+  spoil({1, 2}, 290s);
   EXPECT_FALSE(cluster.master->outcome());
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("no space left"));
-  spoil({1, 2}, 60s);
+  spoil({1, 2}, 20s);
   EXPECT_EQ(cluster.Status().state(), pb::JobStatus::FAILED);
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("no space left"));
 }

@@ -39,10 +39,16 @@ bool ShardsCanWait(const Cluster& cluster, ServerId server) {
   });
 }
 
-// Each of its shards has two other servers that do not keep crashing, though one may be away.
+// Each of its shards has two other servers that do not keep crashing, though one may be away. A
+// peer that lost its machine is tried on this server's too, so its crashes there say nothing
+// against it.
 bool PeersAreSound(const Cluster& cluster, ServerId server) {
+  const MachineId here = cluster.attempt(Slot::Server(server)).machine();
   const auto is_sound = [&](ServerId peer) {
-    return peer != server && cluster.attempt(Slot::Server(peer)).crashes() < kCrashLimit;
+    const bool crashed_here = cluster.servers[peer].former_machine == here &&
+                              !cluster.machines[here].report.whole_cluster();
+    return peer != server &&
+           (crashed_here || cluster.attempt(Slot::Server(peer)).crashes() < kCrashLimit);
   };
   return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
     return std::ranges::count_if(cluster.map.ServersOf(shard), is_sound) >= 2;

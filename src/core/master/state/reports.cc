@@ -428,6 +428,8 @@ void Reports::NotePrimary(const pb::ReplicaReport& replica) {
     shard.calm_since.reset();
   } else if (!shard.calm_since) {
     shard.calm_since = now;
+  } else if (MayCommit(cluster_.config(replica.shard())) && now - shard.changed >= kStallLimit) {
+    shard.last_commit = now;  // It may have nothing to commit for minutes, as in a long step.
   }
   for (const pb::CatchUp& joiner : replica.catch_up()) {
     if (joiner.phase() < pb::CatchUp::SNAPSHOT || !cluster_.IsCurrent(joiner.member())) continue;
