@@ -199,7 +199,10 @@ std::vector<Links::Complaint> Links::Complaints() {
       if (!shard.calm_since || !cluster_.Responsive(primary)) continue;
       const Moment began = cluster_.clock.Before(worker.last_heard, Millis(wait.ms()));
       // While others are still getting through for the first time, this one's turn may yet come.
-      const Moment queued = wait.first_contact() ? shard.welcomed : Moment{};
+      // Other commits can look like a welcome, so some worker must confirm that.
+      const Moment confirmed =
+          cluster_.observed.last_first_contact + worker.slack + cluster_.clock.patience();
+      const Moment queued = wait.first_contact() ? std::min(shard.welcomed, confirmed) : Moment{};
       const Moment since =
           std::max({began, queued, *shard.calm_since, primary.steady_since, worker.steady_since});
       const Duration limit = Limit(Slot::Worker(task), Slot::Server(server), wait.first_contact());

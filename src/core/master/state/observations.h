@@ -183,6 +183,7 @@ struct Observations {
   Moment last_machine_loss{};
   // When an attempt or the master was last replaced, or a worker's successor joined.
   std::optional<Moment> last_repair;
+  Moment last_first_contact{};  // When a worker was last seen to get through to a primary.
   // Exports that were cut off as hung since a part was last finished, and when the latest was.
   uint32_t export_stalls = 0;
   Moment last_export_stall{};

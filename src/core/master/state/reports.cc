@@ -77,6 +77,13 @@ bool ExceedsGrants(const Cluster& cluster, TaskIndex id, uint64_t splits) {
   return !cluster.plan.splits.empty() && splits > GrantCount(cluster.saved_task(id));
 }
 
+bool MadeFirstContact(const pb::WorkerReport& before, const pb::WorkerReport& after) {
+  const auto unmet = [](const pb::WorkerReport& report) {
+    return std::ranges::count_if(report.shard_waits(), &pb::ShardWait::first_contact);
+  };
+  return unmet(after) < unmet(before) || (after.joined() && !before.joined());
+}
+
 void AddSoleWaits(const pb::WorkerReport& before, const pb::WorkerReport& after,
                   std::span<ShardView> shards) {
   const int count = std::min(
@@ -488,6 +495,8 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
     observed_.machines[cluster_.task(id).attempt().machine()].trained |=
         report.saved_steps() > report.seeking_steps();
   }
+  if (MadeFirstContact(observed_.workers[id].report, report))
+    observed_.last_first_contact = cluster_.clock.now();
   AddStepTimes(observed_.workers[id].report, report, observed_.step_times);
   if (const pb::WorkerReport& before = observed_.workers[id].report;
       before.attempt() == report.attempt()) {
