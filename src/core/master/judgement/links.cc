@@ -136,6 +136,7 @@ void Links::TryEndsOnBystander(ServerId a, ServerId b) {
 
 std::vector<Blame> Links::BlameAmongServers() {
   std::map<ServerId, std::set<ServerId>> cut_from;
+  std::map<const MachineView*, std::set<const MachineView*>> machine_cut_from;
   std::map<ServerId, ServerId> suspects;
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     const ServerView& server = cluster_.servers[id];
@@ -149,6 +150,10 @@ std::vector<Blame> Links::BlameAmongServers() {
       }
       cut_from[id].insert(other);
       cut_from[other].insert(id);
+      machine_cut_from[cluster_.MachineOf(Slot::Server(id))].insert(
+          cluster_.MachineOf(Slot::Server(other)));
+      machine_cut_from[cluster_.MachineOf(Slot::Server(other))].insert(
+          cluster_.MachineOf(Slot::Server(id)));
       // A peer that was merely held up was silent to the master too.
       const ServerView& peer = cluster_.servers[other];
       const bool lenient = silence.first_contact() || !CommitsNeedLink(cluster_, id, other);
@@ -176,11 +181,12 @@ std::vector<Blame> Links::BlameAmongServers() {
                        .detail = absl::StrCat("it lost contact with server ", other),
                        .cut_from = other}});
   }
-  // The server with the most broken links goes, and of equals the one that holds the least.
+  // The server goes whose machine has the most broken links, then the one that has the most itself,
+  // and of equals the one that holds the least.
   const auto guilt = [&](const Blame& blame) {
-    return std::tuple(
-        cut_from[blame.slot.id].size() + (cluster_.MachineOf(blame.slot)->MayBeCutOff() ? 1 : 0),
-        !cluster_.servers[blame.slot.id].whole_since);
+    const MachineView* machine = cluster_.MachineOf(blame.slot);
+    return std::tuple(machine_cut_from[machine].size() + (machine->MayBeCutOff() ? 1 : 0),
+                      cut_from[blame.slot.id].size(), !cluster_.servers[blame.slot.id].whole_since);
   };
   std::ranges::stable_sort(blames, std::greater(), guilt);
   return blames;
