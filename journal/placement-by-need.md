@@ -10,7 +10,7 @@ A job trains if each shard has servers on two machines, and each task has a work
 
 - Needed servers choose first, and need is judged again after each choice.
 - A spare takes no memory that a task without a machine needs. Otherwise servers still choose before workers, so roomy clusters are laid out as before.
-- A needed slot that has had no place for 5 s has one machine cleared for it. Workers move if they fit elsewhere. Failing that, spares give up their places, and last of all a needed server moves.
+- A needed slot that has had no place for 5 s has one machine cleared for it. Workers move if they fit elsewhere. Failing that, spares give up their places, and last of all needed servers move, or trade machines with workers.
 
 Each clearance leaves fewer needed slots without a place, so none can undo another. Every server ends through [the one rule](ending-a-server.md).
 
@@ -18,4 +18,8 @@ Each clearance leaves fewer needed slots without a place, so none can undo anoth
 
 - **Evicting at once.** A worker's machine that restarts in 3 s would cost a shard its third replica.
 - **Workers before all spares.** They would take the idle machines even where there is room for everything.
-- **Letting the evicted choose a place later.** They could choose the one that they had just left. So a clearance names every machine, and is carried out in one save unless a server must first be withdrawn.
+- **Letting the evicted choose a place later.** They could choose the one that they had just left. So a clearance names every machine, and is carried out in one save. If a server must first be withdrawn, nothing moves until it may end.
+
+## Left
+
+A clearance is greedy, and looks two machines deep. It withdraws at most one server. In the single large ring of jobs up to 0.3.0, a server can be needed only until another is placed, and such a trade is not found.

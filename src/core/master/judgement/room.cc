@@ -1,6 +1,7 @@
 #include "core/master/judgement/room.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "core/master/judgement/placement.h"
@@ -23,6 +24,14 @@ bool MayYield(const Cluster& cluster, ServerId server, const std::set<ServerId>&
            2 + std::ranges::count_if(cluster.map.ServersOf(shard), is_gone);
   };
   return !gone.contains(server) && std::ranges::all_of(cluster.map.ShardsOf(server), keeps_two);
+}
+
+// How many fewer workers the machine has memory for, with one more server.
+uint64_t LodgingsTakenByServer(const MachineView& machine, const Needs& needs) {
+  const MachineRoom room{.memory_bytes =
+                             machine.report.runs_workers() ? machine.report.memory_bytes() : 0};
+  return room.WorkersBeside(machine.servers.size(), needs) -
+         room.WorkersBeside(machine.servers.size() + 1, needs);
 }
 
 // Machines that are alike and run no server need only one try, however many the cluster has.
@@ -50,9 +59,11 @@ class Clearing {
 
   std::optional<Clearance> Plan() && {
     ++After(target_).OfKind(slot_);
-    const auto helps = [this](ServerId server) { return MoveServer(server); };
-    if (!Relieve(target_, slot_) && std::ranges::none_of(cluster_.machines[target_].servers, helps))
-      return std::nullopt;
+    Relieve(target_, slot_);
+    for (const ServerId server : cluster_.machines[target_].servers) {
+      if (!Fits(target_, slot_)) MoveServer(server);
+    }
+    if (!Fits(target_, slot_)) return std::nullopt;
     return Clearance{target_, std::move(draft_.evictions)};
   }
 
@@ -61,6 +72,7 @@ class Clearing {
     std::vector<Eviction> evictions;
     std::map<MachineId, Occupancy> after;
     std::set<ServerId> gone;
+    bool withdraws = false;
   };
 
   Occupancy& After(MachineId id) {
@@ -126,25 +138,34 @@ class Clearing {
   }
 
   // Workers in its way may take the room that it leaves.
-  bool MoveServer(ServerId server) {
+  void MoveServer(ServerId server) {
     const Slot mover = Slot::Server(server);
     const auto is_peer = [&](ServerId other) { return cluster_.map.ArePeers(server, other); };
+    const uint32_t others = cluster_.ReplicasWithout(server);
     if (draft_.gone.contains(server) || std::ranges::any_of(draft_.gone, is_peer) ||
-        cluster_.ReplicasWithout(server) == 0 || AwaitedDisk(cluster_, server)) {
-      return false;
+        others < (draft_.withdraws ? 2 : 1) || AwaitedDisk(cluster_, server)) {
+      return;
     }
     const PeerSites peers(cluster_, server);
+    std::vector<MachineId> ids(cluster_.machines.size());
+    std::iota(ids.begin(), ids.end(), 0);
+    std::ranges::stable_sort(ids, {}, [&](MachineId id) {
+      const MachineView& there = cluster_.machines[id];
+      return std::pair(LodgingsTakenByServer(there, needs_), there.servers.size());
+    });
     Alike alike;
-    for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+    for (const MachineId id : ids) {
       if (!Suits(id, mover) || peers.Excludes(id) || !alike.IsFirst(cluster_.machines[id], needs_))
         continue;
       const Draft before = draft_;
       Evict(mover, id);
-      std::swap(draft_.evictions.front(), draft_.evictions.back());
-      if (Fits(target_, slot_) && Relieve(id, mover)) return true;
+      if (others == 1) {
+        draft_.withdraws = true;
+        std::swap(draft_.evictions.front(), draft_.evictions.back());
+      }
+      if (Relieve(id, mover)) return;
       draft_ = before;
     }
-    return false;
   }
 
   const Cluster& cluster_;
@@ -193,10 +214,7 @@ bool WouldCrowdOutTasks(const Cluster& cluster, ServerId server, MachineId id) {
       !Accepts(cluster, machine, Slot::Worker(0)) || MayShedTask(cluster)) {
     return false;
   }
-  const Needs needs(cluster.job);
-  const MachineRoom room{.memory_bytes = machine.report.memory_bytes()};
-  const uint64_t taken = room.WorkersBeside(machine.servers.size(), needs) -
-                         room.WorkersBeside(machine.servers.size() + 1, needs);
+  const uint64_t taken = LodgingsTakenByServer(machine, Needs(cluster.job));
   const auto is_homeless = [](const pb::TaskState& task) {
     return !task.attempt().has_machine() && !task.attempt().vacant();
   };

@@ -20,7 +20,7 @@ struct Eviction {
 };
 struct Clearance {
   MachineId machine;
-  std::vector<Eviction> evictions;  // At most one server moves, and it comes first.
+  std::vector<Eviction> evictions;  // Only the first may have to be withdrawn before it ends.
 };
 // For a slot that no machine has room for: the fewest attempts whose leaving gives it one. Each is
 // a server that the job can train without, or has somewhere else to go. So every clearance leaves
