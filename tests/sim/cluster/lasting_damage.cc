@@ -122,6 +122,11 @@ class Wrecker {
       if (!offers[late].comes_late) continue;
       machines_[late].Boot();
       stage_.audit.Struck(late);
+    }
+    // Their agents may have tried a link before it breaks.
+    if (random_.OneIn(2)) world_.RunFor(800ms);
+    for (MachineId late = 0; late < offers.size(); ++late) {
+      if (!offers[late].comes_late) continue;
       for (MachineId old = 0; !stage_.scenario.LacksInput(late) && !offers[old].comes_late; ++old)
         Cut(late, old);
     }

@@ -194,7 +194,15 @@ void Reports::OnClosed(ConnectionId connection) {
 MachineId Reports::FindMachine(const pb::AgentReport& report) {
   const auto [found, added] =
       machines_by_name_.try_emplace(report.name(), cluster_.machines.size());
-  if (added) state_.AddMachine(report.name());
+  if (!added) return found->second;
+  const MachineId id = state_.AddMachine(report.name());
+  // A machine that joins a running job may be behind a firewall, and would stall whatever went
+  // there.
+  const ShardId shard = id % cluster_.shards.size();
+  if (cluster_.phase() == pb::JobStatus::RUNNING && cluster_.PrimaryReport(shard) != nullptr &&
+      (report.runs_workers() || report.runs_servers())) {
+    observed_.machines[id].doubted_link = cluster_.config(shard).primary().server();
+  }
   return found->second;
 }
 
