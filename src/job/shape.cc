@@ -9,15 +9,30 @@ bool RunsProgram(const pb::JobSpec& job) {
   return job.model() == pb::JobSpec::CUSTOM || job.model() == pb::JobSpec::TORCH;
 }
 
-// Only Criteo's rows have a known width. docs/reference/sizing.md has the measurements.
+// A list counts as one entry. journal/bugs/deep-workers-outgrow-their-machine.md has the
+// measurements.
+uint64_t DeepWorkerBytes(const pb::JobSpec& job, uint64_t rows) {
+  constexpr uint64_t kWithoutRows = uint64_t{100} << 20;
+  constexpr uint64_t kPerNetworkWeight = 60;
+  constexpr uint64_t kPerEntry = 67;
+  uint64_t weights = 0;
+  uint64_t width = 0;
+  for (const pb::MatrixSpec& matrix : job.matrices()) {
+    weights += matrix.rows() * matrix.width();
+    if (matrix.rows() == 0) width += matrix.width();
+  }
+  const uint64_t entries = rows * std::max(job.input().columns_size(), 1);
+  return kWithoutRows + kPerNetworkWeight * weights + entries * (kPerEntry + 2 * width);
+}
+
+// docs/reference/sizing.md has the measurements. Other models were measured only on Criteo's rows.
 uint64_t WorkerBytes(const pb::JobSpec& job) {
   constexpr uint64_t kWithoutRows = uint64_t{34} << 20;
   constexpr uint64_t kPerCriteoRow = 358;
-  constexpr uint64_t kPerDeepRow = 4200;  // With seven threads: see journal/two-lanes.md.
-  const bool is_known = !RunsProgram(job) && job.input().format() == pb::InputSpec::CRITEO;
-  if (!is_known) return 0;
   const uint64_t rows = uint64_t{job.step_rows()} * std::max(job.span_steps(), 1U);
-  return kWithoutRows + (job.model() == pb::JobSpec::DEEP ? kPerDeepRow : kPerCriteoRow) * rows;
+  if (job.model() == pb::JobSpec::DEEP) return DeepWorkerBytes(job, rows);
+  const bool is_known = !RunsProgram(job) && job.input().format() == pb::InputSpec::CRITEO;
+  return is_known ? kWithoutRows + kPerCriteoRow * rows : 0;
 }
 
 }  // namespace

@@ -170,8 +170,11 @@ absl::Status CheckRoomForWorkers(const pb::JobSpec& job, const Offer& offer) {
   if (workers >= LeastWorkers(job)) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the job is too large: beside the servers, the machines have memory for %d of %d workers. "
-      "Lower --workers or --weights, or use more machines",
-      workers, LeastWorkers(job)));
+      "Lower --workers or %s, or use more machines",
+      workers, LeastWorkers(job),
+      job.span_steps() > 1               ? "--span-steps"
+      : job.model() == pb::JobSpec::DEEP ? "--step-rows"
+                                         : "--weights"));
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: spans grow by the measured speed of a step.
 """A `deep` job on CSV is accepted for a machine that has a third of the memory that its workers take.
 
 The only agent for workers offers 512 MiB. The job has 16 million rows over its epochs, and the default
@@ -8,13 +7,6 @@ reach about 800 MiB each. The same rows as `--format criteo` are refused at once
 is not enforced, so the script measures the workers. Under a real limit the kernel would kill them.
 
 Kind: untrue statement (a job that does not fit is accepted).
-Cause: src/job/shape.cc, WorkerBytes, is 0 for every format but `criteo`, so placement allows a worker
-64 MiB. ChooseSpans (src/cli/submit/defaults.cc) gives it up to 262,144 rows at once, and unlike
-DefaultStepRows it looks neither at the rows' width nor at the machines' memory. For `criteo`, WorkerBytes
-ignores --width and --layers: two workers took 231 MiB at the default width and 450 MiB at 64.
-Fix: estimate a worker's bytes from the sample's entries in a row, the width and the network, for every
-format. Then shorten spans and steps to fit, or refuse the job.
-Seen: 3 of 3 runs, control 2 of 2.
 --control: the same rows as `--format criteo`.
 """
 
