@@ -4,7 +4,7 @@
 - **How it showed:** Two workers grew to 800 MiB each on an agent that offered 512 MiB.
 - **Cause:** A worker's memory was estimated only for `--format criteo`, and without its width or layers.
 - **Fix:** The estimate of a `deep` worker goes by its columns, width and network, in every format. A job that does not fit is refused, and the message names `--span-steps`. **Not mended:** the items of lists and of libsvm rows are not counted, and spans are not shortened to fit.
-- **Cost:** The estimate errs high, so some jobs that just fitted are refused.
+- **Cost:** The estimate mostly errs high, so some jobs that just fitted are refused. It ignores threads: with four, the first row below took 147 MiB.
 - **Test:** `tests/bugs/placement/deep-workers-outgrow-their-machine.py`.
 
 One worker with two threads on 600,000 rows of CSV, one run each. Its peak of anonymous memory, and the estimate, in MiB:

@@ -22,6 +22,7 @@ else()
   add_test(NAME simulation_costs COMMAND simulate --seeds 500 --costs)
   add_test(NAME simulation_rollback COMMAND simulate --seeds 1000 --weather rollback)
   add_test(NAME simulation_one_loss COMMAND simulate --seeds 1500 --weather one-loss)
+  add_test(NAME simulation_lasting COMMAND simulate --seeds 500 --weather lasting --demand-probes)
   # Expected to fail: see docs/known-issues.md.
   add_test(NAME simulation_stale_delegate_open COMMAND simulation_test --gtest_also_run_disabled_tests
                                                        --gtest_filter=StaleDelegate.DISABLED_*)
