@@ -435,6 +435,20 @@ TEST(Liveness, ANewMasterWaitsForAsLongAsMachinesKeepArriving) {
   EXPECT_LT(TimeToReplace(cluster, kWorker, 0), 4s);
 }
 
+TEST(Liveness, MachinesThatRebootOneByOneDoNotExcuseThoseStillAway) {
+  RunningCluster cluster({.workers = 40, .machines = 50});
+  std::vector<size_t> lost;
+  for (TaskIndex id = 0; id < 20; ++id)
+    cluster.Freeze(lost.emplace_back(cluster.Worker(id).machine));
+  cluster.StartMaster();
+  for (size_t back = 1; back <= 12; ++back) {
+    cluster.Run(1s);
+    cluster.Reboot(lost[back]);
+    cluster.Freeze(lost[back], false);
+  }
+  EXPECT_GT(cluster.Running(kWorker, 0), 1);
+}
+
 TEST(Liveness, ASuccessorAvoidsTheMachineThatDidNotAnswer) {
   RunningCluster cluster({.workers = 40, .machines = 50, .reports_per_second = 1});
   for (const Duration duration : {1000ms, 1500ms, 2500ms, 4000ms}) {

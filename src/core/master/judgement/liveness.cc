@@ -137,7 +137,9 @@ void Liveness::SurveyMachines() {
   for (const MachineView& machine : cluster_.machines) {
     if (!cluster_.HasWork(machine)) continue;
     steady.push_back(cluster_.Responsive(machine) ? machine.steady_since : cluster_.clock.now());
-    last_arrival_ = std::max(last_arrival_, machine.first_heard);
+    // A machine that has rebooted came late for that reason, and shows no queue of others.
+    if (!cluster_.resumed || !machine.has_new_agent)
+      last_arrival_ = std::max(last_arrival_, machine.first_heard);
     const auto has_stand_in = [&](ServerId id) { return HasStandIn(cluster_, id); };
     balance +=
         cluster_.Responsive(machine) || std::ranges::any_of(machine.servers, has_stand_in) ? 1 : -1;

@@ -71,6 +71,7 @@ struct MachineView : Contact {
   std::vector<ServerId> servers;
   std::vector<Supersession> strays;  // Ended in the draft, and not yet stopped.
   bool hosts_master = false;
+  bool has_new_agent = false;  // No earlier master knew it.
   RecentShare busy_cores{10};
 
   std::optional<Moment> trouble;         // When an attempt here last lost its disk or its peers.

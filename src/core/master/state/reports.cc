@@ -255,6 +255,7 @@ std::optional<MachineId> Reports::OnAgent(ConnectionId connection, pb::Control& 
 void Reports::NoteMachine(MachineId id, pb::AgentReport report) {
   MachineView& machine = observed_.machines[id];
   if (state_.NoteAgent(id, report)) {
+    machine.has_new_agent = true;
     machine.heard = false;
     machine.trouble.reset();
   }
