@@ -13,6 +13,8 @@ constexpr Duration kDefaultStartTimeout = 10min;
 
 // At most half of the other tasks are still at their own starts.
 bool OthersHaveStarted(const Cluster& cluster, TaskIndex task) {
+  // A lone task's first attempt would be measured against its own earlier steps.
+  if (cluster.workers.size() == 1) return cluster.task(task).attempt().number() > 1;
   int balance = 0;
   for (TaskIndex other = 0; other < cluster.workers.size(); ++other) {
     if (other == task || !cluster.task(other).attempt().has_machine()) continue;
