@@ -257,11 +257,14 @@ def test_epochs_over_heavy_trials_are_calibrated_for_new_rows(lab, most, bound):
     assert score == pytest.approx(clicks.sum() / trials.sum(), rel=bound)
 
 
-def test_epochs_over_long_tailed_weights_are_calibrated_for_new_rows(lab):
+@pytest.mark.parametrize(("epochs", "columns"), [(3, 12), (8, 12), (6, 20)])
+def test_epochs_over_long_tailed_weights_are_calibrated_for_new_rows(lab, epochs, columns):
     random = np.random.default_rng(1)
     weights = (3 * random.pareto(1.3, 50_000) + 1).astype(int).clip(max=1000)
     clicks = random.random(len(weights)) < 0.15
-    score = mean_score_of_new_rows(lab, random, clicks, weights, columns=20, weight="n", epochs=6)
+    score = mean_score_of_new_rows(
+        lab, random, clicks, weights, columns=columns, weight="n", epochs=epochs
+    )
     assert score == pytest.approx(np.average(clicks, weights=weights), rel=0.05)
 
 

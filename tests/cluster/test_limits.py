@@ -25,6 +25,7 @@ def test_as_many_workers_as_the_open_files_allow(lab, counted):
     refused = lab.start("prlimit", "--nofile=48", NIGHTJAR, "train", *flags(**options))
     assert refused.wait() == 1
     needed = re.search(r"need (\d+) open files", refused.output)[1]
+    assert int(needed) == 2 * (16 + 4) + 32  # As docs/reference/network-and-store.md says.
     train = lab.start("prlimit", f"--nofile={needed}", NIGHTJAR, "train", *flags(**options))
     counted.check(Job(lab, train, options))
 
@@ -80,7 +81,7 @@ def test_a_full_disk_is_named_and_the_job_resumes_once_there_is_room(lab, counte
     stopped = disk.train(**options).process
     wait_until(lambda: f"disk under {disk.folder} is full" in stopped.output, "the cause")
     stopped.signal(signal.SIGINT)
-    assert stopped.wait() != 0 and "Starting" in stopped.output
+    assert stopped.wait() == 130 and "Starting" in stopped.output
 
     disk.make_room()
     job = disk.train(**options)

@@ -55,9 +55,13 @@ def test_a_week_with_reruns_and_a_rollback(lab, storage):
     assert "already holds" in night(lab, "tue", out=out)
     assert "already holds" not in night(lab, "wed", out=out)
     assert rows_in(lab, out) == 300
-    for day in "thu", "fri":
-        write_night(lab, day)
-        night(lab, day, out=out, more=["--no-delta"])
+    write_night(lab, "thu")
+    night(lab, "thu", out=out, more=["--no-delta"])
+    # Version 4 is a delta, so its spare stays.
+    assert states(lab, out) == {5: "current", 4: "earlier", 3: "rolled-back", 1: "earlier"}
+    assert (rows_in(lab, out), rows_in(lab, out + "/versions/4.json")) == (400, 300)
+    write_night(lab, "fri")
+    night(lab, "fri", out=out, more=["--no-delta"])
     assert states(lab, out) == {6: "current", 5: "earlier", 3: "rolled-back"}
     assert (rows_in(lab, out), rows_in(lab, out + "/versions/5.json")) == (500, 400)
 
