@@ -27,7 +27,7 @@ MOST_CORES = 4  # A test that keeps more threads waiting does so on purpose, or 
 # A test that writes this fast holds up every other test's syncs, whatever the number of cores.
 DISK_HOG_MIB_PER_SECOND, DISK_HOGS_AT_ONCE = 50, 3
 # Each pins processes to the last cores, where two would starve each other.
-PINNED = re.compile(r"starved-master|report-storm")
+PINNED = re.compile(r"starved-master|report-storm|redone-span-stalls")
 
 
 class Cost(NamedTuple):
