@@ -89,7 +89,7 @@ FieldType TypeOfField(const parquet::FileMetaData& file, const parquet::schema::
 void MarkDurations(const parquet::FileMetaData& file, std::span<const int> leaves,
                    std::span<FieldType> types) {
   parquet::arrow::SchemaManifest manifest;
-  const auto notes = file.key_value_metadata();
+  const auto& notes = file.key_value_metadata();
   if (!notes || !notes->Contains("ARROW:schema") ||
       !parquet::arrow::SchemaManifest::Make(file.schema(), notes,
                                             parquet::default_arrow_reader_properties(), &manifest)
