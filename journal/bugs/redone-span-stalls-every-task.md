@@ -10,3 +10,5 @@ Skipping the relearning would lose those rows' gradients on some shards.
 **Cost.** Large networks on few cores push their rare values more often. A stored span keeps its end, so a successor that is seven times slower than its predecessor can still break the promise.
 
 **Tests.** `tests/bugs/waits/redone-span-stalls-every-task.py`, and `SpanPacer.ASpanTakesAFewSecondsToComputeAndToTravel`.
+
+**Still open in some runs.** Two runs of the script gave 11 and 13 s. A third, at a load of 350, gave 30 s, and the successor was replaced as hung. The script also strikes without having seen a slow step if spans are very short, so a pass does not prove that a half-saved span was redone.

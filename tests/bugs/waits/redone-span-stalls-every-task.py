@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Open in some runs: on a loaded machine, the successor is far slower than its predecessor.
 """A `deep` job has layers of 2,048 and 1,024 units, and default spans. A worker's machine is lost as it pushes
 a span's slow step, so only some shards have that step. The successor, which has a quarter of a core, computes
 the whole span again before it commits anything. The other task waits at the staleness bound. So every clock
