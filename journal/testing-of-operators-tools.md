@@ -13,6 +13,8 @@ A model, acting as an independent tester, tried bb927ef7 as separate processes o
 | Six nights of two elastic series in one queue, with such faults | 4 | Exact counts. |
 | 45 random steps of `train`, `promote`, `rollback`, `replay`, backup and restore on a folder with deltas | 3 | The nights that the model holds, and that every listed version opens. |
 
+At 927a7097, with the fixes, interrupted old jobs of `deep`, `count`, `lr` and PyTorch resumed too, as did one degraded job and one random run with an upgrade.
+
 ## What broke
 
 - [`cancel` or a deadline ends a last replica](../tests/bugs/handover/cancel-ends-last-replica.py).
