@@ -1,0 +1,83 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""A module that overrides train() is published though training changed an attribute that scores need.
+
+The module fades a branch in over its first ten calls, by a counter. Such a job must fail and name
+the counter, which is not kept. But the module also overrides train(), to keep a layer in eval mode.
+The job exits 0, and every scorer has the counter at 0, so the price, which was learnt, counts for
+nothing. In plain PyTorch the trained module scores with the whole branch.
+
+Cause: StateWatch._score never undoes an attribute of a part that has its own train() or eval().
+
+Kind: wrong answer
+--control: the method has another name, and the job fails as it should.
+"""
+
+import json
+import math
+import os
+import random
+
+import rig
+
+PYTHON = f"{rig.ROOT}/.tools/torch/bin/python"
+MODULE = f"""
+import json, sys, torch
+import nightjar.torch as nt
+from torch import nn
+
+class Clicks(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.site = nt.Embedding("site", 1)
+        self.price = nt.Numbers("price")
+        self.norm = nn.BatchNorm1d(1)
+        self.calls = 0
+
+    def {"unused" if rig.CONTROL else "train"}(self, mode=True):
+        super().train(mode)
+        self.norm.eval()
+        return self
+
+    def forward(self, batch):
+        if self.training:
+            self.calls += 1
+        branch = min(self.calls / 10, 1) * self.norm(self.price(batch))
+        return self.site(batch, "site") + branch + batch.base_odds
+
+if len(sys.argv) == 1:
+    nt.train(Clicks)
+else:
+    scores = nt.load("model", Clicks).predict(dict(site=["s5", "s5"], price=[-2.0, 2.0]))
+    print(json.dumps(scores.tolist()))
+"""
+
+
+def night(name, count, seed):
+    draw, lines = random.Random(seed), ["click,site,price\n"]
+    for _ in range(count):
+        site, price = draw.randrange(10), draw.gauss(0, 1)
+        chance = 1 / (1 + math.exp(2 - 0.3 * site - price))
+        lines.append(f"{int(draw.random() < chance)},s{site},{price:.2f}\n")
+    rig.write(name, "".join(lines))
+
+
+rig.begin(400)
+if not os.path.exists(PYTHON):
+    rig.give_up("there is no PyTorch")
+rig.ENV["PYTHONPATH"] = f"{rig.BUILD}/python"
+rig.write("module.py", MODULE)
+rig.write("job.toml", 'format = "csv"\nlabel = "click"\n')
+night("night1.csv", 8000, 1)
+words = ["--out", "model", "--workers", 1, "--learning-rate", 0.02, "--", PYTHON, "module.py"]
+night("held-out.csv", 4000, 2)
+job = rig.run("run", "job.toml", "--data", "night1.csv", "--eval", "held-out.csv", *words)
+if job.code == 1 and "'calls'" in job.err:
+    rig.end(0, "the job failed, and named the counter")
+if job.code != 0:
+    rig.give_up(rig.said(job))
+low, high = json.loads(rig.must("module.py", "score", program=PYTHON).out)
+rig.end(
+    high - low < 0.1,
+    f"the job exited 0; prices of -2 and 2 score {low:.3f} and {high:.3f} (true 0.076 and 0.818)",
+)
