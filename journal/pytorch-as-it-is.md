@@ -43,3 +43,7 @@ bb927ef7 and f302abf7 ran in turn, on processors without bfloat16 instructions. 
 | | Loss | 0.5538, 0.5546, 0.5533 | 0.5526, 0.5545, 0.5514 |
 
 The first job's median rose by 2%, which is within the runs' spread. A warm start with constants also reads the parent's tensors at submission, and starts the program up to twice more if one differs.
+
+## Runs that end worse
+
+[One run](pytorch.md#loss) from PyTorch's own initial values had ended at 0.11423, where the reference has 0.11287. Six more at b1716d3a, on 4 million rows of seed 77 with 16 workers and the same kills, gave 0.11277 to 0.11304. They ran without bfloat16 instructions, and six runs do not show that it cannot recur.

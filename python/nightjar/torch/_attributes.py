@@ -6,6 +6,7 @@ import math
 import zlib
 from collections import deque
 from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from numbers import Real
 from types import ModuleType
@@ -19,7 +20,7 @@ from torch import Tensor, nn
 from nightjar import _core
 from nightjar.torch._inputs import Batch
 from nightjar.torch._model import Model, Recipe
-from nightjar.torch._probe import are_alike
+from nightjar.torch._probe import are_alike, noise
 from nightjar.torch._tensors import plain_name
 
 _OF_EVERY_MODULE = set(vars(nn.Module()))
@@ -104,6 +105,8 @@ def _copied(value: Any, kept: set[int], depth: int = 0) -> Any:
         if not _is_loose(value, kept) or math.prod(value.shape) > _MOST_SKETCHED:
             return value
         return value.detach().clone() if isinstance(value, Tensor) else value.copy()
+    if isinstance(value, int | float | str):
+        return value
     if depth == _DEEPEST or id(value) in kept or hasattr(type(value), "__del__"):
         return value
     try:
@@ -138,7 +141,7 @@ def sketches(model: Model) -> list[dict[str, Any]]:
             continue
         values = np.arcsinh(np.concatenate(attribute.arrays, dtype=np.float64))
         values = np.nan_to_num(values, posinf=1, neginf=-1)
-        projection = (values * np.sin(np.arange(1, len(values) + 1) ** 2 % 10007)).sum()
+        projection = (values * noise(np.arange(1, len(values) + 1))).sum()
         norm = np.sqrt(np.square(values).sum())
         found.append({"name": attribute.name, "projection": projection, "norm": norm})
     return found
@@ -152,6 +155,38 @@ def scalars(model: Model) -> dict[str, float]:
         if is_users and isinstance(each.value, Real) and math.isfinite(each.scalars[0]):
             found[each.name] = each.scalars[0]
     return found
+
+
+def orders(model: Model) -> dict[str, int]:
+    """A checksum of the order of each attribute's strings. They themselves may be secret."""
+    found = {}
+    parts = {plain_name(path): part._modules for path, part in model.module.named_modules() if path}
+    for name, value in (parts | {each.name: each.value for each in _attributes(model)}).items():
+        items = list(value) if isinstance(value, list | tuple | dict | set | frozenset) else []
+        if len(items) > 1 and all(isinstance(item, str) for item in items):
+            found[name] = zlib.crc32(
+                repr(sorted(range(len(items)), key=items.__getitem__)).encode()
+            )
+    return found
+
+
+@contextmanager
+def on_trial(model: Model) -> Iterator[None]:
+    """Puts the module in eval mode, and then leaves its attributes as they were. So it does not
+    call eval(), which may fold weights."""
+    before = [(part, part.training, vars(part).copy()) for part in model.module.modules()]
+    kept = _kept(model)
+    try:
+        for each in list(_attributes(model)):
+            vars(each.part)[each.key] = _copied(each.value, kept)
+        for part, _, _ in before:
+            part.training = False
+        yield
+    finally:
+        for part, was_training, attributes in before:
+            vars(part).clear()
+            vars(part).update(attributes)
+            part.training = was_training
 
 
 class StateWatch:
@@ -185,11 +220,11 @@ class StateWatch:
         changed = [
             each for each in _attributes(self._model) if each.checksum() != self._first(each)[0]
         ]
-        if not changed or (own := self._score(step, changed, [])) is None:
+        if not changed or (own := self._score(step, [])) is None:
             return None
 
         def matter(undone: list[_Attribute]) -> bool:
-            other = self._score(step, changed, undone)
+            other = self._score(step, undone)
             return other is not None and not are_alike(own, other).all()
 
         if not matter(changed) or matter([]):  # The second shows scores that are random anyway.
@@ -205,33 +240,21 @@ class StateWatch:
     def _first(self, attribute: _Attribute) -> tuple[int | None, Any]:
         return self._at_first.get(attribute.name, (0, _ABSENT))
 
-    def _score(
-        self, step: _core.ModuleBatch, changed: list[_Attribute], undone: list[_Attribute]
-    ) -> Tensor | None:
-        """In eval mode, with some attributes as they were at first. It leaves the module as it was,
-        so it does not call eval(), which may fold weights. None if the module fails so."""
-        parts = list(self._model.module.modules())
-        before = [(part, part.training, vars(part).copy()) for part in parts]
+    def _score(self, step: _core.ModuleBatch, undone: list[_Attribute]) -> Tensor | None:
+        """With some attributes as they were at first. None if the module fails so."""
         kept = _kept(self._model)
         try:
-            for each in changed:
-                # A part's own eval() may reset whatever training has changed.
-                may_reset = _has_own_modes(each.part) and self._first(each)[0] is not None
-                value = self._first(each)[1] if each in undone and not may_reset else each.value
-                vars(each.part)[each.key] = _copied(value, kept)
-                if value is _ABSENT:
-                    del vars(each.part)[each.key]
-            for part in parts:
-                part.training = False
-            with self._recipe.same_draws(0):
+            with on_trial(self._model), self._recipe.same_draws(0):
+                for each in undone:
+                    checksum, value = self._first(each)
+                    if _has_own_modes(each.part) and checksum is not None:
+                        continue  # The part's own eval() may reset whatever training has changed.
+                    vars(each.part)[each.key] = _copied(value, kept)
+                    if value is _ABSENT:
+                        del vars(each.part)[each.key]
                 return self._model.try_out(Batch(step, 0, min(len(step), _COMPARED_ROWS)))
         except Exception:  # If a scorer would fail too, the gate's scoring shows it.
             return None
-        finally:
-            for part, was_training, attributes in before:
-                vars(part).clear()
-                vars(part).update(attributes)
-                part.training = was_training
 
 
 def _has_own_modes(part: nn.Module) -> bool:

@@ -80,7 +80,7 @@ class Model:
                 part.place = len(numbers)
                 numbers += part.columns
         # A ModuleSpec: see src/job/module.proto.
-        self.description = {
+        self.description: dict[str, Any] = {
             "tables": tables,
             "tensors": [stored.describe() for stored in self.tensors],
             "numbers": numbers,

@@ -6,6 +6,7 @@ Their numbers and the lengths of their lists are quantiles, of each column by it
 
 import base64
 import sys
+from collections.abc import Callable
 from typing import Any, cast
 
 import numpy as np
@@ -17,7 +18,7 @@ from nightjar import _core
 from nightjar.torch._inputs import Batch
 from nightjar.torch._model import Model
 
-_ROWS = 16
+ROWS = 16
 _LEAST_OBSERVED = 100  # The quantiles of fewer rows would give too much of them away.
 _ENOUGH_OBSERVED = 2048
 _ROUNDING = 0.01  # Of log odds. It allows for a layer in bfloat16 on another processor.
@@ -31,28 +32,38 @@ def _lists(model: Model, job: _core.ModuleJob) -> list[tuple[int, int]]:
     return [(table, column) for table in range(len(model.tables)) for column in job.lists(table)]
 
 
-class _MadeUpStep:
-    """Stands in for a ModuleBatch. `columns` has the raw numbers, and then each list's lengths."""
+def noise(places: NDArray[Any]) -> NDArray[np.float64]:
+    """From -1 to 1, and the same under every release of NumPy."""
+    return np.asarray(np.sin(places**2 % 10007))
 
-    def __init__(self, model: Model, job: _core.ModuleJob, columns: NDArray[np.float64]) -> None:
-        self.base_odds = model.spec["base_odds"]
-        self.lists = job.lists
+
+class MadeUpStep:
+    """Stands in for a ModuleBatch. `lengths` is by table and column, and 1 for any other."""
+
+    def __init__(
+        self,
+        model: Model,
+        numbers: NDArray[Any],
+        lengths: dict[tuple[int, int], NDArray[np.int64]],
+        lists: Callable[[int], list[int]],
+    ) -> None:
+        self.base_odds = 0.0
+        self.lists = lists
         self._widths = [table.width for table in model.tables]
-        self._columns = columns
-        lengths = columns[len(model.spec["numbers"]) :].astype(np.int64)
-        self._lengths = dict(zip(_lists(model, job), lengths, strict=True))
+        self._columns = numbers
+        self._lengths = lengths
 
     def numbers(self, index: int) -> NDArray[np.float64]:
         return np.array(self._columns[index])
 
     def lengths(self, table: int, column: int, *_: int) -> NDArray[np.int64]:
-        return np.array(self._lengths.get((table, column), np.ones(_ROWS, np.int64)))
+        return np.array(self._lengths.get((table, column), np.ones(ROWS, np.int64)))
 
     def _items(self, table: int, column: int) -> list[NDArray[np.float64]]:
         """By row: a vector for each item."""
         places = np.arange(self._widths[table]) + 131 * column + 1031 * table
         return [
-            0.2 * np.sin((places + 17 * np.arange(length)[:, None] + 257 * row) ** 2 % 10007)
+            0.2 * noise(places + 17 * np.arange(length)[:, None] + 257 * row)
             for row, length in enumerate(self.lengths(table, column))
         ]
 
@@ -63,7 +74,7 @@ class _MadeUpStep:
     def find_sequences(
         self, table: int, column: int, _first: int, _count: int, length: int
     ) -> NDArray[np.float64]:
-        vectors = np.zeros((_ROWS, length, self._widths[table]))
+        vectors = np.zeros((ROWS, length, self._widths[table]))
         for row, items in enumerate(self._items(table, column)):
             vectors[row, : len(items)] = items[max(len(items) - length, 0) :]
         return vectors
@@ -73,7 +84,12 @@ class _MadeUpStep:
 
 
 def _outputs(model: Model, job: _core.ModuleJob, columns: NDArray[np.float64]) -> Tensor:
-    return model.try_out(Batch(cast(_core.ModuleBatch, _MadeUpStep(model, job, columns)), 0, _ROWS))
+    """`columns` has the raw numbers, and then each list's lengths."""
+    numbers, lengths = np.split(columns, [len(model.spec["numbers"])])
+    by_list = dict(zip(_lists(model, job), lengths.astype(np.int64), strict=True))
+    step = MadeUpStep(model, numbers, by_list, job.lists)
+    step.base_odds = model.spec["base_odds"]
+    return model.try_out(Batch(cast(_core.ModuleBatch, step), 0, ROWS))
 
 
 class ProbeMaker:
@@ -92,9 +108,9 @@ class ProbeMaker:
 
     def make(self, model: Model) -> dict[str, str] | None:
         """A ModuleProbe, unless the module has no one answer for such rows."""
-        columns = np.ones((len(self._seen), _ROWS))
+        columns = np.ones((len(self._seen), ROWS))
         if (count := self._seen.shape[1]) >= _LEAST_OBSERVED:
-            columns[:] = np.sort(self._seen)[:, np.arange(1, _ROWS + 1) * count // (_ROWS + 1)]
+            columns[:] = np.sort(self._seen)[:, np.arange(1, ROWS + 1) * count // (ROWS + 1)]
         for index in self._numbers:  # Lists are left in order, since some must be of one length.
             np.random.default_rng(index).shuffle(columns[index])
         try:
@@ -115,7 +131,7 @@ def miss_of_probe(model: Model, job: _core.ModuleJob) -> str | None:
     """How a loaded module differs from the one that was judged, if its job left a probe."""
     if not (probe := model.spec.get("probe")):
         return None
-    columns = np.frombuffer(base64.b64decode(probe["numbers"]), np.float64).reshape(-1, _ROWS)
+    columns = np.frombuffer(base64.b64decode(probe["numbers"]), np.float64).reshape(-1, ROWS)
     judged = torch.tensor(np.frombuffer(base64.b64decode(probe["outputs"]), np.float32))
     try:
         outputs = _outputs(model, job, columns).flatten()

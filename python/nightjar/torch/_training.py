@@ -6,6 +6,7 @@ import os
 import sys
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import torch
 
@@ -14,7 +15,8 @@ from nightjar._program import program_digests
 from nightjar.torch import _upgrade
 from nightjar.torch._attributes import differs_by_process, scalars, sketches
 from nightjar.torch._model import Maker, Model, Recipe
-from nightjar.torch._worker import Loss, Worker, log_loss
+from nightjar.torch._trial import trial_results
+from nightjar.torch._worker import Loss, Worker, begin_training, log_loss
 
 
 def train(
@@ -46,7 +48,14 @@ def train(
                 )
     torch.set_num_threads(1)  # A job has a worker for each core, and idle threads would spin.
     if question := os.environ.get("NIGHTJAR_DESCRIBE"):
-        _describe(make, labels, **json.loads(question))
+        asked = json.loads(question)
+        answer = Path(asked.pop("answer"))
+        answer.write_text("the program failed to make its PyTorch module")
+        try:
+            answer.write_bytes(_describe(make, labels, **asked))
+        except _core.Error as error:
+            answer.write_text(f"the module is refused: {error}")
+            raise
         sys.exit()
     task = _core.join(program_digests())
     job = _core.ModuleJob(task)
@@ -80,25 +89,26 @@ def _describe(
     params: dict[str, str],
     stored_params: dict[str, str],
     seed: int,
-    answer: str,
-) -> None:
+) -> bytes:
     """Answers src/cli/commands/describe_module.cc."""
     early = program_digests()
-    model = Model(Recipe(make, params, labels), seed)
+    recipe = Recipe(make, params, labels)
+    model = Model(recipe, seed)
     files = program_digests() | early
-    description = model.description | {
+    description: dict[str, Any] = model.description | {
         "params": stored_params,
         "program": str(sum(files.values()) % 2**64),
         "late_files": {name: str(files[name]) for name in files.keys() - early.keys()},
         "sketches": sketches(model),
         "scalars": scalars(model),
     }
-    parts = [
-        f"{json.dumps(each)}\n".encode() for each in (_upgrade.identity(description), description)
-    ]
+    initial_values = []
     for stored in model.tensors:
         values = stored.initial_values()
         if not values.isfinite().all():
             raise _core.Error(f"'{stored.name}' starts with a NaN or an infinity")
-        parts.append(values.numpy().tobytes())
-    Path(answer).write_bytes(b"".join(parts))
+        initial_values.append(values.numpy().tobytes())
+    begin_training(model.module)
+    description["scalars"] |= trial_results(recipe, model)
+    lines = [f"{json.dumps(each)}\n" for each in (_upgrade.identity(description), description)]
+    return b"".join([*map(str.encode, lines), *initial_values])

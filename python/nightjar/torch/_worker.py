@@ -16,6 +16,7 @@ from nightjar.torch._probe import ProbeMaker
 from nightjar.torch._scoring import SCORED_ROWS
 from nightjar.torch._statistics import is_batch_norm
 from nightjar.torch._stored import Constant, Progress, thawed
+from nightjar.torch._trial import failed_trial
 
 Loss = Callable[[Tensor, Tensor], Tensor]
 
@@ -28,7 +29,7 @@ def log_loss(outputs: Tensor, labels: Tensor) -> Tensor:
     return entropy(outputs, labels.nan_to_num(), is_known.float(), reduction="none").sum(1)
 
 
-def _begin_training(module: nn.Module) -> None:
+def begin_training(module: nn.Module) -> None:
     """Calls train(), which a module may override. Parts that were made in eval mode stay so."""
     was_training = {part: part.training for part in module.modules()}
     module.train()
@@ -58,7 +59,7 @@ class Worker:
         self._batch_rows = batch_rows
         self._has_constants = False
         as_made = scalars(model)
-        _begin_training(model.module)
+        begin_training(model.module)
         self._norms = list(filter(is_batch_norm, model.module.modules()))
         self._names = self._tensor_names()
         self._recipe = recipe
@@ -70,6 +71,10 @@ class Worker:
     def learn(self, step: _core.ModuleBatch) -> None:
         model = self._model
         torch.set_flush_denormal(True)
+        if not self._has_constants:
+            model.load(step)
+            if failure := failed_trial(self._recipe, model):
+                self._task.fail(failure)
         model.load(step, constants=not self._has_constants)
         self._has_constants = True
         labels = self._labels(step)

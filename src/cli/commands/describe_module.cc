@@ -46,6 +46,10 @@ absl::StatusOr<ModuleAnswer> AskProgram(const JobRequest& request, uint64_t seed
   while (waitpid(pid, &status, 0) < 0 && errno == EINTR) {
   }
   NJ_ASSIGN_OR_RETURN(std::string answer, ReadBlob(path));
+  // A program that fails within nightjar.torch.train answers with the reason.
+  if (status != 0 && !answer.empty() && !answer.starts_with('{')) {
+    return absl::InvalidArgumentError(answer);
+  }
   if (status != 0) {
     return absl::InvalidArgumentError(
         absl::StrCat("the program ended with ", DescribeExit(status),
