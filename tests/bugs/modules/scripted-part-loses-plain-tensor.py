@@ -1,15 +1,13 @@
 #!/usr/bin/python3
 # Open: see docs/known-issues.md.
-"""A plain tensor of a part under torch.jit.script is neither published nor compared between processes.
+"""A plain tensor of a part under torch.jit.script is not published.
 
 The part holds a random projection, drawn with NumPy. Plain tensors are to be published exactly. But
-each worker trains with a projection of its own, the job exits 0, and `load` refuses the model that
-is now current. So does a random number inside an object of settings, such as a SimpleNamespace.
+each worker keeps a projection of its own, and the job fails without naming it.
 
-Cause: _tensors.py and _attributes.py look in vars(part), where a scripted part has nothing of the
-user's. scalars() takes only numbers that are attributes themselves.
+Cause: _tensors.py looks in vars(part), where a scripted part has nothing of the user's.
 
-Kind: wrong answer
+Kind: false refusal
 --control: the part is not scripted.
 """
 
@@ -70,6 +68,8 @@ words = ["--out", "model", "--workers", 1, "--learning-rate", 0.02, "--", PYTHON
 job = rig.run("run", "job.toml", "--data", "night1.csv", *words)
 if job.code in (1, 2) and "'projection" in job.err and not rig.CONTROL:
     rig.end(0, f"the job failed, and named the cause: {job.last}")
+if job.code == 1 and "other scores in this process" in job.err:
+    rig.end(1, f"the job failed: {job.last}")
 if job.code != 0:
     rig.give_up(rig.said(job))
 scored = rig.run("module.py", "score", program=PYTHON)
