@@ -32,20 +32,25 @@ bool CommitsNeedLink(const Cluster& cluster, ServerId server, ServerId peer) {
   });
 }
 
-// Each machine that could run the task has already lost a worker for one of the `missed` machines,
-// so another move would be in vain.
-bool NoWorkerCanReach(const Cluster& cluster, TaskIndex task, const std::set<MachineId>& missed) {
+// Whether each machine that could run the task, its own too, passes the test.
+bool EveryLodging(const Cluster& cluster, TaskIndex task,
+                  absl::FunctionRef<bool(const MachineView&)> passes) {
   const Slot slot = Slot::Worker(task);
   const Needs needs(cluster.job);
-  const auto is_missed = [&](ServerId server) {
-    const pb::AttemptState& attempt = cluster.attempt(Slot::Server(server));
-    return attempt.has_machine() && missed.contains(attempt.machine());
-  };
   return std::ranges::all_of(cluster.machines, [&](const MachineView& machine) {
     const bool has_room = &machine == cluster.MachineOf(slot) ||
                           HasRoom(machine, slot, Occupancy(cluster.job, machine).With(slot), needs);
-    return !Accepts(cluster, machine, slot) || !has_room ||
-           (machine.cut_from && is_missed(*machine.cut_from));
+    return !Accepts(cluster, machine, slot) || !has_room || passes(machine);
+  });
+}
+
+// Each has already lost a worker for one of the `missed` machines, so another move would be in
+// vain.
+bool NoWorkerCanReach(const Cluster& cluster, TaskIndex task, const std::set<MachineId>& missed) {
+  return EveryLodging(cluster, task, [&](const MachineView& machine) {
+    if (!machine.cut_from) return false;
+    const pb::AttemptState& attempt = cluster.attempt(Slot::Server(*machine.cut_from));
+    return attempt.has_machine() && missed.contains(attempt.machine());
   });
 }
 
@@ -255,12 +260,18 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
     return missing[task].size() == 1 || ReachesAnotherMachine(cluster_, task);
   };
   // New workers that reach no server at all may share a cut rack, however many they are.
+  // They count against the servers only if a survey has found no better machine for them.
+  const bool has_answers = surveyed_ && cluster_.clock.Since(*surveyed_) >= kWitnessedLimit;
+  const auto is_cut_off = [&](const MachineView& machine) {
+    return machine.cut_from || (has_answers && machine.doubted_link);
+  };
   std::map<TaskIndex, bool> is_newcomer;
   for (const Complaint& complaint : complaints) {
     is_newcomer.try_emplace(complaint.task, true).first->second &= complaint.first_contact;
   }
   for (const auto& [task, sites] : missing) {
-    if (is_newcomer[task] && !is_in_touch(task)) continue;
+    if (is_newcomer[task] && !is_in_touch(task) && !EveryLodging(cluster_, task, is_cut_off))
+      continue;
     for (const MachineId site : sites) complaining[site].insert(machine_of(task));
   }
   std::vector<Blame> blames;
