@@ -12,7 +12,7 @@ A job trains if each shard has servers on two machines, and each task has a work
 - A spare takes no memory that a task without a machine needs. Otherwise servers still choose before workers, so roomy clusters are laid out as before.
 - A needed slot that has had no place for 5 s has one machine cleared for it. Workers move if they fit elsewhere. Failing that, spares give up their places, and last of all needed servers move, or trade machines with workers.
 
-Each clearance leaves fewer needed slots without a place, so none can undo another. Every server ends through [the one rule](ending-a-server.md).
+A spare without a place gets one if workers can move into free room. Any other clearance leaves fewer needed slots without a place, so none can undo another. Every server ends through [the one rule](ending-a-server.md).
 
 ## Options that were left
 

@@ -51,6 +51,13 @@ class Alike {
   std::set<std::tuple<uint32_t, uint64_t, bool, bool>> seen_;
 };
 
+bool IsFitForHealthyWork(const Cluster& cluster, MachineId id, Slot slot) {
+  const MachineView& machine = cluster.machines[id];
+  return IsSteady(cluster, machine) && !machine.trouble && !machine.MayBeCutOff() &&
+         !machine.launch_failed[slot.role] && !FoundSlow(cluster, machine) &&
+         !(slot.is_server() && IsOutgrown(cluster, id));
+}
+
 // Tries to clear one machine. It keeps its own count of what each would run afterwards.
 class Clearing {
  public:
@@ -58,10 +65,15 @@ class Clearing {
       : cluster_(cluster), slot_(slot), target_(id) {}
 
   std::optional<Clearance> Plan() && {
+    if (is_spare_ && !IsFitForHealthyWork(cluster_, target_, slot_)) return std::nullopt;
     ++After(target_).OfKind(slot_);
-    Relieve(target_, slot_);
+    if (is_spare_) {
+      MoveWorkers(target_, slot_, /*spares_yield=*/false);
+    } else {
+      Relieve(target_, slot_);
+    }
     for (const ServerId server : cluster_.machines[target_].servers) {
-      if (!Fits(target_, slot_)) MoveServer(server);
+      if (!is_spare_ && !Fits(target_, slot_)) MoveServer(server);
     }
     if (!Fits(target_, slot_)) return std::nullopt;
     return Clearance{target_, std::move(draft_.evictions)};
@@ -84,7 +96,8 @@ class Clearing {
   bool Suits(MachineId id, Slot mover) const {
     const MachineView& there = cluster_.machines[id];
     return &there != cluster_.MachineOf(mover) && Accepts(cluster_, there, mover) &&
-           !there.MayBeCutOff() && !there.launch_failed[mover.role];
+           !there.MayBeCutOff() && !there.launch_failed[mover.role] &&
+           (!is_spare_ || IsFitForHealthyWork(cluster_, id, mover));
   }
 
   void Evict(Slot slot, std::optional<MachineId> to) {
@@ -171,7 +184,9 @@ class Clearing {
   const Cluster& cluster_;
   const Slot slot_;
   const MachineId target_;
-  const Needs needs_{cluster_.job};
+  // Only workers make way for a spare, and only into free room.
+  const bool is_spare_ = slot_.is_server() && !IsNeeded(cluster_, slot_.id);
+  const Needs needs_ = is_spare_ ? Needs(cluster_.job, cluster_.draft) : Needs(cluster_.job);
   Draft draft_;
 };
 
@@ -223,7 +238,9 @@ bool WouldCrowdOutTasks(const Cluster& cluster, ServerId server, MachineId id) {
 }
 
 std::optional<Clearance> PlanClearance(const Cluster& cluster, Slot slot) {
-  if (slot.is_server() && !IsNeeded(cluster, slot.id)) return std::nullopt;
+  // An elastic job makes room for a spare by letting a task leave.
+  const bool helps_spares = cluster.phase() == pb::JobStatus::RUNNING && !MayShedTask(cluster);
+  if (slot.is_server() && !helps_spares && !IsNeeded(cluster, slot.id)) return std::nullopt;
   const auto peers = slot.is_server() ? std::optional(PeerSites(cluster, slot.id)) : std::nullopt;
   const auto cost = [&](const Clearance& plan) {
     const MachineView& machine = cluster.machines[plan.machine];
