@@ -36,6 +36,14 @@ bool EachShardHasAnother(const Cluster& cluster, ServerId server) {
   });
 }
 
+// The server's disk has failed again and again, and every machine with room has been in trouble.
+bool HasOnlyBadDisks(const Cluster& cluster, Slot slot) {
+  if (!slot.is_server() || cluster.attempt(slot).crashes() < 3) return false;
+  const std::optional<MachineId>& former = cluster.servers[slot.id].former_machine;
+  return former && cluster.machines[*former].disk_failed && !AwaitedDisk(cluster, slot.id) &&
+         !HasBlamelessMachine(cluster, slot);
+}
+
 bool HasScorer(const Cluster& cluster) {
   return std::ranges::any_of(cluster.machines, [](const auto& each) { return each.workers > 0; });
 }
@@ -261,13 +269,15 @@ void Attempts::MakeRoom() {
   room_sought_ = cluster_.clock.now();
   for (const Slot slot : HomelessByNeed(cluster_)) {
     const Duration waited = cluster_.clock.Since(cluster_.view(slot).last_heard);
-    if (waited < std::max(kStallLimit, LaunchDelay(cluster_, slot)) || CanPlace(cluster_, slot) ||
+    const bool lacks_room =
+        waited >= std::max(kStallLimit, LaunchDelay(cluster_, slot)) && !CanPlace(cluster_, slot);
+    if (!(lacks_room || HasOnlyBadDisks(cluster_, slot)) ||
         (!slot.is_server() && cluster_.task(slot.id).done() && HasScorer(cluster_))) {
       continue;
     }
     const std::optional<Clearance> plan = PlanClearance(cluster_, slot);
     if (!plan && !slot.is_server()) return;
-    if (!plan) continue;
+    if (!plan || (!lacks_room && cluster_.machines[plan->machine].trouble)) continue;
     const Verdict verdict{pb::Replacement::MOVED, slot.Name() + " needs its room"};
     for (const auto& [leaver, to] : plan->evictions) {
       if (!Apply(leaver, {verdict, to})) return;
