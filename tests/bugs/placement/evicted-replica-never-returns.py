@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the task must not be replaced again for another reason.
 """The workers' machine reboots, and the job keeps only two replicas for the rest of its run.
 
 While the machine is away, a third replica gives its room to the task, as it should. The machine then

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: a worker must get the machine with both roles, and stay there.
 """Of three servers' machines, one is lost and another's disk fills. A fourth could run a server, but a worker
 has its memory. That worker would fit elsewhere. The master never moves it, and restarts the server on
 the full disk again and again, while the job stands still.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: no server must be replaced for another reason.
 """The workers' machines cannot reach the rack in which a job's three servers start. Three idle machines
 that everyone reaches could run them. The master restarts the workers for ever, and never moves a server.
 
