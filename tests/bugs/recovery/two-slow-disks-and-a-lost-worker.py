@@ -14,6 +14,7 @@ import time
 import rig
 
 LIMIT = 33
+CEILING = 60  # A longer stall is a new fault, which must not pass for the known one.
 
 folder, control = rig.begin(170), "--control" in sys.argv
 job, worker = rig.ticking_job(folder)
@@ -34,7 +35,7 @@ status = cluster.status() or rig.give_up("no status")
 rig.signal_all([status["tasks"][0]["pid"]], signal.SIGKILL)
 # Steps that were in flight at the kill may still land, so the stall is timed from the latest gain.
 began, longest, moved = rig.clock(), 0, {}
-while longest < LIMIT and min([rig.clock(), *(at for _, at in moved.values())]) < began + 25:
+while longest < CEILING and min([rig.clock(), *(at for _, at in moved.values())]) < began + 25:
     if status := cluster.status():
         for task, steps in enumerate(rig.steps_of(status)):
             if steps > moved.get(task, (-1, 0))[0]:
@@ -43,6 +44,8 @@ while longest < LIMIT and min([rig.clock(), *(at for _, at in moved.values())]) 
     time.sleep(0.3)
 if not control and longest < 4:
     rig.give_up("no task waited for one slow write; is libbad_disk.so built?")
+if longest >= CEILING:
+    rig.give_up(f"a task stood still for {CEILING} s, which is worse than the known bug")
 rig.conclude(
     longest >= LIMIT, f"the longest stall was {longest:.0f} s; replaced: {rig.replacements(status)}"
 )

@@ -12,6 +12,7 @@ import time
 import rig
 
 LIMIT = 30
+CEILING = 70  # A longer stall is a new fault, which must not pass for the known one.
 
 folder, control = rig.begin(170), "--control" in sys.argv
 job, worker = rig.ticking_job(folder)
@@ -28,8 +29,8 @@ rig.seconds_until_all_advance(cluster.status, 60) or rig.give_up("the job did no
 for box in [] if control else cluster.boxes[1:3]:
     (folder / f"orders-{box.name}/seconds-per-write").write_text("6")
 began, longest, moved = rig.clock(), 0, {}
-# A stall that is under way at the end is followed until it ends or reaches the limit.
-while longest < LIMIT and min([rig.clock(), *(at for _, at in moved.values())]) < began + 20:
+# A stall that is under way at the end is followed until it ends or reaches the ceiling.
+while longest < CEILING and min([rig.clock(), *(at for _, at in moved.values())]) < began + 20:
     if status := cluster.status():
         for task, steps in enumerate(rig.steps_of(status)):
             if steps > moved.get(task, (-1, 0))[0]:
@@ -38,6 +39,8 @@ while longest < LIMIT and min([rig.clock(), *(at for _, at in moved.values())]) 
     time.sleep(0.3)
 if not control and longest < 4:
     rig.give_up("no task waited for one slow write; is libbad_disk.so built?")
+if longest >= CEILING:
+    rig.give_up(f"a task stood still for {CEILING} s, which is worse than the known bug")
 rig.conclude(
     longest >= LIMIT, f"the longest stall was {longest:.0f} s; replaced: {rig.replacements(status)}"
 )
