@@ -237,3 +237,43 @@ The other margins that we measured were at least 13 deviations.
 
 A healthy master was once deposed under ASan, after 4 s of silence. We did not reproduce that, also not with each of etcd's syncs delayed by 0.5 to 2.5 s, and the cause is unknown.
 With three tests to a core, a sanitized master took 2 s from its start until the agents knew its address.
+
+## Checks that rested on a few seeds
+
+A seed's run is fixed, but each change to the master deals all seeds anew. So a check that needs a rare seed fails now and then from one commit to the next.
+
+| Check | Seeds that met it | Now |
+| --- | --: | --- |
+| The probe "a model was published twice" | 6 of 11,000, and CI runs 8,000 | While faults last, one master in ten is killed as it publishes: 84 of 2,000. |
+| Removing the second disk | About 1 of 4,000 rollbacks | The master's staged cases notice it. A chosen range of seeds had only moved the risk. |
+| The next rarest probes of `simulation` | 30, 41 and 47 of 8,000 | Unchanged |
+| The rarest of elastic jobs, and of two jobs | 11 of 750, and 16 of 170 | Unchanged. CI runs 1,500 and at least 170. |
+| Removing the splits begun on any shard, the duplicate check, the fence or the highest hold | 8 of 647, 596, 424 and 327 elastic seeds | CI runs 1,000. The first and the last had no unit test, and now have. |
+| Eight other removals | At least 8 of 132 | Unchanged. Without the save before publishing, one of the first 60 failed. |
+
+`simulation_beside_peer` pins a seed that must pass. It is no likelier to fail than any other, but probably no longer meets the placement for which it was chosen.
+
+One seed in 8,000 failed because three successors of a server in a row lacked `--init`, after the faults had stopped. The job was right to fail, and that fault now strikes a server at most twice.
+
+### Repeats
+
+These ran two to eight at a time on two or four cores, of a machine with a load of up to 300.
+
+| Tests | As marked | Note |
+| --- | --: | --- |
+| The simulator's 43 entries, at 5d08fed2 | 41 of 43 | The seed above, and one that was pinned to show an open bug, and no longer did. |
+| `test_new_rows.py`, correlated clicks and long-tailed epochs, on two cores | 105 of 105 | Seven each |
+| 85 scripts that were added from 5fde0656 to bb927ef7, on two cores | 111 of 111 | Those of learning twice. Two more runs lacked pyarrow. |
+| 39 later scripts of faults and learning, twice each | 76 of 78 | Both failures were [a second cause of a bug](bugs/returning-machines-hold-up-successors.md). |
+| 14 still later scripts of faults | 14 of 14 | |
+
+These bounds are the tightest that we found. No run crossed one, and they are unchanged.
+
+| Test | Runs | Seen | Bound |
+| --- | --: | --- | --: |
+| `mf-nights-lose-weak-tastes` | 19 series | RMSE 0.5248 to 0.5254, and once 0.5261 | 0.5264 |
+| `test_epochs_over_long_tailed_weights_are_calibrated_for_new_rows` | 7, and 20 of its job | About 2.6% low, with a deviation of 0.6%, and at worst 3.9% off | 5% |
+| `test_clicks_match_sequential_training[correlated]` | 7 more | At most 0.20% above the sequential loss | 0.3% |
+| `cut-rack-takes-task-machine-by-machine` | 2, and 2 of a copy | 18 to 26 s. In the copy the stall took 16 s, and the steps that it awaits took the rest. | 30 s |
+
+`redone-span-stalls-every-task` gives a worker a quarter of the last core, which two other tests crowd. It now takes their lock. Other work on that core still slows it.
