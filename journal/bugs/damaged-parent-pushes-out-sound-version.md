@@ -8,4 +8,4 @@
 
 **Cost.** The spare stays for one more job.
 
-**Tests.** `tests/bugs/deltas/damaged-parent-pushes-out-sound-version.py`. `EveryKeptChainHasAVersionBeforeIt` and the week in `test_versions.py` now expect that spare; neither change had a second reader.
+**Tests.** `tests/bugs/deltas/damaged-parent-pushes-out-sound-version.py`. `EveryKeptChainHasAVersionBeforeIt` and the week in `test_versions.py` now expect that spare. A second reader has [checked both](../changed-tests.md).

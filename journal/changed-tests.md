@@ -1,0 +1,46 @@
+# A second reading of changed tests
+
+A wrong test must be replaced by one as strict, and checked by somebody who did not write the change. The reader here was a model. It judged from diffs, and ran only the restored tests and `redone-span-stalls-every-task`.
+
+## From bb927ef7 to 709a2266
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `redone-span-stalls-every-task` | **Weaker** | It may now strike without having found a slow step, and never demands that a span is redone. In three runs on 0f2061d3, on a heavily loaded machine, no worker logged a redone span, and one run failed at 30 s. One run on bb927ef7, without the fix, redid a span and held. So it does not show the fix. It is marked open in some runs. |
+| The full disk in `test_limits.py` | **Weaker**, partly restored | It accepted any failure, and now demands 130. No test sees a local job give up after its five minutes. |
+| Open files in `test_limits.py` | Restored to the manual's new figure | It took its limit from the program's message. Its first case, 12 workers and 4 servers under 48 files, is now refused. |
+| `Stalls.EveryAttemptMayStartSlowly…` | **Weaker** | One start of 150 s cost no restart. Now all three start slowly, and a new test expects one restart in the old case. |
+| The simulator's hangs | Mixed | Seeds and trials use the default timeouts, which is stricter. But `EndHangsLikeLongStarts` ends hangs that the master had to end, and the trial gives a custom worker 30 s, not 10. |
+| `remove_safeguards.py` | **Weaker** | A unit test may now catch a removal, so nothing shows that the simulator notices a missing second disk. |
+| `Membership.DisksThatKeepFailing…` | Moved | The job must fail after 290 to 310 s, not 200 to 260. That is later, narrower, and the manual's five minutes. |
+| `accept-overlap-revives-column` | Same verdict | A night with `--ignore` now needs `--accept uncompared`. |
+| `worker-sleeps`, `worker-never-joins` | As strict | They have the defaults and 30 s. `short-timeouts` keeps both hangs at 10 s. |
+| Three scripts of slow disks, `slowest-joiner-never-catches-up` | Limits as before bcc10fcc | All four are open. Two have passing successors. `two-slower-disks` and `two-slow-disks-and-a-lost-worker` had lost their ceilings of 70 and 60 s, which are restored. Three runs of each took 36 to 42 s, and 42 to 46 s. |
+| `ElectionTest.ASlowOrFailingStore…`, `SessionTest.AbandonedReadsCountUntilAnswered` | As strict | Both demanded a bug. Their successors bound the behaviour from both sides. |
+| `replay-refuses-after-damaged-base`, `local-full-disk-ends-job-early`, `simulation_two_jobs`, `LossCheck`, the simulated store and masters, `shard.pml` | Stricter | More is demanded, or more faults strike. |
+| `Progress.ScoringThatTimesOut…`, `module_batch_test.cc`, `carrier_test.cc`, `master_seat_test.cc`, `FakeCluster`, the recovery fuzzer, `deep.py` | As strict | Only signatures, fakes and options changed. |
+
+## The spare version, before bb927ef7
+
+`EveryKeptChainHasAVersionBeforeIt` is as strict: its lists are exact, and it damages both spares. The week in `test_versions.py` had stopped checking the night on which the spare must stay. That is restored.
+
+## 5fde0656 against 3b752781
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| The trial of stalled backups | **Weaker** | 0.5 s from the primary's next entry replaces 1 s from the fault, which 10 of 300 runs missed. Time before that entry is not counted, even if an earlier one waits. |
+| The open page in `test_watch.py` | As strict | Its worker must redo a half-saved step, as any must. |
+| `test_web_sync.py`, `test_deep.py`, the audit's checker | Stricter | An exact exit code, equal bits, and no task that stops being finished. |
+| `WAITS_FOR_A_ROUND` in `deep.py`, ctest's timeout | Same assertions | The job is twice as long. The timeout is 4,500 s, not 1,800. |
+| `thread_sanitizer.supp` | **Weaker** | Two more suppressions. Their reasons are plausible, but were not verified. |
+| `defaults_test.cc`, `placement_test.cc`, `model_test.cc`, `multiply_test.cc`, `embedding_files_test.cc`, `SuspendedJobsAreNeverForgotten…` | As strict | They follow new behaviour with exact values, or have moved. |
+
+## Earlier changes
+
+- **Restored:** 3 and 8 weighted epochs on 12 columns, in `test_learning.py`. Eight runs were at most 1.6% off, against 5%. The two `mf` scripts and `repeated-index-unsettles-factors` have their first limits again, and are open.
+- **As strict:** the retimed kills, etcd without syncs, the top-up of the shared etcd, and the quick reply before a slow one.
+- **Weaker, and passing at the bad figure:** the nine scripts of the gate in bcc10fcc, `two-replicas-power-cut` and `worker-reads-secret`.
+- **Weaker:** `endings.py` without the parent's level; 23% of faint weights; the rates in `test_deep.py`, where the warm start no longer has the default; Adam and short spans in the exact audits of `deep`; and one snapshot where none was allowed.
+- **Weaker, since the product promises less:** long steps, torn lines and doubtful headers need an option. An open etcd is refused, not survived. `--fresh` may wait, old replicas are only named, and a forked child may raise.
+
+**Not read:** the 16 deleted scripts of 8a3d5b79, 817e9125 and a3dc4173 against their successors, the simulator's stand-in for calibration (5f7d5d6c), and 5fde0656's changes to the simulated agents, masters and machines.
