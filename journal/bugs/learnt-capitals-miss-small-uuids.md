@@ -1,9 +1,11 @@
-# UUIDs learnt in capitals score as unseen in small letters (open)
+# UUIDs that were learnt in capitals scored as unseen in small letters
 
-**Found by** a model acting as an independent tester of d6052d47. `predict`, Python and the C library all scored such rows as unseen, with no error.
+**Found by** a model acting as an independent tester.
 
-**Cause.** `NoteSpelling` notes only UUIDs in small letters.
+**How it showed.** `predict` exited 0 with every score wrong. The opposite change was refused.
 
-**Not built.** The model would need a spelling for capitals, by which files and strings are then checked.
+**Cause.** Only UUIDs in small letters were noted.
 
-**Test.** `tests/bugs/spelling/learnt-capitals-miss-small-uuids.py`, which is expected to fail.
+**Fix.** Capitals are noted too, and checked in the same way, in files and in memory.
+
+**Test.** `tests/bugs/spelling/learnt-capitals-miss-small-uuids.py`, which failed without the fix.

@@ -36,6 +36,7 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_untyped();
     encoding.clear_optional();
     encoding.clear_spelling();
+    encoding.clear_has_capital_uuids();
     encoding.clear_form();
     encoding.clear_time_shapes();
     encoding.clear_pads_years();

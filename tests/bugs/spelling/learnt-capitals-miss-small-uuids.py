@@ -1,13 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A model that has learnt UUIDs in capitals scores the same ones in small letters as unseen.
 
 iOS writes its ids in capitals, and a database's UUID type gives them back in small letters.
 `predict` exits 0, and every score is wrong. The opposite change is refused.
 
 Kind: wrong answer
-Cause: NoteSpelling (src/data/input/schema/spelling.cc) notes only UUIDs in small letters.
-Fix: note capitals as a spelling too, and let RespellAsLearnt give them.
 --control: training has small letters, and the scored file capitals.
 """
 

@@ -88,6 +88,12 @@ std::optional<std::string> RespellAsLearnt(std::string_view text,
                                            const pb::ColumnEncoding& encoding) {
   if (text.empty()) return {};
   if (encoding.spelling() == ColumnEncoding::UUID) return UsualUuidOf(text);
+  if (encoding.has_capital_uuids()) {
+    const std::optional<std::string> usual = UsualUuidOf(
+        text.size() == 16 ? std::string(text) : absl::AsciiStrToUpper(std::string(text)));
+    if (!usual || absl::AsciiStrToUpper(*usual) == text) return {};
+    return absl::AsciiStrToUpper(*usual);
+  }
   if (encoding.spelling() == ColumnEncoding::UTF8) return Utf8OfLatin1(text);
   if (LearntMoments(encoding)) return WithLearntTime(text, encoding);
   // Where zeros count at all, 010 is a value of its own beside 10.
@@ -98,7 +104,7 @@ std::optional<std::string> RespellAsLearnt(std::string_view text,
 
 bool HasLearntSpelling(const pb::ColumnEncoding& encoding) {
   return !encoding.passing() && !encoding.added() &&
-         (encoding.spelling() == ColumnEncoding::UUID ||
+         (encoding.spelling() == ColumnEncoding::UUID || encoding.has_capital_uuids() ||
           encoding.spelling() == ColumnEncoding::UTF8 || LearntPlainDigits(encoding) ||
           LearntMoments(encoding));
 }

@@ -62,6 +62,7 @@ void AddText(const ColumnSample& column, Encodings& encodings) {
   ColumnEncoding as_text = first;
   as_text.set_added(true);
   as_text.clear_spelling();  // Scored files are checked against the first feature's notes.
+  as_text.clear_has_capital_uuids();
   as_text.clear_time_shapes();
   if (first.type() == ColumnEncoding::FLAG) {
     as_text.set_type(ColumnEncoding::CATEGORY);

@@ -187,6 +187,12 @@ Respelt FindRespelt(Values values, const ColumnEncoding& encoding) {
   if (encoding.spelling() == ColumnEncoding::UUID) {
     return {FindCommon(values, IsOtherUuid), "as UUIDs in lower case with dashes"};
   }
+  if (encoding.has_capital_uuids()) {
+    const auto is_other = [&](const std::string& text) {
+      return RespellAsLearnt(text, encoding).has_value();
+    };
+    return {FindCommon(values, is_other), "as UUIDs in capitals with dashes"};
+  }
   if (encoding.spelling() == ColumnEncoding::BYTES) {
     return {FindCommon(values, IsEscaped), "as the bytes themselves. Use Parquet"};
   }
@@ -280,6 +286,11 @@ void NoteSpelling(Values values, pb::ColumnEncoding& encoding) {
     }
   }
   if (std::ranges::all_of(values, IsMissingNumber)) return;
+  const auto is_capital_uuid = [](const std::string& text) {
+    return IsUuid(absl::AsciiStrToLower(text)) && std::ranges::none_of(text, absl::ascii_islower);
+  };
+  encoding.set_has_capital_uuids(std::ranges::any_of(values, IsOtherUuid) &&
+                                 AreAllBarPlaceholders(values, is_capital_uuid, IsUuid));
   const int64_t strays = std::ranges::count_if(values, std::not_fn(IsUtf8));
   const bool utf8 =
       strays < std::min(kFewestRows, std::ranges::count_if(values, IsUtf8BeyondAscii));
