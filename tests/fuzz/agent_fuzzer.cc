@@ -95,6 +95,7 @@ class AgentRun {
     current_.set_job(kJob);
     current_.set_custom_worker((shape & 8) != 0);
     ChildSetup setup{.folder = StateFolder(folder), .worker_spares = shape / 32U % 4};
+    setup.notes = &notes_;
     setup.server_spares = shape / 128;
     if ((shape & 16) != 0) setup.program = {"/proc/self/exe"};
     machine.set_incarnation(shape);
@@ -175,6 +176,7 @@ class AgentRun {
 
   FakeMaster master_;
   pb::CurrentJob current_;
+  Descriptor notes_;
   std::optional<Children> children_;
   std::optional<JobSession> session_;
   Time now_ = Time::clock::now();

@@ -362,7 +362,18 @@ class OrderTest : public PlannerTest {
   TestRecords records_;
 };
 
-TEST_F(OrderTest, HoursGoInOrder) {
+TEST_F(OrderTest, ADayEndsInOrderAndBeginsWithItsFirstHours) {
+  for (const auto& [files, compress] :
+       {std::pair<int, Compress>(1, Plain), {1, Gzip}, {24, Gzip}, {120, Zstd}}) {
+    Write("", files, compress);
+    EXPECT_GE(ValuesAtStart(), files == 1 ? 2 : 1) << files;
+    EXPECT_LE(ValuesAtStart(), 6) << files;
+    EXPECT_EQ(ValuesAtEnd(), 1) << files;
+  }
+}
+
+TEST_F(OrderTest, HoursGoInOrderUnderTheLatestLevel) {
+  latest_level_ = true;
   for (const auto& [files, compress] :
        {std::pair<int, Compress>(1, Plain), {1, Gzip}, {24, Gzip}, {120, Zstd}}) {
     Write("", files, compress);
