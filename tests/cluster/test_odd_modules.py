@@ -217,7 +217,8 @@ def test_a_released_module_scores_resumes_and_starts_the_next_night(lab):
 
     # So few steps leave most of the statistics as the parent had them.
     write_night(lab.folder / "third", 100, 3)
-    third = start(lab, "old.py", **options | {"data": "third", "servers": 4}).finish()
+    options |= {"data": "third", "servers": 4, "param": "doubles=true"}  # As its "false" was.
+    third = start(lab, "old.py", **options).finish()
     previous = third["gate"]["comparison"]["plain"]["previous_loss"]
     assert previous == pytest.approx(second["eval"]["logloss"], rel=1e-4)
     served = python(lab, "old.py", "score")

@@ -5,7 +5,7 @@ import copy
 import math
 import zlib
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from numbers import Real
@@ -92,11 +92,11 @@ def _is_loose(array: Tensor | NDArray[Any], kept: set[int]) -> bool:
     if isinstance(array, np.ndarray):
         return array.dtype.kind in "biuf" and array.ctypes.data not in kept
     is_dense = array.layout == torch.strided and not (array.is_quantized or array.is_nested)
-    return (
-        is_dense
-        and array.is_cpu
-        and kept.isdisjoint([id(array), array.untyped_storage().data_ptr()])
-    )
+    try:
+        address = array.untyped_storage().data_ptr()
+    except RuntimeError:  # It has no memory of its own, as within torch.vmap.
+        return False
+    return is_dense and array.is_cpu and kept.isdisjoint([id(array), address])
 
 
 def _copied(value: Any, kept: set[int], depth: int = 0) -> Any:
@@ -171,18 +171,34 @@ def orders(model: Model) -> dict[str, int]:
 
 
 @contextmanager
-def on_trial(model: Model) -> Iterator[None]:
-    """Puts the module in eval mode, and then leaves its attributes as they were. So it does not
-    call eval(), which may fold weights."""
-    before = [(part, part.training, vars(part).copy()) for part in model.module.modules()]
+def on_trial(model: Model, replaced: Sequence[tuple[_Attribute, Any]] = ()) -> Iterator[None]:
+    """Gives some attributes other values, and calls eval(). That may fold weights or swap layers,
+    so it works on copies, and afterwards the module is as it was."""
+    module = model.module
+    before = [(part, part.training, vars(part).copy()) for part in module.modules()]
+    tensors = [*module.parameters(), *(stored.tensor for stored in model.tensors)]
+    own = [(tensor, tensor.data, tensor.requires_grad) for tensor in tensors if tensor.is_leaf]
     kept = _kept(model)
     try:
-        for each in list(_attributes(model)):
-            vars(each.part)[each.key] = _copied(each.value, kept)
-        for part, _, _ in before:
-            part.training = False
-        yield
+        for each, value in [*((each, each.value) for each in _attributes(model)), *replaced]:
+            vars(each.part)[each.key] = _copied(value, kept)
+            if value is _ABSENT:
+                del vars(each.part)[each.key]
+        for part, _, attributes in before:
+            for key in _OF_EVERY_MODULE:
+                if isinstance(attributes.get(key), dict):
+                    vars(part)[key] = attributes[key].copy()
+        for tensor, data, _ in own:
+            tensor.data = data.clone()
+        module.eval()
+        try:
+            yield
+        finally:
+            module.train()  # For whatever eval() has set outside the module.
     finally:
+        for tensor, data, requires_grad in own:
+            tensor.data = data
+            tensor.requires_grad_(requires_grad)
         for part, was_training, attributes in before:
             vars(part).clear()
             vars(part).update(attributes)
@@ -202,6 +218,7 @@ class StateWatch:
         self._model = model
         self._steps = 0
         self._next_look = 1
+        self._left_at_look = math.inf  # Rows of the job.
         self._at_first: dict[str, tuple[int | None, Any]] = {}  # A checksum and a value.
         kept = _kept(model)
         for each in _attributes(model):
@@ -211,12 +228,14 @@ class StateWatch:
                 kind = type(self._at_first[name][1])
                 self._at_first[name] = None, kind(submitted)
 
-    def lost_state(self, step: _core.ModuleBatch) -> str | None:
+    def lost_state(self, step: _core.ModuleBatch, rows_left: int) -> str | None:
         """Call after each step's gradients, while it still has its values."""
         self._steps += 1
-        if self._steps < self._next_look or len(step) == 1:
+        is_due = self._steps >= self._next_look or 0 < rows_left <= self._left_at_look / 2
+        if not is_due or len(step) == 1:
             return None
-        self._next_look *= _STEPS_BETWEEN_LOOKS
+        self._next_look = self._steps * _STEPS_BETWEEN_LOOKS
+        self._left_at_look = rows_left
         changed = [
             each for each in _attributes(self._model) if each.checksum() != self._first(each)[0]
         ]
@@ -242,23 +261,12 @@ class StateWatch:
 
     def _score(self, step: _core.ModuleBatch, undone: list[_Attribute]) -> Tensor | None:
         """With some attributes as they were at first. None if the module fails so."""
-        kept = _kept(self._model)
+        replaced = [(each, self._first(each)[1]) for each in undone]
         try:
-            with on_trial(self._model), self._recipe.same_draws(0):
-                for each in undone:
-                    checksum, value = self._first(each)
-                    if _has_own_modes(each.part) and checksum is not None:
-                        continue  # The part's own eval() may reset whatever training has changed.
-                    vars(each.part)[each.key] = _copied(value, kept)
-                    if value is _ABSENT:
-                        del vars(each.part)[each.key]
+            with self._recipe.same_draws(0), on_trial(self._model, replaced):
                 return self._model.try_out(Batch(step, 0, min(len(step), _COMPARED_ROWS)))
         except Exception:  # If a scorer would fail too, the gate's scoring shows it.
             return None
-
-
-def _has_own_modes(part: nn.Module) -> bool:
-    return (type(part).train, type(part).eval) != (nn.Module.train, nn.Module.eval)
 
 
 def differs_by_process(name: str) -> str:

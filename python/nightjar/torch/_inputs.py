@@ -130,7 +130,8 @@ class Table(Input):
         self.init_scale = init_scale
         self.min_count = min_count or 0
         # Stands for the rows wherever PyTorch walks the parameters, to freeze or convert them.
-        self.handle = nn.Parameter(torch.zeros(1, width))
+        # It is empty until the module is made, so that initializing it draws no random number.
+        self.handle = nn.Parameter(torch.zeros(0, width))
 
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)

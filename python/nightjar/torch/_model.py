@@ -30,11 +30,20 @@ _SERVED: "weakref.WeakValueDictionary[int, Model]" = weakref.WeakValueDictionary
 class Recipe:
     """Makes the same module as often as it is needed."""
 
-    def __init__(self, make: Maker, params: dict[str, str], labels: Sequence[str]) -> None:
+    def __init__(
+        self,
+        make: Maker,
+        params: dict[str, str],
+        labels: Sequence[str],
+        job: _core.ModuleJob | None = None,
+    ) -> None:
+        """`job` is the one that the params are of, unless that is new."""
         if isinstance(make, nn.Module):
             raise TypeError("give the module's class, or a function that makes it, not a module")
         self.make = make
         self.params = params
+        is_typed = job is None or json.loads(job.module)["typed_params"]
+        self.parse = _params.arguments if is_typed else _upgrade.arguments
         self.labels = list(labels)
         # These two are not seeded here, since the program may have seeded them itself.
         self._generators = random.getstate(), np.random.get_state()
@@ -56,22 +65,28 @@ class Recipe:
 class Model:
     """`job` is the one whose weights it will be given, or else the seed of a new one."""
 
+    @torch.inference_mode(False)
     def __init__(self, recipe: Recipe, job: _core.ModuleJob | int) -> None:
         self._job = None if isinstance(job, int) else job
         self.spec: dict[str, Any] = json.loads(self._job.module) if self._job else {}
-        parse = _params.arguments if self.spec.get("typed_params", True) else _upgrade.arguments
-        with recipe.same_draws(job if isinstance(job, int) else job.seed):
-            self.module = recipe.make(**parse(recipe.make, recipe.params))
+        seed = job if isinstance(job, int) else job.seed
+        # Only its grad_fn shows that a tensor was computed from a parameter.
+        with recipe.same_draws(seed), torch.enable_grad():
+            self.module = recipe.make(**recipe.parse(recipe.make, recipe.params))
         self.labels = recipe.labels
         self.tensors = _upgrade.as_stored(find_tensors(self.module), self.spec)
         self.tables: list[Table] = []
         self._memory = {id(self.module), *(stored.memory() for stored in self.tensors)}
+        # eval() may replace tensors, and another module must not get their ids or addresses.
+        self._held = [(each.tensor, each.tensor.untyped_storage()) for each in self.tensors]
         self._names = {part: plain_name(name) for name, part in self.module.named_modules()}
         tables: list[dict[str, Any]] = []
         numbers: list[str] = []
         for part, name in sorted(self._names.items(), key=lambda entry: entry[1]):
             if isinstance(part, Table):
                 part.place = len(tables)
+                # A penalty on all parameters may take their means, and an empty one's is NaN.
+                part.handle.data = part.handle.new_zeros(1, part.width)
                 keys = ["columns", "width", "shared", "init_scale", "min_count"]
                 options = {key: getattr(part, key) for key in keys}
                 tables.append({"name": name, **options, "frozen": not part.handle.requires_grad})
@@ -104,6 +119,7 @@ class Model:
             elif constants or not isinstance(stored, Constant):
                 stored.load(values)
 
+    @torch.inference_mode(False)
     def serve(self, source: _Source) -> None:
         """Readies the module for scoring, unless it is ready. The gate and scorers both come here.
 

@@ -27,7 +27,7 @@ class Scorer:
         self._published = _core.PublishedModule(model)
         job = self._published.job
         spec = json.loads(job.module)
-        self._model = Model(Recipe(make, spec["params"], spec["labels"]), job)
+        self._model = Model(Recipe(make, spec["params"], spec["labels"], job), job)
         if change := self._model.change_since(job):
             raise _core.Error(f"the module is not the one that {model} was trained as: {change}")
         self._model.serve(self._published)

@@ -59,7 +59,7 @@ def train(
         sys.exit()
     task = _core.join(program_digests())
     job = _core.ModuleJob(task)
-    recipe = Recipe(make, task.job.params, labels)
+    recipe = Recipe(make, task.job.params, labels, job)
     model = Model(recipe, job)
     if change := _change_since_submission(model, job):
         task.fail(f"the module is not the one that was submitted: {change}")

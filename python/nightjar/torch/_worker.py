@@ -87,9 +87,9 @@ class Worker:
         for table, submitted in zip(model.tables, model.spec["tables"], strict=True):
             if submitted["frozen"] and table.handle.requires_grad:
                 self._task.fail(thawed(submitted["name"]))
-        if lost := self._state.lost_state(step):
-            self._task.fail(lost)
         progress = Progress(self._job, _core.job_rows(self._task), len(step))
+        if lost := self._state.lost_state(step, self._job.scheduled_rows - progress.job_rows):
+            self._task.fail(lost)
         try:
             for stored, values in model.matrices(step):
                 stored.push(values, progress)
@@ -160,4 +160,5 @@ class Worker:
 
     def _tensor_names(self) -> set[str]:
         module = self._model.module
-        return {name for name, _ in [*module.named_parameters(), *module.named_buffers()]}
+        tensors = [*module.named_parameters(), *module.named_buffers()]
+        return {name for name, tensor in tensors if tensor.numel() > 0}

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job fails after all its training if it has a --param of a new kind and follows a model of 0.4.0.
 
 The module now has an argument of type Path. Workers train with a Path. But to score the previous
@@ -7,9 +6,6 @@ model for the gate, they give the same constructor the text. It raises, in every
 a number whose type comes from the base class, is text there too. The model is in
 tests/released/0.4.0-subsets.tar.xz.
 
-Cause: Model picks the parser of tonight's params by `typed_params` of the job whose weights it gets.
-
-Kind: false refusal
 --control: this build trains the previous model.
 """
 

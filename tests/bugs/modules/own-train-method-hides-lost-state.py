@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A module that overrides train() is published though training changed an attribute that scores need.
 
 The module fades a branch in over its first ten calls, by a counter. Such a job must fail and name
@@ -7,9 +6,6 @@ the counter, which is not kept. But the module also overrides train(), to keep a
 The job exits 0, and every scorer has the counter at 0, so the price, which was learnt, counts for
 nothing. In plain PyTorch the trained module scores with the whole branch.
 
-Cause: StateWatch._score never undoes an attribute of a part that has its own train() or eval().
-
-Kind: wrong answer
 --control: the method has another name, and the job fails as it should.
 """
 

@@ -1,14 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """An attribute that begins to change the scores after a worker's last look is lost without a word.
 
 The module switches a branch on after 64 of its 80 steps, by a counter. The job must fail
 and name that. It exits 0, and scorers have the branch off, unlike the module that trained.
 
-Cause: StateWatch looks at steps 1, 4, 16 and so on, and not at the last. So up to three quarters of
-a job go unwatched.
-
-Kind: wrong answer
 --control: the branch comes on with the first step, and the job fails as it should.
 """
 

@@ -1,15 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Jobs fail for state that training is said to have changed, though no scorer's answer depends on it.
 
 `Cached` counts its calls, and in eval mode keeps its transposed weights in a dict. `Faded` fades a
 part in during training, and its train() tells the part to stop that for scoring. Both score in plain
 PyTorch as a new module with their weights does, and 0.4.0 trained them.
 
-Cause: StateWatch sets `training` without calling eval(), and excuses only the very part that has its
-own train(). It also copies only attributes that had changed, so its own call fills the dict.
-
-Kind: false refusal
 --control: neither counts its calls.
 """
 

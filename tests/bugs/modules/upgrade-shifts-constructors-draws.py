@@ -1,15 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A module that 0.4.0 published loads with the same code and no error, and scores far worse.
 
 Its constructor has the usual loop, xavier_uniform_ over self.parameters(), and then draws a list of
 index tensors from PyTorch's generator, which the manual of 0.4.0 says is seeded for that.
 tests/released/0.4.0-subsets.tar.xz holds the program, and the models that 3b752781 trained with it.
 
-Cause: each table now has the parameter `handle`, so the loop draws more, and all later draws change.
-A model of 0.4.0 has neither sketches nor made-up rows to show that.
-
-Kind: wrong answer
 --control: the list is drawn before the loop.
 """
 
