@@ -67,8 +67,11 @@ bool AreCloseFloats(const std::vector<uint8_t>& one, const std::vector<uint8_t>&
   const Float slack =
       a.size() > kMostSettings ? kRoundingOfLargest * std::min<Float>(largest, 1) : 0;
   return std::ranges::equal(a, b, [&](Float x, Float y) {
+    if (x == std::trunc(x) && y == std::trunc(y)) return x == y;  // Dates and ids are exact.
+    // A large float64 was not computed in float32, and may be a time.
+    const Float size = std::min({std::abs(x), std::abs(y), sizeof(Float) == 4 ? largest : 1});
     return x == y || (std::isnan(x) && std::isnan(y)) ||
-           std::abs(x - y) <= slack + kRounding * std::min(std::abs(x), std::abs(y));
+           std::abs(x - y) <= slack + kRounding * size;
   });
 }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A warm start silently keeps the old value of a large constant that has changed a little.
 
 A module holds the first day of a sale as a float64 tensor, 20270105, to compare it with the column
@@ -7,10 +6,6 @@ A module holds the first day of a sale as a float64 tensor, 20270105, to compare
 constant is. It exits 0 with no note, but trains and serves with 20270105. The same holds for a
 tensor of ids, and for a time in seconds that moves by under an hour.
 
-Cause: AreCloseFloats in module_constants.cc allows 2e-6 of the value, for float64 and whole numbers
-too. Here that is 40.
-
-Kind: wrong answer
 --control: the tensor is int64.
 """
 
