@@ -262,6 +262,7 @@ These ran two to eight at a time on two or four cores, of a machine with a load 
 | Tests | As marked | Note |
 | --- | --: | --- |
 | The simulator's 43 entries, at 5d08fed2 | 41 of 43 | The seed above, and one that was pinned to show an open bug, and no longer did. |
+| `simulation` and `simulation_lasting`, at 85a04b99 | 2 of 2 | The rarest probes were met 25 and 85 times. |
 | `test_new_rows.py`, correlated clicks and long-tailed epochs, on two cores | 105 of 105 | Seven each |
 | 85 scripts that were added from 5fde0656 to bb927ef7, on two cores | 111 of 111 | Those of learning twice. Two more runs lacked pyarrow. |
 | 39 later scripts of faults and learning, twice each | 76 of 78 | Both failures were [a second cause of a bug](bugs/returning-machines-hold-up-successors.md). |
