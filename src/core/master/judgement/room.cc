@@ -51,11 +51,12 @@ class Alike {
   std::set<std::tuple<uint32_t, uint64_t, bool, bool>> seen_;
 };
 
+// A worker that moves for a spare has no room to return to, so it goes only where one has trained.
 bool IsFitForHealthyWork(const Cluster& cluster, MachineId id, Slot slot) {
   const MachineView& machine = cluster.machines[id];
   return IsSteady(cluster, machine) && !machine.trouble && !machine.MayBeCutOff() &&
          !machine.launch_failed[slot.role] && !FoundSlow(cluster, machine) &&
-         !(slot.is_server() && IsOutgrown(cluster, id));
+         (slot.is_server() ? !IsOutgrown(cluster, id) : machine.trained);
 }
 
 // Tries to clear one machine. It keeps its own count of what each would run afterwards.
