@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the task must be moved to the new machine.
 """A job trains on with two replicas after a loss. A machine joins before its share is mounted, and the job fails.
 
 The master moves the healthy worker there, and gives its room to the third replica. The worker crashes,
