@@ -17,6 +17,7 @@ Predicted over true clicks for each three hours of the next day, with 300 campai
 | 3 million rows | 0.90 to 1.19 | 0.96 to 1.04 | -0.14% | 0.89 to 1.15 | 0.96 to 1.05 | -0.24% |
 
 **Cost.** `fm` lost 0.6% under the fastest drift. A split now reads up to 16 places.
+On 24 hourly files of a million rows, `lr` took 2.30 s (2.25 to 2.49) against 2.24 s (2.20 to 2.42) at bb927ef7. In gzip it took 3.05 s (2.96 to 3.32) against 2.79 s (2.68 to 3.08). The two jobs together took 48% more CPU time. That is from three alternating runs on 32 cores, and includes all other changes up to 4dce4143.
 
 **Left.** Hours can still be 5 to 10% off.
 
