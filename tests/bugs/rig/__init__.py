@@ -50,6 +50,7 @@ from .processes import (
 from .series import flip_middle_bit, train_hour, weights_files
 from .storage import S3, Nginx, Proxy, Server
 from .tenants import Tenants
+from .timed_logs import TimedSeries, as_dates, as_times, daily_cycle, judge_calibration
 from .verdicts import CONTROL, CannotJudge, begin, conclude, end, give_up, main, need_pyarrow
 from .workloads import (
     COUNTER,
