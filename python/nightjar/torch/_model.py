@@ -147,7 +147,8 @@ class Model:
         rows, labels = len(batch), 1 + len(self.labels)
         wanted = (rows, labels) if self.labels else (rows,)
         got = tuple(outputs.shape) if isinstance(outputs, Tensor) else type(outputs).__name__
-        if got not in (wanted, (rows, labels)):
+        squeezed = tuple(size for size in wanted if size != 1)  # Any batch may have one row.
+        if got not in (wanted, (rows, labels), squeezed):
             raise _core.Error(
                 f"forward must return log odds of shape {wanted}, one for each row and label, "
                 f"not {got}"

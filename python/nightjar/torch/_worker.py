@@ -1,6 +1,7 @@
 """The module's share of a job. The loop around it is the built-in trainer's, in C++."""
 
 import json
+import traceback
 from collections.abc import Callable
 
 import numpy as np
@@ -115,12 +116,27 @@ class Worker:
             norm.training = True
 
     def score(self, step: _core.ModuleBatch) -> None:
+        (self._score_own if step.job_id == self._job.id else self._score_previous)(step)
+
+    def _score_own(self, step: _core.ModuleBatch) -> None:
         model = self._scorer(step)
         with torch.no_grad():
             for batch in batches(step, SCORED_ROWS):
                 self._forward(model, batch)
-        if step.job_id == self._job.id:
-            self._probe.observe(step)
+        self._probe.observe(step)
+
+    def _score_previous(self, step: _core.ModuleBatch) -> None:
+        """Its weights or lists may not suit tonight's code. A NaN tells the trainer so."""
+        try:
+            model = self._scorer(step)
+            with torch.no_grad():
+                for batch in batches(step, SCORED_ROWS):
+                    step.set_margins(batch._rows.start, model.forward(batch).detach().numpy())
+        except (MemoryError, OSError):  # Another attempt may do better.
+            raise
+        except Exception:
+            traceback.print_exc()
+            step.set_margins(0, np.full(len(step), np.nan, np.float32))
 
     def _scorer(self, step: _core.ModuleBatch) -> Model:
         """A module that has never trained, as a scorer's has not. The gate also has the previous

@@ -76,6 +76,10 @@ absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, EarlierWeights&
     if (rows.size() == 0 || old_rows.size() == 0) continue;
     const std::span<const float> scores = score(rows);
     const std::vector<float> old_scores = baseline.Score(old_rows);
+    if (job.has_module() &&
+        !std::ranges::all_of(old_scores, [](float old) { return std::isfinite(old); })) {
+      return absl::InvalidArgumentError("tonight's module fails with its weights or columns");
+    }
     const std::vector<int64_t> places = RowsOfRecords(reader, rows);
     const std::vector<int64_t> old_places = RowsOfRecords(old_reader, old_rows);
     for (size_t record = 0; record < records; ++record) {
