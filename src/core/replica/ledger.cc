@@ -20,16 +20,23 @@ std::vector<uint32_t> Ticked(std::span<const Section> sections) {
 }
 
 // A moving mean of the steps' losses, each for a row, or for a unit of weight if rows weigh more.
-// The mean is geometric, so one step with an outlier moves it little.
+// The mean is geometric. Large steps are few, so it follows them within three or four, but one with
+// an outlier hardly doubles it.
 void NoteLateLoss(const Step& step, pb::Counters& totals) {
   constexpr double kLeastSteps = 16;
   constexpr double kLeastRows = 2000;
+  constexpr double kQuickFactor = 1.9;
   const StepSummary& summary = step.header.summary;
   if (summary.rows == 0 || summary.loss <= 0) return;
   const double loss = summary.loss / std::max<double>(summary.rows, step.trailer.counters.weight);
   const double before = totals.late_loss() > 0 ? totals.late_loss() : loss;
-  const double share = std::min(1 / kLeastSteps, summary.rows / kLeastRows);
-  totals.set_late_loss(std::pow(before, 1 - share) * std::pow(loss, share));
+  const auto mean_over = [&](double steps) {
+    const double share = std::min(1 / steps, summary.rows / kLeastRows);
+    return std::pow(before, 1 - share) * std::pow(loss, share);
+  };
+  const double slow = mean_over(kLeastSteps);
+  const double quick = std::clamp(mean_over(1), before / kQuickFactor, before * kQuickFactor);
+  totals.set_late_loss(loss > before ? std::max(slow, quick) : std::min(slow, quick));
 }
 
 }  // namespace

@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
+# Open in some runs: the gate refuses it if the last pulls happen to see the pushes before them.
 """A custom worker's model that diverges in its last few, large steps must not replace the good one.
 
 The worker is plain logistic regression by SGD, and reports each step's loss. In the last 2% of the
 second night its rate is 200 times too high. There is no --eval. Unlike in custom-divergence-published,
-steps have 1,000 rows, so only three report the high loss.
+steps have 1,000 rows, so at most three report the high loss.
 
-Cause: NoteLateLoss is a geometric mean over at least 16 steps, however many rows they have.
+Cause: a pull may lack the task's own last pushes, so their harm shows in no step's loss.
 
 Kind: wrong answer
 --control: the rate stays as it was.
