@@ -18,6 +18,6 @@ Python reads the files at `join`, which may be seconds after it loaded them. So 
 
 An independent test still mixed two versions through `runpy.run_path`, and through a module loaded by its path, since neither is in `sys.modules`. The first is found on the stack, and the second by asking the collector for module specs. An audit hook would miss what ran before `import nightjar`. A script from standard input crashed `join`, and now counts by its compiled code.
 
-**Cost.** A mended worker no longer resumes a failed job, and needs `--fresh`. Arguments do not count, since they may name a machine's device or folder. Neither do installed packages, which would add thousands of files to each report.
+**Cost.** A mended worker no longer resumes a failed job, and needs `--fresh`. Arguments do not count, since they may name a machine's device or folder. Installed packages [came later](two-programs-via-packages.md).
 
 **Test.** `src/core/master/program_test.cc` and `tests/cluster/test_program.py`.

@@ -9,6 +9,7 @@ import os
 import re
 import sys
 import traceback
+from collections.abc import Iterator
 from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import CodeType, FrameType, ModuleType
@@ -19,6 +20,8 @@ from nightjar import _core
 
 _STANDARD_LIBRARY = Path(os.__file__).parent
 _INSTALLED = {"site-packages", "dist-packages"}
+_PLATFORM = {"numpy", "torch"}  # Like the interpreter, their builds may differ between machines.
+_MOST_BYTES_OF_INSTALLED_FILE = 1 << 20
 _Globals = dict[str, Any]
 
 
@@ -31,12 +34,12 @@ def join() -> _core.Task:
 
 
 def program_digests() -> dict[str, int]:
-    """A digest of the script, and of each of its own modules that are loaded."""
+    """A digest of the script, of each of its own modules, and of the packages that they use."""
     frames = [frame for frame, _ in traceback.walk_stack(inspect.currentframe())]
     callers = [frame.f_globals for frame in frames]
     # Under a runner such as cProfile, the script is the innermost code that is named __main__.
     named = (names for names in callers if names.get("__name__") == "__main__")
-    files = {"main": {_digest(_read_script(next(named, vars(sys.modules["__main__"])), frames))}}
+    files = {"main": {_read_script(next(named, vars(sys.modules["__main__"])), frames)}}
     for names in callers:
         # A file that runpy.run_path runs is neither the script nor a module.
         if (
@@ -44,15 +47,76 @@ def program_digests() -> dict[str, int]:
             and not names.get("__spec__")
             and names.get("__name__") != "__main__"
         ):
-            files.setdefault("run_path", set()).add(_digest(_read_script(names, frames)))
+            files.setdefault("run_path", set()).add(_read_script(names, frames))
     packages = {_package(names.get("__spec__")) for names in callers}
-    for spec in _loaded_specs():
-        if _is_own(spec, packages):
-            with contextlib.suppress(FileNotFoundError):  # It was generated, loaded and removed.
-                digest = _digest(spec.loader.get_data(spec.origin))
-                files.setdefault(f"module {spec.name}", set()).add(digest)
+    installed: dict[str, list[Any]] = {}
+    for spec in filter(_may_count, _loaded_specs()):
+        path = Path(spec.origin)
+        is_installed = not _INSTALLED.isdisjoint(path.parts)
+        if is_installed and _package(spec) not in packages:
+            installed.setdefault(_package(spec), []).append(spec)
+        elif is_installed or not path.is_relative_to(_STANDARD_LIBRARY):
+            for text in _read_modules([spec]):
+                files.setdefault(f"module {spec.name}", set()).add(text)
     # Files that were loaded by their paths may share a name.
-    return {name: sum(digests) % 2**64 for name, digests in files.items()}
+    digests = {name: sum(map(_digest, texts)) % 2**64 for name, texts in files.items()}
+    return digests | _package_digests(list(itertools.chain(*files.values())), installed)
+
+
+def own_files(digests: dict[str, int]) -> dict[str, int]:
+    return {name: digest for name, digest in digests.items() if not name.startswith("package ")}
+
+
+def _package_digests(texts: list[bytes], installed: dict[str, list[Any]]) -> dict[str, int]:
+    """Of the loaded packages that these files name, and of those that they name in turn. The rest
+    were loaded by PyTorch, or by a hook of this machine's interpreter."""
+    roots: set[tuple[str, Path]] = set()
+    unnamed = installed.keys() - _PLATFORM
+    while texts and unnamed:
+        text = texts.pop()
+        for name in [name for name in unnamed if _imports(text, name.encode())]:
+            unnamed.remove(name)
+            roots.update(map(_root, installed[name]))
+            texts += _read_modules(
+                [spec for spec in installed[name] if spec.origin.endswith(".py")]
+            )
+    digests: dict[str, int] = {}
+    for name, root in roots:
+        digests[name] = (digests.get(name, 0) + _digest_package(root)) % 2**64
+    return digests
+
+
+def _imports(text: bytes, name: bytes) -> bool:
+    """By a statement, or in quotes as for import_module."""
+    pattern = rb"""(?:from +|import +(?:[\w. ]+, *)*|["'])%b\b""" % re.escape(name)
+    return name in text and re.search(pattern, text) is not None
+
+
+def _root(spec: Any) -> tuple[str, Path]:
+    """Its outermost real package. A namespace may hold other ones on each machine."""
+    path = Path(spec.origin)
+    folders = list(itertools.takewhile(lambda folder: folder.name not in _INSTALLED, path.parents))
+    for depth, folder in enumerate(reversed(folders), 1):
+        if (folder / "__init__.py").exists():
+            return f"package {'.'.join(spec.name.split('.')[:depth])}", folder
+    return f"package {spec.name}", path
+
+
+def _digest_package(root: Path) -> int:
+    """Of all its code, since machines may have loaded different parts."""
+    total = 0
+    for path in root.rglob("*") if root.is_dir() else [root]:
+        if path.suffix in (".py", ".so") and path.is_file():
+            with path.open("rb") as file:
+                name = os.fsencode(f"{path.relative_to(root)} {path.stat().st_size} ")
+                total += _digest(name + file.read(_MOST_BYTES_OF_INSTALLED_FILE))
+    return total
+
+
+def _read_modules(specs: list[Any]) -> Iterator[bytes]:
+    for spec in specs:
+        with contextlib.suppress(FileNotFoundError):  # It was generated, loaded and removed.
+            yield spec.loader.get_data(spec.origin)
 
 
 def _loaded_specs() -> list[Any]:
@@ -71,14 +135,9 @@ def _package(spec: Any) -> str:
     return str(getattr(spec, "name", "")).partition(".")[0]
 
 
-def _is_own(spec: Any, calling_packages: set[str]) -> bool:
+def _may_count(spec: Any) -> bool:
     has_file = getattr(spec, "has_location", False) and hasattr(spec.loader, "get_data")
-    if not has_file or _package(spec) == "nightjar":
-        return False
-    path = Path(spec.origin)
-    if _INSTALLED.intersection(path.parts):
-        return _package(spec) in calling_packages
-    return not path.is_relative_to(_STANDARD_LIBRARY)
+    return has_file and _package(spec) != "nightjar"
 
 
 def _read_script(script: _Globals, frames: list[FrameType]) -> bytes:

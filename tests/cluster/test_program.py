@@ -114,6 +114,30 @@ def test_an_installed_package_counts_if_it_joins(lab):
     assert lab.dump() == [["0", "1", "2"]]
 
 
+def test_an_installed_package_counts_if_the_program_imports_it_through_another(lab):
+    def install(file, text):
+        path = lab.folder / "site-packages" / file
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+
+    worker = deploy(lab, "code")
+    lab.env["PYTHONPATH"] += f":{lab.folder}/site-packages"
+    (worker.parent / "helper.py").write_text("from outer import VERSION")
+    install("outer.py", "from firm.inner import VERSION")
+    install("firm/inner/__init__.py", "from .values import VERSION")
+    install("firm/inner/values.py", "VERSION = 0")
+    unused = ["sitecustomize.py", "firm/other/__init__.py"]
+    for file in unused:
+        install(file, "VERSION = 0")
+    interrupt(lab, sys.executable, worker)
+    for file in [*unused, "firm/inner/values.py"]:
+        install(file, "VERSION = 1")
+    assert_refused(start(lab, sys.executable, worker), "package firm.inner")
+    install("firm/inner/values.py", "VERSION = 0")
+    start(lab, sys.executable, worker).finish()
+    assert lab.dump() == [["0", "0", "2"]]
+
+
 def test_a_script_that_is_replaced_while_it_loads_starts_again(lab):
     worker = deploy(lab, "code")
     deployed = deploy(lab, "next", script=1)

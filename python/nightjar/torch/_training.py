@@ -11,7 +11,7 @@ from typing import Any
 import torch
 
 from nightjar import _core
-from nightjar._program import program_digests
+from nightjar._program import own_files, program_digests
 from nightjar.torch import _upgrade
 from nightjar.torch._attributes import differs_by_process, scalars, sketches
 from nightjar.torch._model import Maker, Model, Recipe
@@ -97,7 +97,7 @@ def _describe(
     files = program_digests() | early
     description: dict[str, Any] = model.description | {
         "params": stored_params,
-        "program": str(sum(files.values()) % 2**64),
+        "program": str(sum(own_files(files).values()) % 2**64),
         "late_files": {name: str(files[name]) for name in files.keys() - early.keys()},
         "sketches": sketches(model),
         "scalars": scalars(model),

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A worker takes its values from an installed package, which is upgraded before the job is resumed. Both
 versions then train one model, and `run` exits 0.
 
