@@ -131,10 +131,21 @@ def _attributes(model: Model) -> Iterator[_Attribute]:
             yield attribute
 
 
+def _scripted_attributes(model: Model) -> Iterator[_Attribute]:
+    """TorchScript keeps them outside `vars`, and has no public way to list them."""
+    kept = _kept(model)
+    for path, part in model.module.named_modules():
+        if isinstance(part, torch.jit.ScriptModule):
+            for key, value in torch._C._jit_debug_module_iterators(part._c)["named_attributes"]:
+                attribute = _Attribute(part, path, key, value, [], [])
+                attribute.collect(value, kept)
+                yield attribute
+
+
 def sketches(model: Model) -> list[dict[str, Any]]:
     """A ModuleSketch of each attribute that holds arrays."""
     found = []
-    for attribute in _attributes(model):
+    for attribute in [*_attributes(model), *_scripted_attributes(model)]:
         # weight_norm and its like compute a tensor again, in a hook before each call.
         has_hook = attribute.part._forward_pre_hooks
         if not attribute.arrays or (has_hook and isinstance(attribute.value, Tensor)):
@@ -228,14 +239,18 @@ class StateWatch:
                 kind = type(self._at_first[name][1])
                 self._at_first[name] = None, kind(submitted)
 
-    def lost_state(self, step: _core.ModuleBatch, rows_left: int) -> str | None:
-        """Call after each step's gradients, while it still has its values."""
+    def is_due(self, step: _core.ModuleBatch, rows_left: int) -> bool:
+        """Call once for each step."""
         self._steps += 1
         is_due = self._steps >= self._next_look or 0 < rows_left <= self._left_at_look / 2
         if not is_due or len(step) == 1:
-            return None
+            return False
         self._next_look = self._steps * _STEPS_BETWEEN_LOOKS
         self._left_at_look = rows_left
+        return True
+
+    def lost_state(self, step: _core.ModuleBatch) -> str | None:
+        """Call after a step's gradients, while the module still has its values."""
         changed = [
             each for each in _attributes(self._model) if each.checksum() != self._first(each)[0]
         ]

@@ -17,7 +17,7 @@ from nightjar.torch._probe import ProbeMaker
 from nightjar.torch._scoring import SCORED_ROWS
 from nightjar.torch._statistics import is_batch_norm
 from nightjar.torch._stored import Constant, Progress, thawed
-from nightjar.torch._trial import failed_trial
+from nightjar.torch._trial import Trial
 
 Loss = Callable[[Tensor, Tensor], Tensor]
 
@@ -58,7 +58,7 @@ class Worker:
         self._loss = loss
         self._bfloat16 = bfloat16
         self._batch_rows = batch_rows
-        self._has_constants = False
+        self._trial: Trial | None = None
         as_made = scalars(model)
         begin_training(model.module)
         self._norms = list(filter(is_batch_norm, model.module.modules()))
@@ -72,12 +72,13 @@ class Worker:
     def learn(self, step: _core.ModuleBatch) -> None:
         model = self._model
         torch.set_flush_denormal(True)
-        if not self._has_constants:
+        is_first = self._trial is None
+        if self._trial is None:
             model.load(step)
-            if failure := failed_trial(self._recipe, model):
+            self._trial = Trial(self._recipe, model)
+            if failure := self._trial.difference_from_submitter():
                 self._task.fail(failure)
-        model.load(step, constants=not self._has_constants)
-        self._has_constants = True
+        model.load(step, constants=is_first)
         labels = self._labels(step)
         weights = torch.from_numpy(step.weights) / self._job.weight_unit
         for batch in batches(step, self._batch_rows):
@@ -89,13 +90,16 @@ class Worker:
             if submitted["frozen"] and table.handle.requires_grad:
                 self._task.fail(thawed(submitted["name"]))
         progress = Progress(self._job, _core.job_rows(self._task), len(step))
-        if lost := self._state.lost_state(step, self._job.scheduled_rows - progress.job_rows):
+        looks = self._state.is_due(step, self._job.scheduled_rows - progress.job_rows)
+        if looks and (lost := self._state.lost_state(step)):
             self._task.fail(lost)
         try:
             for stored, values in model.matrices(step):
                 stored.push(values, progress)
         except _core.Error as error:
             self._task.fail(str(error))
+        if looks and (lost := self._trial.lost_state()):
+            self._task.fail(lost)
 
     def _backpropagate(self, batch: Batch, labels: Tensor, weights: Tensor) -> None:
         # BatchNorm cannot take the statistics of one row, which may end a worker's input.

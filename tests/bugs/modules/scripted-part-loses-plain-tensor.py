@@ -1,11 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A plain tensor of a part under torch.jit.script is not published.
 
-The part holds a random projection, drawn with NumPy. Plain tensors are to be published exactly. But
-each worker keeps a projection of its own, and the job fails without naming it.
-
-Cause: _tensors.py looks in vars(part), where a scripted part has nothing of the user's.
+The part holds a random projection, drawn with NumPy. Each worker keeps a projection of its own, and
+the job fails without naming it.
 
 Kind: false refusal
 --control: the part is not scripted.
