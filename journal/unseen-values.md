@@ -60,7 +60,7 @@ Training's steps are unchanged. On 4 million Criteo rows with two shards, the sc
 ## Left
 
 - A new value that collides with a trained weight keeps that weight, and lacks the average. The chance is the table's fullness. That is probably why one `day=7` scored 0.94 to 1.05 over eight runs, where other days scored 1.00 to 1.01.
-- Under `--l1`, a column that any night's sample has shown with a weight of 0 has no average for new values. Its empty value has one.
+- Under `--l1`, a column with [over 128 values at 0](bugs/unseen-value-lacks-average.md) has no average for new values. Its empty value has one.
 - A warm start trains a new value from 0, not from the average.
 - A model of an earlier release does not say whether it learnt an empty value. In its warm starts the empty value is like any other: it gets the average only while its weight is 0.
 - `libsvm` and the items of lists have no columns, and so no averages.
@@ -72,5 +72,5 @@ The manual states the rules that a user needs. These complete them.
 - An empty or new value that training never saw scores as its column's average, except new ones that collide or lie among many rare ids.
   That holds too where several columns or crosses of a row are unseen at once, though an effect that over 256 of them share is corrected only in part. A warm start on fewer rows than usual moves the averages only by its share.
   An empty value that training has seen keeps the average until its own weight is as far from 0, or fits its rows clearly better over all nights, or until it fills 1% of a usual night's rows. A night of over 16,384 rows is judged by a sample, which may not show the fit, so about 100 such rows in it are enough too.
-  Once L1 has left a column's value at 0, its new values score as 0 too.
-- An unseen value scores as its column's average. The exceptions are a new value that shares its hashed weight with a known one, or lies among many rare ids. Once L1 has left one of a column's values at 0, its new values score as 0 too.
+  Once L1 has left over 128 of a column's values at 0, its new values score as 0 too.
+- An unseen value scores as its column's average. The exceptions are a new value that shares its hashed weight with a known one, or lies among many rare ids. Once L1 has left over 128 of a column's values at 0, its new values score as 0 too.

@@ -141,9 +141,12 @@ struct Grant {
 struct Scores {
   std::vector<double> totals;
   std::vector<double> histogram;
-  std::vector<double> columns = {};  // Only the built-in trainers have these three.
+  std::vector<double> columns = {};  // Only the built-in trainers have the rest.
   std::vector<std::pair<uint64_t, float>> covariances = {};
   std::vector<double> course = {};
+  std::vector<double> weekdays = {};
+  std::vector<double> hours = {};
+  std::vector<std::pair<Feature, uint32_t>> zeros = {};
 };
 
 // Replaces `rows` with up to `max_rows` more of a held-out split. False, and no rows, at its end.
@@ -201,6 +204,8 @@ class Task {
   // Optional. Gives the open step the sums of its labels, which must be finite, in place of those
   // that a Feed has counted.
   void CountLabels(const LabelSums& sums);
+  // For the built-in trainers. Gives the open step its weight by hour and label.
+  void CountHours(std::vector<double> weights);
   // For the built-in trainers. Gives the open step one of the rows that will set the level.
   void KeepSample(uint64_t id, std::string_view row);
   // For the built-in trainers, in a job with two lanes. The first makes the open step a fast one,

@@ -1,4 +1,4 @@
-# Nights of `deep` never learn what depends on the weekday (open)
+# Nights of `deep` never learn what depends on the weekday
 
 **Found by** a model acting as an independent tester. Where some sites do better at weekends, 21 nights end about 2% of loss above one job on the same rows.
 
@@ -15,6 +15,19 @@
 
 So the embedding learns the tastes, but also takes a level that the fit of the days does not know of. That harms logs which are sound today, and it was not kept.
 
-**Not tried.** Scoring the level sample under each weekday would measure the level that the network gives each, so that the day levels could cancel it.
+**Fix.** The embedding learns, and its level is measured and cancelled. An eighth of the level sample is scored under each weekday, and under a value without an embedding. What each level has gained since the last job comes off that weekday's day level. The fit of the days never sees it, and scorers need no change.
 
-**Test.** `tests/bugs/days/deep-nights-never-learn-what-weekends-like.py`, which is expected to fail.
+A job that finds no earlier measurement only measures, so old series go on as they were. What a long history has taught the embeddings is kept. A job of several days, or with undated rows, still holds them: there gradients would put true differences of level into them.
+
+Four weeks of 20,000 rows a day, with 300 campaigns and 20,000 users. Each cell is for the last week, in one run:
+
+| | Predicted over true clicks | Mean loss over the least possible |
+| --- | --- | --: |
+| Before, where sites differ at weekends | 0.97 to 1.01 | 2.43% |
+| After | 0.96 to 1.00 | 1.85% |
+| Before, where they do not | 0.96 to 1.02 | 1.73% |
+| After | 0.97 to 1.02 | 1.73% |
+
+**Cost.** Such a job scores twice as many sampled rows at its end.
+
+**Test.** `tests/bugs/days/deep-nights-never-learn-what-weekends-like.py`. Its series now ends 0.1% below one job. `weekday_embeddings_test.cc` checks the levels.

@@ -15,6 +15,6 @@
 
 **Cost.** 0.02% of loss on the first set, and a gain of 0.03% on the second. Seeds differ by more.
 
-**What remains.** With `--level latest` such nights are still a tenth low, under Adam too. We believe that is because Adam and AdaGrad count a click's own gradient in the divisor of its step.
+**`--level latest`.** Training still leaves such nights a tenth low, under Adam too. We believe that is because Adam and AdaGrad count a click's own gradient in the divisor of its step. That option skipped the final shift, and so published the error. It now follows the rule for rows without a time of day: the whole night's level, unless the last rows' differs beyond chance. Such a job now pays for a level sample, as the default does.
 
-**Tests.** `Shampoo.GradientsThatCancelStillCancel`, and `tests/bugs/learning/shampoo-halves-rare-clicks.py`. The script also gives `--level latest`, so that no calibration can hide the rule.
+**Tests.** `Shampoo.GradientsThatCancelStillCancel`, and `tests/bugs/learning/shampoo-halves-rare-clicks.py`. The script also replays each night without the final shift, which would hide the rule.

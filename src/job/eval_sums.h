@@ -22,6 +22,9 @@ inline double MarginOfBin(int bin) {
   return (bin + 0.5) * (2 * kMarginLimit / kMarginBins) - kMarginLimit;
 }
 
+// One more in EvalSums.zeros says that the list is incomplete.
+constexpr size_t kMostSampledZeros = 8192;
+
 inline void MergeSums(const pb::EvalSums& from, pb::EvalSums& into) {
   const auto add_each = [](const auto& terms, auto& sums) {
     if (sums.size() < terms.size()) sums.Resize(terms.size(), 0);
@@ -31,12 +34,17 @@ inline void MergeSums(const pb::EvalSums& from, pb::EvalSums& into) {
   add_each(from.histogram(), *into.mutable_histogram());
   add_each(from.columns(), *into.mutable_columns());
   add_each(from.course(), *into.mutable_course());
+  add_each(from.weekdays(), *into.mutable_weekdays());
+  add_each(from.hours(), *into.mutable_hours());
   // The sums are saved with the master's state. Every scorer finds the pairs that matter.
   constexpr size_t kMostPairs = 1 << 15;
   for (const auto& [pair, sum] : from.covariances()) {
     if (into.covariances().size() < kMostPairs || into.covariances().contains(pair)) {
       (*into.mutable_covariances())[pair] += sum;
     }
+  }
+  for (const auto& zero : from.zeros()) {
+    if (into.zeros().size() <= kMostSampledZeros) into.mutable_zeros()->insert(zero);
   }
   // Part of the tallies can only show less overlap.
   constexpr size_t kMostTallyBytes = 400 << 10;

@@ -61,9 +61,9 @@ for line in sys.stdin.buffer:
             hashed = feature(model["job"]["input"]["columns"][column], cuts, fields[column])
             weight = weights.get((matrix, 1 + (hashed * (int(spec["rows"]) - 1) >> 64)), 0)
             average = averages[column] if averages else {}
-            unseen = (average.get("for_new") and not weight) or (
-                average.get("for_empty") and not fields[column]
-            )
+            zeros = average.get("zeros")
+            for_new = average.get("for_new") or (zeros and str(hashed) not in zeros)
+            unseen = (for_new and not weight) or (average.get("for_empty") and not fields[column])
             margin += average.get("weight", weight) if unseen else weight
             averaged |= {column} if unseen and "weight" in average else set()
     margin -= sum(

@@ -100,7 +100,7 @@ def test_a_greater_l1_gives_no_trained_value_the_average(lab):
     train(lab, "1")
     write_night(lab, "2", "abcd", seed=2, rows=40)
     columns = train(lab, "2", init="model", l1=5)["model"]["job"]["averages"]["columns"]
-    assert not any(column.get("for_new") for column in columns)
+    assert not any(column.get("for_new") or column.get("zeros") for column in columns)
 
 
 def test_columns_that_go_together_may_be_unseen_alone_or_at_once(lab):

@@ -182,6 +182,7 @@ class Replay {
       ApplyAverages(job_.input(), averages_, batch, rows, scores);
     } else {
       AddColumnSums(job_.input(), batch, rows, scores, sums);
+      AddZeros(job_, batch, rows, sums);
       batch.Unlearn(rows, pull_squares, scores);
     }
     AddScores(KindOf(job_.model()).traits().score.value(), rows, scores, sums);

@@ -1,12 +1,15 @@
 #include "learn/calibration/column_averages.h"
-#include "data/input/read/level_sample.h"
 
 #include <algorithm>
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 #include <span>
 #include <utility>
+
+#include "data/input/read/level_sample.h"
+#include "job/eval_sums.h"
 
 namespace nightjar {
 namespace {
@@ -75,12 +78,36 @@ void UpdateAverage(std::span<const double> own, bool has_l1, double share, doubl
   if (!KeepsParent(own, average)) share = 1;
   average.set_weight(
       static_cast<float>(WeighAverage(average.weight(), weight, share, bias_change)));
-  average.set_new_share(static_cast<float>(
-      std::lerp(double{average.new_share()}, own[kNewRows] / own[kAllRows], share)));
-  if (has_l1 && (own[kZeroRows] > 0 || average.new_share() > kMostNewRows)) {
-    average.set_has_learnt_zeros(true);
+  const double new_rows = own[kNewRows] - (has_l1 ? own[kZeroRows] : 0);
+  average.set_new_share(
+      static_cast<float>(std::lerp(double{average.new_share()}, new_rows / own[kAllRows], share)));
+}
+
+// A weight of 0 means a new value only while all of L1's zeros are listed.
+void ListZeros(const pb::EvalSums& sample, bool has_l1, pb::ColumnAverages& averages) {
+  std::map<uint32_t, std::set<Feature>> sampled;
+  for (const auto& [feature, column] : sample.zeros()) sampled[column].insert(feature);
+  const bool is_whole = sample.zeros().size() <= kMostSampledZeros;
+  size_t listed = 0;
+  for (uint32_t column = 0; pb::ColumnAverage & average : *averages.mutable_columns()) {
+    const bool may_lack =
+        !is_whole && sample.columns(static_cast<int>(column * kColumnSums + kNewRows)) > 0;
+    std::set<Feature>& zeros = sampled[column++];
+    zeros.insert(average.zeros().begin(), average.zeros().end());
+    const bool has_few_new = average.has_weight() && average.new_share() <= kMostNewRows;
+    if (may_lack || std::ssize(zeros) > kMostListedZeros ||
+        listed + zeros.size() > kMostSampledZeros || (!has_few_new && (has_l1 || !zeros.empty()))) {
+      average.set_has_learnt_zeros(true);
+    }
+    if (average.has_learnt_zeros()) zeros.clear();
+    listed += zeros.size();
+    average.mutable_zeros()->Assign(zeros.begin(), zeros.end());
+    average.set_for_new(has_few_new && zeros.empty() && !average.has_learnt_zeros());
   }
-  average.set_for_new(average.new_share() <= kMostNewRows && !average.has_learnt_zeros());
+}
+
+bool ServesNewValues(const pb::ColumnAverage& average) {
+  return average.for_new() || !average.zeros().empty();
 }
 
 using PairWeights = std::map<std::pair<int, int>, double>;  // By two columns, the lower one first.
@@ -152,7 +179,7 @@ void UpdateCovariances(const pb::JobSpec& job, const pb::EvalSums& sample, doubl
   const auto common = sums.subspan(columns * kColumnSums);
   if (sums.size() < SumsOfAverages(columns) || !(common[kInfluence] > 0)) return;
   const auto applies = [&](int column) {
-    return averages.columns(column).for_new() || averages.columns(column).for_empty();
+    return ServesNewValues(averages.columns(column)) || averages.columns(column).for_empty();
   };
   const auto is_inherited = [&](int column) {
     return column < parent.columns_size() &&
@@ -172,7 +199,7 @@ void UpdateCovariances(const pb::JobSpec& job, const pb::EvalSums& sample, doubl
     const double weight = covariance * common[kSecondDerivative] / common[kFirstDerivative];
     const auto shared = std::ranges::find_first_of(crossed[first], crossed[second]);
     if (shared != crossed[first].end() && std::abs(weight) < kLeastCovariance &&
-        averages.columns(first).for_new()) {
+        ServesNewValues(averages.columns(first))) {
       first = *shared;
     }
     tonight[{first, second}] += weight;
@@ -235,6 +262,7 @@ pb::ColumnAverages AverageColumns(const pb::JobSpec& job, const pb::EvalSums& sa
     UpdateAverage(own, L1Of(job) > 0, share, night.bias_change.value_or(0), average);
     NoteLearntEmpty(own, night.rows, averages.usual_rows(), average);
   }
+  ListZeros(sample, L1Of(job) > 0, averages);
   UpdateCovariances(job, sample, share, averages);
   return averages;
 }

@@ -16,7 +16,7 @@ enum ColumnSum : size_t {
   kAllRows,
   kEmptyRows,
   kNewRows,             // Their value has no weight, or does not recur.
-  kZeroRows,            // Their value has no weight.
+  kZeroRows,            // Their value has no weight, and recurs.
   kWeightsByInfluence,  // The column's weights, each times its row's influence: see kInfluence.
   kClicks,              // Predicted.
   kBareClicks,          // Predicted without the column's weights.
@@ -41,6 +41,9 @@ enum BiasSum : size_t {
   kInfluence,
   kBiasSums,
 };
+
+// Under L1 a value that training saw may have no weight. A column lists up to so many of those.
+constexpr int kMostListedZeros = 128;
 
 // Up to this many columns, there follows a sum for each pair, in the order (0, 1), (0, 2), (1, 2):
 // that of both weights times the influence. Wider models have EvalSums.covariances instead.

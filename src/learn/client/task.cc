@@ -123,6 +123,9 @@ void AddSums(const Scores& scores, pb::EvalSums& sums) {
   sums.mutable_histogram()->Add(scores.histogram.begin(), scores.histogram.end());
   sums.mutable_columns()->Add(scores.columns.begin(), scores.columns.end());
   sums.mutable_course()->Add(scores.course.begin(), scores.course.end());
+  sums.mutable_weekdays()->Add(scores.weekdays.begin(), scores.weekdays.end());
+  sums.mutable_hours()->Add(scores.hours.begin(), scores.hours.end());
+  for (const auto& [feature, column] : scores.zeros) (*sums.mutable_zeros())[feature] = column;
   for (const auto& [pair, sum] : scores.covariances) (*sums.mutable_covariances())[pair] = sum;
 }
 
@@ -305,6 +308,8 @@ void Task::CountLabels(const LabelSums& sums) {
   state_->labels = sums;
 }
 
+void Task::CountHours(std::vector<double> weights) { state_->hours = std::move(weights); }
+
 void Task::MarkFastStep(Position end) { state_->step.SetSpanEnd(end); }
 uint64_t Task::resumed_span_rows() const {
   return state_->worker->Use(std::mem_fn(&Session::resumed_span_rows));
@@ -329,7 +334,10 @@ StepNumber Task::Commit(const StepSummary& summary) {
           state_->step.AddKeyedCounters(fed.front().tallies);
           AddLabels(fed.front().labels, labels);
         }
-        state_->step.SetCounters(AsCounters(std::exchange(state_->labels, {}).value_or(labels)));
+        StepCounters counters = AsCounters(std::exchange(state_->labels, {}).value_or(labels));
+        for (const double weight : std::exchange(state_->hours, {}))
+          counters.sums.push_back(weight);
+        state_->step.SetCounters(counters);
         NJ_RETURN_IF_ERROR(session.Commit(state_->step, summary));
         return session.next_step() - 1;
       });

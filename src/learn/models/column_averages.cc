@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "job/eval_sums.h"
 #include "learn/calibration/column_averages.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/models/covariance_finder.h"
@@ -33,6 +34,7 @@ absl::flat_hash_map<std::string, pb::ColumnAverage> KnownAverages(const pb::JobS
     // A greater L1 may take a weight to 0 that tonight's rows do not show.
     average.set_has_learnt_zeros(true);
     average.clear_for_new();
+    average.clear_zeros();
   }
   return known;
 }
@@ -194,7 +196,7 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
         own[kEmptyClicks] += predicted[row];
       }
       own[kNewRows] += weights[row] == 0 || counts[ids[row]] == 1 ? rows.weights[row] : 0;
-      own[kZeroRows] += weights[row] == 0 ? rows.weights[row] : 0;
+      own[kZeroRows] += weights[row] == 0 && counts[ids[row]] > 1 ? rows.weights[row] : 0;
       own[kWeightsByInfluence] += double{influences[row]} * weights[row];
     }
     std::ranges::copy(weights, paired[column].begin());
@@ -203,6 +205,19 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
   });
   if (columns > kMostPairedColumns) return AddCovariances(input, paired, influences, sums);
   AddPairSums(paired, influences, common + kBiasSums);
+}
+
+void AddZeros(const pb::JobSpec& job, const Batch& batch, const Rows& rows, pb::EvalSums& sums) {
+  if (L1Of(job) == 0) return;
+  auto& zeros = *sums.mutable_zeros();
+  std::vector<int> counts(job.input().columns_size());
+  for (const auto& [feature, column] : zeros) ++counts[column];
+  batch.VisitColumns([&](uint32_t column, std::span<const float> weights) {
+    for (size_t row = 0; row < rows.size() && counts[column] <= kMostListedZeros; ++row) {
+      if (weights[row] != 0 || zeros.size() > kMostSampledZeros) continue;
+      if (zeros.insert({rows.columns[column][row], column}).second) ++counts[column];
+    }
+  });
 }
 
 void ApplyAverages(const pb::InputSpec& input, const pb::ColumnAverages& averages,

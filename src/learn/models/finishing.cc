@@ -6,6 +6,7 @@
 #include "job/carried.h"
 #include "job/eval_sums.h"
 #include "job/label_totals.h"
+#include "learn/calibration/counted_hours.h"
 #include "learn/calibration/level.h"
 #include "learn/models/model_kind.h"
 
@@ -30,7 +31,12 @@ class ModelFinisher final : public Finisher {
     pb::TrainedTotals totals;
     totals.set_rows(report.rows());
     *totals.mutable_labels() = LabelsIn(report.counters());
-    return kind_.Calibrate(job_, std::exchange(sums_, {}), totals).SerializeAsString();
+    const auto& sums = report.counters().sums();
+    if (!sums.empty()) totals.mutable_hours()->Assign(sums.begin() + 1, sums.end());
+    const pb::EvalSums sample = std::exchange(sums_, {});
+    pb::Calibration found = kind_.Calibrate(job_, sample, totals);
+    if (job_.has_counted_hours()) MendCountedHours(job_, sample, totals, *found.mutable_averages());
+    return found.SerializeAsString();
   }
 
  private:

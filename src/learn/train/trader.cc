@@ -6,6 +6,7 @@
 #include "core/protocol/span.h"
 #include "core/table/row_block.h"
 #include "data/input/read/level_sample.h"
+#include "learn/calibration/counted_hours.h"
 #include "learn/client/label_sums.h"
 #include "learn/models/model_kind.h"
 
@@ -61,6 +62,7 @@ void Trader::TradeStep(Lot& lot) {
   Push(*lot.batch, lot.fast, lot.summary.loss);
   lot.pushed = Time::clock::now();
   task_.CountLabels(lot.labels);
+  task_.CountHours(CountHours(job_, lot.hours, lot.targets.labels, lot.targets.weights));
   KeepSample(lot);
   Commit(lot.summary);
 }
@@ -121,6 +123,10 @@ void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows) {
   LabelSums sums;
   AddLabels(step_targets_, sums);
   task_.CountLabels(sums);
+  if (job_.has_counted_hours()) {
+    task_.CountHours(CountHours(job_, std::span(lot.hours).subspan(first_row, rows),
+                                step_targets_.labels, step_targets_.weights));
+  }
   const Cursor span = lot.summary.cursor;
   task_.MarkFastStep(span.end);
   if (job_.standing_turns() && first_row + rows < lot.summary.rows && !MustSkip()) {

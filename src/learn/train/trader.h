@@ -24,7 +24,8 @@ struct Lot {
   std::unique_ptr<Batch> batch;
   StepSummary summary;
   LabelSums labels;
-  Targets targets;  // Only of a span.
+  Targets targets;             // Only of a span, or beside `hours`.
+  std::vector<Feature> hours;  // By row, if the job counts them.
   Bytes sample;
   Exchange fast;  // Everything, unless the lot is a span.
   Exchange slow;

@@ -13,11 +13,13 @@
 #include "io/net/lanes.h"
 #include "io/os/process.h"
 #include "job/series.h"
+#include "learn/calibration/counted_hours.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/calibration/late_change.h"
 #include "learn/client/label_sums.h"
 #include "learn/client/scoring_lots.h"
 #include "learn/models/column_averages.h"
+#include "learn/models/deep/weekday_embeddings.h"
 #include "learn/models/model_kind.h"
 #include "learn/train/baseline.h"
 #include "learn/train/lot_room.h"
@@ -116,7 +118,10 @@ class Trainer {
             {sums.histogram().begin(), sums.histogram().end()},
             {sums.columns().begin(), sums.columns().end()},
             {sums.covariances().begin(), sums.covariances().end()},
-            {sums.course().begin(), sums.course().end()}};
+            {sums.course().begin(), sums.course().end()},
+            {sums.weekdays().begin(), sums.weekdays().end()},
+            {sums.hours().begin(), sums.hours().end()},
+            {sums.zeros().begin(), sums.zeros().end()}};
   }
 
   std::string ScoreEarlierModel(int purpose) {
@@ -156,16 +161,20 @@ class Trainer {
   }
 
  private:
+  const Exchange& PullFor(const Rows& rows) {
+    now_.batch->Clear();
+    now_.batch->Add(rows);
+    Route(now_, /*in_lanes=*/false);
+    trader_.PullInPieces(now_.fast, {});  // In full precision, as the exported model has them.
+    return now_.fast;
+  }
+
   // Rows of the level sample also add to `sums`.
   std::span<const float> Score(const Rows& rows, pb::EvalSums& sums) {
     pb::ColumnAverages found;
     const bool has_found = found.ParseFromString(task_.column_averages());
     AdoptRatingRange(found, job_);
-    now_.batch->Clear();
-    now_.batch->Add(rows);
-    Route(now_, /*in_lanes=*/false);
-    const Exchange& all = now_.fast;
-    trader_.PullInPieces(all, {});  // In full precision, as the exported model has them.
+    const Exchange& all = PullFor(rows);
     const Time began = Time::clock::now();
     const std::span<const float> scores = now_.batch->Score();
     scoring_lots_.Observe(rows.size(), Time::clock::now() - began, EmbeddingBytes(all));
@@ -173,10 +182,17 @@ class Trainer {
     if (!rows.chances.empty()) {
       AddDayLevels(job_.averages(), rows, scores_);
       AddColumnSums(job_.input(), *now_.batch, rows, scores_, sums);
+      AddZeros(job_, *now_.batch, rows, sums);
       now_.batch->Unlearn(
           rows, [&] { PullSquares(all); }, scores_);
       AddCourseSums(job_, rows, scores_, sums);
       AddDaySums(job_, rows, scores_, sums);
+      AddHourSums(job_, rows, scores_, sums);
+      const auto margins_of = [this](const Rows& some) {
+        PullFor(some);
+        return now_.batch->Score();
+      };
+      AddWeekdaySums(job_, rows, margins_of, sums);
     } else if (has_found) {
       ApplyAverages(job_.input(), found, *now_.batch, rows, scores_);
     }
@@ -216,6 +232,7 @@ class Trainer {
     lot.batch->Clear();
     lot.labels = {};
     lot.targets.Clear();
+    lot.hours.clear();
     lot.sample.Resize(0);
     room_.Clear();
     while (!room_.full() || feed.redoing()) {
@@ -225,7 +242,9 @@ class Trainer {
       }
       room_.Add(rows_);
       lot.batch->Add(rows_);
-      if (has_spans_) lot.targets.Add(rows_);
+      if (has_spans_ || job_.has_counted_hours()) lot.targets.Add(rows_);
+      const std::span<const Feature> hours = CountedHoursOf(job_, rows_);
+      lot.hours.insert(lot.hours.end(), hours.begin(), hours.end());
       if (!job_.level_sample().reread()) sampler_.Draw(rows_, lot.labels.rows, lot.sample);
       AddLabels(rows_, lot.labels);
       if (job_.input().format() == pb::InputSpec::RATINGS) WidenRange(rows_.labels, lot.labels);

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Nights of `deep` never learn what depends on the weekday, and end far worse than one job.
 
 Some sites do better at weekends and others worse. Three weeks are trained night by night, and also

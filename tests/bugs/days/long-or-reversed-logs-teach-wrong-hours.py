@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`fm` learns wrong hours from four weeks in time order, and from a week in which one host's rows
 follow another's. So does `lr` from a day whose newest rows come first.
 

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Open in some runs: the error depends on the order in which steps land.
 """`lr` trains one day of 600,000 rows in time order. Each three hours have over 10,000 clicks, and must
-score within 5% of their true rate.
+score within 3% of their true rate.
 
 Kind: wrong answer
 --control: the rows are shuffled.
@@ -24,4 +23,4 @@ predicted, true = (
     np.bincount(seconds // 10800, p) for p in (rig.predict("m", "day.csv"), rig.sigmoid(margins))
 )
 error = np.abs(predicted / true - 1).max()
-rig.end(error > 0.05, f"the worst three hours are off by {error:.1%}")
+rig.end(error > 0.03, f"the worst three hours are off by {error:.1%}")

@@ -10,11 +10,14 @@ with exit 0, or now and then the gate refuses the sound night for `calibration`.
 --control: --optimizer adam.
 """
 
+import json
+import subprocess
+
 import numpy as np
-from rig import CONTROL, clicks, end, give_up, named, predict, run, said, sigmoid, write_csv
+from rig import BUILD, CONTROL, clicks, end, give_up, named, predict, run, said, sigmoid, write_csv
 
 ROWS, NEW_ROWS, RATE = 600_000, 20_000, 1.5e-4
-size, ratios, codes = ROWS + NEW_ROWS, [], []
+size, ratios, raw, codes = ROWS + NEW_ROWS, [], [], []
 for seed in range(1, 5):
     rng = np.random.default_rng(seed)
     columns, margins = {}, np.full(size, -9.0)
@@ -24,18 +27,24 @@ for seed in range(1, 5):
         columns[f"c{number}"] = np.array(named("v", drawn))
     labels = columns["click"] = clicks(rng, margins - np.log(sigmoid(margins).mean() / RATE))
     write_csv("night.csv", {name: values[:ROWS] for name, values in columns.items()})
+    labels[ROWS:] = 1  # The calibration on these rows is then their mean prediction.
     write_csv("new.csv", {name: values[ROWS:] for name, values in columns.items()})
     options = ["--format", "csv", "--label", "click", "--model", "deep"]
     options += ["--optimizer", "adam"] * CONTROL
-    # The default's final calibration would hide what training has left.
     for out, level in (f"m{seed}", []), (f"latest{seed}", ["--level", "latest"]):
         result = run("train", "--data", "night.csv", "--out", out, *options, *level)
         if result.code not in (0, 3):
             give_up(f"exit {result.code}: {said(result)}")
         codes.append(result.code)
         ratios.append(predict(f"{out}/versions/1.json", "new.csv").mean() / labels[:ROWS].mean())
+    # A job's final calibration would hide what training has left. This replay has none.
+    words = [f"{BUILD}/tests/reference/replay", "--data=night.csv", "--eval=new.csv", *options[:6]]
+    replayed = subprocess.check_output(
+        [*words, "--latest-level=1", "--workers=2", *["--adam"] * CONTROL]
+    )
+    raw.append(json.loads(replayed)["eval"]["calibration"] / labels[:ROWS].mean())
 default, latest = np.round(ratios[::2], 3), np.round(ratios[1::2], 3)
 end(
-    min(default.mean(), latest.mean()) < 0.75,
-    f"predicted over true clicks on four nights: {default}; uncalibrated {latest}; exits {codes}",
+    np.mean(raw) < 0.75 or min(default.mean(), latest.mean()) < 0.93,
+    f"predicted over true clicks on four nights: {default}; latest {latest}; uncalibrated {np.round(raw, 3)}; exits {codes}",
 )

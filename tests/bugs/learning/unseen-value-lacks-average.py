@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Under --l1, a new value scores as 0, and not as its column's average.
 
 One site has most of the traffic and few clicks. One more has a single row, so L1 leaves it at 0.
@@ -16,7 +15,7 @@ site = np.where(rng.random(16_000) < 0.8, 0, rng.integers(1, 20, 16_000))
 labels = clicks(rng, np.where(site == 0, -3.5, -1))
 site[100], labels[100] = 20, 0
 write_csv("night.csv", dict(click=labels, site=named("s", site)))
-write_csv("new.csv", dict(site=["new"]))
+write_csv("new.csv", dict(site=["new", "s20"]))
 must(
     "train",
     "--data",
@@ -30,5 +29,7 @@ must(
     "--l1",
     0 if CONTROL else 1,
 )
-ratio = predict("m", "new.csv")[0] / labels.mean()
+ratio, of_zero = predict("m", "new.csv") / labels.mean()
+if of_zero == ratio:
+    end(1, "the site that L1 left at 0 scores as a new one")
 end(abs(ratio - 1) > 0.05, f"a new site scores {ratio:.3f} times the night's click rate")

@@ -6,6 +6,7 @@
 
 #include "learn/calibration/day_levels.h"
 #include "learn/models/deep/own_updates.h"
+#include "learn/models/deep/weekday_embeddings.h"
 #include "learn/models/lr/kernels.h"
 
 namespace nightjar {
@@ -180,7 +181,9 @@ void DeepBatch::KeepSlopes(const NetworkPass& pass, const EmbeddedRows& part,
         1 / static_cast<float>(std::max(job_.matrices(kEmbeddingMatrix).min_count(), 1U));
     features_.VisitUses(sampled->row, [&](IdUse use) {
       const bool has_row = part.values[use.id * row_width_] != 0;
-      kept.push_back(std::ranges::count(held_ids_, use.id) > 0 ? 0 : has_row ? 1 : admits);
+      const auto held =
+          std::ranges::count(held_ids_, use.id) + std::ranges::count(weekday_ids_, use.id);
+      kept.push_back(held > 0 ? 0 : has_row ? 1 : admits);
     });
   }
 }
@@ -272,6 +275,7 @@ void DeepBatch::AddUpIds(size_t slice, uint32_t first_id, uint32_t end_id) {
 // and the days to hold. Only hours, numbers, crosses and empty values are found here.
 void DeepBatch::FindConstantFeatures() {
   held_ids_.clear();
+  weekday_ids_.clear();
   if (targets_.size() == 0) return;
   const auto hold = [this](uint32_t id) {
     if (std::ranges::count(held_ids_, id) == 0) held_ids_.push_back(id);
@@ -292,12 +296,20 @@ void DeepBatch::FindConstantFeatures() {
       if (features_.keys()[id] == feature) hold(id);
     }
   }
+  if (const std::optional<int> column = LearningWeekdays(job_)) {
+    for (const uint32_t id : features_.DistinctIds(*column)) {
+      if (std::erase(held_ids_, id) > 0) weekday_ids_.push_back(id);
+    }
+  }
 }
 
 void DeepBatch::HoldConstantFeatures(uint32_t first_id, uint32_t end_id) {
   for (const uint32_t id : held_ids_) {
     if (id < first_id || id >= end_id) continue;
     std::fill_n(&values_[kEmbeddingMatrix][id * row_width_], row_width_, 0.0F);
+  }
+  for (const uint32_t id : weekday_ids_) {
+    if (id >= first_id && id < end_id) values_[kEmbeddingMatrix][id * row_width_] = 0;
   }
 }
 

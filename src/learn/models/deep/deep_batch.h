@@ -86,6 +86,7 @@ class DeepBatch : public Batch {
   std::vector<std::pair<int, Feature>> held_days_ = HeldDays(job_);
   std::vector<std::pair<int, Feature>> values_of_all_rows_ = ValuesOfAllRows(job_);
   std::vector<uint32_t> held_ids_;
+  std::vector<uint32_t> weekday_ids_;  // Only their linear weights are held.
 };
 
 }  // namespace nightjar

@@ -14,6 +14,7 @@
 #include "learn/models/deep/deep_batch.h"
 #include "learn/models/deep/deep_level.h"
 #include "learn/models/deep/own_updates.h"
+#include "learn/models/deep/weekday_embeddings.h"
 #include "learn/models/feature_matrices.h"
 #include "learn/models/id_estimate.h"
 #include "learn/models/lr/kind.h"
@@ -174,10 +175,12 @@ absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   const InputSurvey& input = request.input;
   InheritAverages(request.previous, job);
   if (request.previous == nullptr) job.mutable_averages()->set_bias(InitialBias(input.sample));
-  if (job.latest_level()) return absl::OkStatus();
-  NJ_ASSIGN_OR_RETURN(const bool has_hours, HasTimeOfDay(input));
-  job.set_shifts_level(has_hours || request.options.latest_level.has_value());
-  PlanDays(input.sample, input.columns, job);
+  if (!job.latest_level()) {
+    NJ_ASSIGN_OR_RETURN(const bool has_hours, HasTimeOfDay(input));
+    job.set_shifts_level(has_hours || request.options.latest_level.has_value());
+    PlanDays(input.sample, input.columns, job);
+    PlanWeekdayEmbeddings(input.sample, job);
+  }
   // In one epoch over rows of one weight, what clicks and other rows teach their own ids cancels.
   const bool keeps_slopes = !input.sample.weights.empty() || job.epochs() > 1;
   *job.mutable_level_sample() =
@@ -250,7 +253,11 @@ class Deep : public ModelKind {
   bool NeedsCalibration(const pb::JobSpec& /*job*/) const override { return true; }
   pb::Calibration Calibrate(const pb::JobSpec& job, const pb::EvalSums& sample,
                             const pb::TrainedTotals& totals) const override {
-    if (job.has_level_sample()) return CalibrateNetwork(job, sample, totals);
+    if (job.has_level_sample()) {
+      pb::Calibration found = CalibrateNetwork(WithFittedDayLevels(job), sample, totals);
+      CancelEmbeddedLevels(job, sample, *found.mutable_averages());
+      return found;
+    }
     pb::Calibration kept;  // Held-out rows still get the parent's day levels.
     kept.set_bias_shift(0);
     *kept.mutable_averages() = job.averages();
