@@ -45,6 +45,7 @@ def mean_score(lab):
         ("plain", {"epochs": 6, "l2": 3}),
         ("plain", {"model": "deep"}),
         ("sampled", {"epochs": 6, "l2": 3}),
+        ("sampled", {"epochs": 3, "l1": 1, "l2": 10}),
         ("sampled", {"model": "fm", "epochs": 4, "l2": 3}),
         ("sampled", {"model": "deep"}),
         ("sampled", {"model": "deep", "min_count": 2, "l2": 1}),

@@ -118,9 +118,9 @@ float WeightReplay::Without(const Adagrad& rule, float value, float squares,
   }
   if (!(with.pulled > 0)) return value;
   if (!rule.shrinks()) return (value - with.own) / with.pulled * without.pulled;
-  const float shrinkage = value == 0 ? 0 : std::copysign(rule.l1() * rule.StepSize(squares), value);
+  const float shrinkage = value == 0 ? 0 : std::copysign(rule.l1() / rule.Divisor(squares), value);
   const float left = (value + shrinkage - with.own) / with.pulled * without.pulled;
-  return left - Saturate(left, rule.l1() * rule.StepSize(rest));
+  return left - Saturate(left, rule.l1() / rule.Divisor(rest));
 }
 
 }  // namespace nightjar
