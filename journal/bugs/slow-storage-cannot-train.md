@@ -1,7 +1,16 @@
 # Storage that takes over 15 s for each GET cannot be trained from
 
-**Open.** The model that [lengthened the tries of a read](replies-that-failed-jobs.md) recorded it, and `tests/bugs/hangs/slow-storage-cannot-train.py` shows it.
+**Found by** the model that [lengthened the tries of a read](replies-that-failed-jobs.md). At 17 s a GET, five workers were replaced in a minute, and no row was trained.
 
-A worker's first try of a read ends after 15 s, and so does the master's patience with a worker that gets no input. Each successor starts over.
-At 17 s a GET, the worker would need 32 s for its second try. A limit that long would break the promise of 30 s after a read that really hangs. So no change was made.
-A fix must pass what earlier attempts have learnt about the storage on to their successor.
+**Cause.** A first try ended after 15 s, and so did the master's patience with a worker that gets no input. Waiting longer for that one try would break the promise after a request that is really lost.
+
+**Fix.** `OpenTries` keeps the earlier tries open beside the new one, and takes the first answer. Such a worker asks as often as its successors would, and reports that. It gets 55 s once a new attempt has failed to help, or a long wait has lately ended by itself. A worker that cannot connect gets no more than before.
+
+**Cost.** One worker is still replaced before the master knows. Slow storage gets each request twice. A successor behind a mute proxy on its own machine is moved after 55 s, where it was 7.5 or 15. Speed was not measured.
+
+**Test.** `tests/bugs/hangs/slow-storage-cannot-train.py`.
+
+## A clock that S3 refuses
+
+A lasting `RequestTimeTooSkewed` fails an export after five minutes, with that reason. On input the job waits as in any outage, and still did after nine minutes. Nothing gave the reason, so a worker now logs it.
+Failing sooner would end jobs whose clocks are about to be set. Signing with the server's time would be better, but libcurl 7.88 then sends `X-Amz-Date` twice.

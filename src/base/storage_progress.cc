@@ -8,12 +8,14 @@ namespace {
 
 std::atomic<Time> last_storage_progress;
 std::atomic<int> threads_awaiting_input;
+std::atomic<int> awaited_answers;
 thread_local const StoppableStorage* stoppable_storage = nullptr;
 
 }  // namespace
 
 StorageProgress CurrentStorageProgress() {
-  return {last_storage_progress.load(), threads_awaiting_input.load() > 0};
+  return {last_storage_progress.load(), threads_awaiting_input.load() > 0,
+          awaited_answers.load() > 0};
 }
 
 void NoteStorageProgress() {
@@ -38,5 +40,9 @@ std::atomic<Time>* StoppableStorage::progress() {
 AwaitingInput::AwaitingInput() { ++threads_awaiting_input; }
 
 AwaitingInput::~AwaitingInput() { --threads_awaiting_input; }
+
+AwaitingAnswer::AwaitingAnswer() { ++awaited_answers; }
+
+AwaitingAnswer::~AwaitingAnswer() { --awaited_answers; }
 
 }  // namespace nightjar

@@ -14,6 +14,9 @@ struct StorageProgress {
   // table counts too, since it can take as long to come.
   Time last{};
   bool awaits_input = false;
+  // Remote storage has taken a request for input, and has not begun to answer. The process asks
+  // again at least every 20 s, as a successor would, and takes whichever answer comes first.
+  bool awaits_answer = false;
 };
 
 StorageProgress CurrentStorageProgress();
@@ -26,6 +29,15 @@ class AwaitingInput {
   AwaitingInput(const AwaitingInput&) = delete;
   AwaitingInput& operator=(const AwaitingInput&) = delete;
   ~AwaitingInput();
+};
+
+// Lives while StorageProgress::awaits_answer holds for one reader.
+class AwaitingAnswer {
+ public:
+  AwaitingAnswer();
+  AwaitingAnswer(const AwaitingAnswer&) = delete;
+  AwaitingAnswer& operator=(const AwaitingAnswer&) = delete;
+  ~AwaitingAnswer();
 };
 
 // While it lives, `stop` ends its thread's waits for remote storage. `progress`, unless null, gets

@@ -564,6 +564,7 @@ class SessionImpl final : public Session {
     report.set_idle_ms(
         ToMilliseconds(std::min(1ms * report.unaided_ms() + Duration{}, now - computed_at_)));
     report.set_awaits_input(setup_.storage().awaits_input);
+    report.set_awaits_answer(setup_.storage().awaits_answer);
     report.set_waited_ms(ToMilliseconds(waited_));
     for (const Duration wait : sole_waits_) report.add_sole_wait_ms(ToMilliseconds(wait));
     report.set_done(Done());

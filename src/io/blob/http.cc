@@ -310,6 +310,36 @@ uint64_t HttpTransfer::BytesMoved() const {
   return downloaded + sent_;
 }
 
+void HttpTransfer::Advance() {
+  int count = 0;
+  NJ_CHECK(curl_multi_perform(handles_->multi, &count) == CURLM_OK);
+  if (const CURLMsg* message = curl_multi_info_read(handles_->multi, &count)) {
+    done_ = true;
+    result_ = message->data.result;
+  }
+  if (code() / 100 == 2 && (received_ || done_)) NoteStorageProgress();
+}
+
+bool HttpTransfer::Sleep(Duration longest) {
+  const std::stop_token stop = StoppableStorage::Or(stop_);
+  if (stop.stop_requested()) return false;
+  const std::stop_callback wake(stop, [this] { curl_multi_wakeup(handles_->multi); });
+  curl_multi_poll(handles_->multi, nullptr, 0, static_cast<int>(longest / 1ms), nullptr);
+  return true;
+}
+
+bool HttpTransfer::AwaitResponse(Duration longest) {
+  if (!aimed_.ok()) return true;
+  Advance();
+  return received_ || done_ || !Sleep(longest);
+}
+
+bool HttpTransfer::was_sent() const {
+  long bytes = 0;
+  curl_easy_getinfo(handles_->easy, CURLINFO_REQUEST_SIZE, &bytes);
+  return bytes > 0;
+}
+
 // Only time spent here counts as a stall, as the caller may go long without reading.
 absl::Status HttpTransfer::WaitForBody() {
   std::atomic<Time>& answered_slowly = LastAnswersTo(request_).slow;
@@ -317,16 +347,10 @@ absl::Status HttpTransfer::WaitForBody() {
   const Duration patience = IsRead(request_) ? read_stall : kWriteStall;
   Time moved_at = std::chrono::steady_clock::now();
   uint64_t moved = BytesMoved();
-  received_ = false;
+  received_ = !spill_.empty();
   if (std::exchange(paused_, false)) curl_easy_pause(handles_->easy, CURLPAUSE_CONT);
   while (!done_) {
-    int count = 0;
-    NJ_CHECK(curl_multi_perform(handles_->multi, &count) == CURLM_OK);
-    if (const CURLMsg* message = curl_multi_info_read(handles_->multi, &count)) {
-      done_ = true;
-      result_ = message->data.result;
-    }
-    if (code() / 100 == 2 && (received_ || done_)) NoteStorageProgress();
+    Advance();
     const Time now = std::chrono::steady_clock::now();
     if (received_ || done_) {
       if (IsRead(request_) && code() != 0 && now - moved_at > kFirstReadStall)
@@ -338,10 +362,7 @@ absl::Status HttpTransfer::WaitForBody() {
     if (now - moved_at > patience) {
       return absl::UnavailableError(request_.name + ": the server stopped responding");
     }
-    const std::stop_token stop = StoppableStorage::Or(stop_);
-    if (stop.stop_requested()) return absl::CancelledError();
-    const std::stop_callback wake(stop, [this] { curl_multi_wakeup(handles_->multi); });
-    curl_multi_poll(handles_->multi, nullptr, 0, 1000, nullptr);
+    if (!Sleep(1s)) return absl::CancelledError();
   }
   return received_ ? absl::OkStatus() : Outcome();
 }

@@ -18,7 +18,6 @@ namespace nightjar {
 
 struct HttpRequest;
 
-// No less than the master gives a worker that waits for input, as that gets no second try.
 inline constexpr Duration kFirstReadStall = 15s;
 
 // An S3 bucket, whose region may be learnt only from a refusal, and whose keys may expire.
@@ -65,6 +64,9 @@ class HttpTransfer {
 
   // Waits for the response's head. Anything but a 2xx that means "done" is an error.
   absl::Status Start();
+  // Waits at most so long. True once the response has begun, or the try has failed or was stopped.
+  bool AwaitResponse(Duration longest);
+  bool was_sent() const;
   // 0 at the end of the body.
   absl::StatusOr<size_t> Read(std::span<char> buffer);
   absl::StatusOr<std::string> ReadAll(size_t limit);
@@ -79,6 +81,8 @@ class HttpTransfer {
   struct Handles;
 
   void Configure();
+  void Advance();
+  bool Sleep(Duration longest);  // Until there is more to do. False if a stop was requested.
   absl::Status WaitForBody();
   absl::Status Outcome() const;
   absl::Status Refusal();

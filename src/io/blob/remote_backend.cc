@@ -2,12 +2,14 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <optional>
 
 #include "base/storage_progress.h"
 #include "base/time_spent.h"
+#include "io/blob/open_tries.h"
 #include "io/blob/prefetcher.h"
 #include "io/os/logins.h"
 
@@ -48,27 +50,34 @@ class RangeReader : public BlobReader {
   }
 
  private:
+  static constexpr int kTriesUntilWarning = 7;  // Two or three seconds of refusals.
   static constexpr uint64_t kMaxExtraBytes = 8 << 20;
   static constexpr uint64_t kLeastPrefetchBytes = 64 << 10;  // Less fits in the socket's buffer.
 
   absl::StatusOr<size_t> ReadPatiently(std::span<char> buffer, const std::stop_token& stop) {
     Backoff backoff(/*counts_tries=*/true);
-    while (true) {
+    OpenTries tries;
+    for (int number = 1;; ++number) {
       request_.read_stall = backoff.read_stall();
-      absl::StatusOr<size_t> count = TryRead(buffer, stop);
+      absl::StatusOr<size_t> count = TryRead(tries, buffer, stop);
       if (count.ok()) return count;
       transfer_.reset();
+      // A worker is replaced before its tries run out, so it would never give the reason.
+      if (number == kTriesUntilWarning) {
+        spdlog::warn("{}; trying again", std::string(count.status().message()));
+      }
       if (!backoff.Retry(count.status(), Backoff::kPatient, stop)) return count;
     }
   }
 
-  absl::StatusOr<size_t> TryRead(std::span<char> buffer, const std::stop_token& stop) {
+  absl::StatusOr<size_t> TryRead(OpenTries& tries, std::span<char> buffer,
+                                 const std::stop_token& stop) {
     if (offset_ == range_end_) {
       transfer_.reset();
       range_end_ = std::min(blob_.size, offset_ + extra_bytes_);
       extra_bytes_ = std::min(4 * extra_bytes_, kMaxExtraBytes);
     }
-    if (!transfer_) NJ_RETURN_IF_ERROR(Request(buffer, stop));
+    if (!transfer_) NJ_RETURN_IF_ERROR(Request(tries, buffer, stop));
     transfer_->StopOn(stop);
     NJ_ASSIGN_OR_RETURN(const size_t count, ReadSome(buffer, range_end_ - offset_));
     offset_ += count;
@@ -82,10 +91,12 @@ class RangeReader : public BlobReader {
     return count;
   }
 
-  absl::Status Request(std::span<char> scratch, const std::stop_token& stop) {
+  absl::Status Request(OpenTries& tries, std::span<char> scratch, const std::stop_token& stop) {
     HttpRequest request = request_;
     request.headers.push_back(absl::StrCat("Range: bytes=", offset_, "-", range_end_ - 1));
-    transfer_.emplace(std::move(request)).StopOn(stop);
+    transfer_ = tries.Add(std::move(request), stop);
+    if (!transfer_)
+      return absl::UnavailableError(request_.name + ": the server stopped responding");
     const absl::Status status = transfer_->Start();
     if (absl::IsFailedPrecondition(status)) return BlobChanged(blob_.url);
     NJ_RETURN_IF_ERROR(status);
@@ -116,7 +127,7 @@ class RangeReader : public BlobReader {
   uint64_t offset_;
   uint64_t range_end_;
   uint64_t extra_bytes_ = 16 << 10;  // The next range beyond the likely end.
-  std::optional<HttpTransfer> transfer_;
+  std::unique_ptr<HttpTransfer> transfer_;
   std::optional<Prefetcher> prefetcher_;  // While it exists, only its thread uses the above.
 };
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Once a job has started, S3 takes 17 s to answer each GET. No row is ever trained, since each worker
 is replaced as hung after 15 s without input. The script waits 60 s.
 

@@ -20,6 +20,8 @@ constexpr int kForgetting = 100;
 constexpr int kNeverForgetting = 1'000'000;
 // One task alone loads the previous model, so it has no peers to be compared with.
 constexpr Duration kUsualComparison = 2 * kPromise;
+// A worker repeats an unanswered read after 15 and 35 s, so the next try is its successor's.
+constexpr Duration kLongestAnswer = 55s;
 
 // A successor is on trial until it saves a step, or shows that it only waits for the others: at the
 // staleness bound, it can save none while they hang. In scoring, the trial goes with the split.
@@ -248,7 +250,13 @@ Duration Progress::Limit(Slot slot, const Watch& watch, bool urgent) const {
   const ListeningClock& clock = cluster_.clock;
   const Peers& peers = peers_[watch.stall->activity];
   const Duration usual = peers.usual ? peers.usual->At(clock.now()) : Duration{};
-  const Duration least = LeastLimit(slot, watch.stall->activity, urgent);
+  // Once a new attempt has not helped, or a long wait has ended by itself, storage may be slow.
+  const bool awaits_slow_storage =
+      watch.stall->activity == Stall::kReading &&
+      cluster_.workers[slot.id].report.awaits_answer() &&
+      (TriesOf(slot) > 0 || peers.longest_wait.At(clock.now()) >= kStallLimit);
+  const Duration least =
+      awaits_slow_storage ? kLongestAnswer : LeastLimit(slot, watch.stall->activity, urgent);
   // Late reports suggest a busy cluster, and so raise the limit, with two exceptions. Load cannot
   // explain a write that hangs while a later one has finished. And past the deadline, the promise
   // leaves no time for more patience.
