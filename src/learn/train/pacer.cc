@@ -72,7 +72,8 @@ size_t SpanPacer::MostRows(size_t step_rows) const {
 void SpanPacer::Observe(const Span& span) {
   constexpr double kMemory = 0.5;
   if (span.rows == 0) return;
-  const std::chrono::duration<double> longer = std::max(span.computed, span.travelled);
+  // Computing counts twice, since a successor may have to redo it with a fraction of the cores.
+  const std::chrono::duration<double> longer = std::max(2 * span.computed, span.travelled);
   rows_ = kMemory * rows_ + span.rows;
   seconds_ = kMemory * seconds_ + longer.count();
 }

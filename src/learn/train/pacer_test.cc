@@ -57,7 +57,7 @@ TEST(SpanPacer, ASpanTakesAFewSecondsToComputeAndToTravel) {
         pacer.Observe({count * kRows, Duration(computed) * count / speed,
                        Duration(travelled) * count / speed});
       }
-      EXPECT_EQ(steps, speed == 1 ? 4 : 32);
+      EXPECT_EQ(steps, speed > 1 ? 32 : computed > travelled ? 2 : 4);
     }
   }
 }

@@ -143,7 +143,10 @@ void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows) {
 // An earlier attempt gave the fast lane the span's first rows, and their slow gradients died with
 // it.
 void Trader::RelearnForSlowLane(Lot& lot, uint32_t rows) {
-  if (rows > 0) spdlog::info("this attempt relearns {} rows for the slow lane", rows);
+  if (rows > 0) {
+    spdlog::info("this attempt relearns {} rows for the slow lane{}", rows,
+                 task_.redo(task_.step()) ? ", whose step only some shards have" : "");
+  }
   for (uint32_t first = 0; first < rows; first += job_.step_rows()) {
     Pull(*lot.batch, lot.fast);
     LearnRows(lot, first, std::min(job_.step_rows(), rows - first));

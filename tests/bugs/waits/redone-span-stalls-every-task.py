@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: on a loaded machine, the successor is far slower than its predecessor.
 """A `deep` job has layers of 2,048 and 1,024 units, and default spans. A worker's machine is lost as it pushes
 a span's slow step, so only some shards have that step. The successor, which has a quarter of a core, computes
 the whole span again before it commits anything. The other task waits at the staleness bound. So every clock
@@ -11,6 +10,8 @@ Kind: hang
 """
 
 import os
+import re
+import signal
 import subprocess
 import sys
 import time
@@ -22,20 +23,12 @@ layers, network_bytes = ("4096,2048", 22.3e6) if whole_core else ("2048,1024", 7
 long_span = 36 if whole_core else 11  # CPU-seconds.
 folder = rig.begin(580)
 rig.must("generate", "ads", "--out", "logs", "--rows", 600000, "--test-rows", 5000, "--files", 4)
-cluster = rig.Machines(folder, ["master,server"] * 3 + ["worker"] * 2)
-core = max(os.sched_getaffinity(0))
+cluster = rig.Machines(folder, ["master,server"] * 3 + ["worker"] * 3)
+cores = os.sched_getaffinity(0)
+core = max(cores)
 data = ["--data", "logs/train", "--eval", "logs/test", "--format", "criteo", "--epochs", 40]
 model = ["--model", "deep", "--layers", layers, "--optimizer", "adam", "--min-count", 1]
-shape = ["--workers", 2, "--threads", 1, "--servers", 3, "--agents", 5, "--step-rows", 8192]
-
-
-def limit_link(rate):
-    """To one server, so that its share of a large step arrives last."""
-    shaper = ["tbf", "rate", rate, "burst", "256kb", "limit", "8mb"]
-    rig.call("tc", "qdisc", "replace", "dev", f"p{cluster.boxes[2].number}", "root", *shaper)
-
-
-limit_link("200mbit")
+shape = ["--workers", 2, "--threads", 1, "--servers", 3, "--agents", 6, "--step-rows", 8192]
 job = cluster.start("train", *data, *model, *shape, "--out", folder / "model")
 status = rig.until(lambda: (s := cluster.status()) and s["rows_trained"] and s, 90, "rows", 0.5)
 worker = status["tasks"][0]["pid"]
@@ -63,33 +56,69 @@ def await_slow_step():
             pulled, sent_then = received, sent
         if sent > sent_then + network_bytes + 500_000 or cpu_seconds() > latest:
             return cpu_seconds()
-        time.sleep(0.003)
+        time.sleep(0.001)
 
 
 ended, spans = await_slow_step(), []
-while len(spans) < 20 and (not spans or spans[-1] < long_span):
+while len(spans) < 19 and (not spans or spans[-1] < long_span):
     time.sleep(1)
     began, ended = ended, await_slow_step()
     spans.append(round(ended - began, 1))
-if rig.CONTROL:
-    rig.until(lambda: cpu_seconds() > ended + 0.8 * spans[-1], 100, "the next span")
-limit_link("1mbit")
-time.sleep(0.4)
-cluster.box_at(status["tasks"][0]["host"]).crash()
-limit_link("10gbit")
-lost = rig.clock()
 
 
 def successor():
     task = (cluster.status() or status)["tasks"][0]
-    return task["pid"] != worker and task["pid"]
+    return task["pid"] not in (None, 0, worker) and task
 
 
-second = rig.until(successor, 20, "the successor", 0.1)
-if not whole_core:
-    rig.call("taskset", "--all-tasks", "--pid", "--cpu-list", core, second)
-    for _ in range(3):
-        subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
+def relearning(task):
+    """What that attempt has logged about it."""
+    logs = folder.glob(f"box*/**/worker-0.{task['attempt']}.log")
+    return [line for log in logs for line in re.findall("relearns.*", log.read_text())]
+
+
+def has_committed(task, steps):
+    now = (cluster.status() or status)["tasks"][0]
+    return now["attempt"] == task["attempt"] and now["steps"] > steps + 1
+
+
+# A strike that misses the slow step proves nothing, so it is repeated.
+task = status["tasks"][0]
+for _ in range(10):
+    now = rig.until(cluster.status, 10, "status")
+    last_server = cluster.box_at(now["servers"][now["shards"][-1]["primary"]]["host"])
+    time.sleep(1)
+    ended = await_slow_step()
+    if rig.CONTROL:
+        rig.until(lambda at=ended + 0.8 * spans[-1]: cpu_seconds() > at, 100, "the next span")
+    # The rest of the step reaches every shard but the last.
+    os.kill(worker, signal.SIGSTOP)
+    box = cluster.box_at(task["host"])
+    mend = cluster.cut([(box, last_server)])
+    rig.signal_all([worker], signal.SIGCONT)
+    time.sleep(0.4)
+    box.crash()
+    lost = rig.clock()
+    task, rivals = rig.until(successor, 20, "the successor", 0.1), []
+    if not whole_core:
+        rig.call("taskset", "--all-tasks", "--pid", "--cpu-list", core, task["pid"])
+        spin = ["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]
+        rivals = [subprocess.Popen(spin) for _ in range(3)]
+    rig.wait_for(lambda t=task: relearning(t) or has_committed(t, t["steps"]), 31, 0.3)
+    if rig.CONTROL or "only some shards" in str(relearning(task)) or rig.clock() > lost + 30:
+        break
+    for rival in rivals:
+        rival.kill()
+    worker = task["pid"]
+    rig.call("taskset", "--all-tasks", "--pid", "--cpu-list", ",".join(map(str, cores)), worker)
+    mend()
+    box.boot()
+    for _ in range(3):  # A new attempt's first spans are short.
+        time.sleep(1)
+        ended = await_slow_step()
+else:
+    rig.give_up("no strike left a slow step half saved")
+redone = relearning(task)
 before, moved, longest = None, [lost, lost], [0, 0]
 while rig.clock() < lost + (100 if rig.clock() > min(moved) + 10 else 45):
     status = rig.until(cluster.status, 10, "status")
@@ -98,10 +127,9 @@ while rig.clock() < lost + (100 if rig.clock() > min(moved) + 10 else 45):
         moved[task] = rig.clock() if before and steps > before[task] else moved[task]
     before = rig.steps_of(status)
     time.sleep(0.5)
-logs = "".join(log.read_text() for log in folder.glob("box*/**/worker-0.*.log"))
 rig.conclude(
     max(longest) > 30,
     f"a span took {spans[-1]} CPU-seconds; after the loss, task 0's clock stood still for "
     f"{longest[0]:.0f} s and task 1's for {longest[1]:.0f} s; replaced: {rig.replacements(status)}; "
-    f"{[line[line.index('relearns') :] for line in logs.splitlines() if 'relearns' in line]}",
+    f"{redone}",
 )
