@@ -127,7 +127,7 @@ One more short rung would only move the stall to the fifth hang, and cost every 
 
 **A joiner behind a link of 400 kbit/s.** One step of each of the script's workers is 1.6 MB, or 32 s of that link. Unless the steps happen to be summed, a replica that is in sync there breaks promise 5.
 We tried counting the bytes of an unfinished frame as progress, and sending a fresh snapshot while training yields whenever that is shorter than the log. One of three shards then got its replica back.
-Its commits stopped the job for about 30 s until the server was replaced as hung, and the cycle began again: 16 steps in 76 s. That is worse than two replicas, so it was dropped.
+Its commits stopped the job for about 30 s until the server was replaced as hung, and the cycle began again: 16 steps in 76 s. That is worse than two replicas, so it was dropped. It was [mended later](bugs/slowest-joiner-never-catches-up.md), by summing the steps.
 
 ## The slow joiner's stalls
 

@@ -1,9 +1,12 @@
 # A catch-up starves a shard that is in sync
 
-**Still open.** A model saw it in [runs on slow links](../stalls.md), as a stall of 22 s.
+**Found by** a model, in [runs on slow links](../stalls.md), as a stall of 22 s. With five replicas it passed 30 s.
 
 **Cause.** Each shard has its own connection to a server, and TCP shares the link evenly. A shard that has caught up waits for that server in every commit, with only its share of the link while the others are copied.
 
-**Tried.** No fix. The copies' primaries would have to yield whenever another shard's entry is on its way to the same server.
+**Fix.** The server sees all its streams. While an entry that commits wait for takes over half a second to arrive, `LinkShare` asks all but one of the copies to pause. A shard that cannot commit ignores that.
+A pause needs little to be under way, so a copy now runs about 2 s ahead of its link, and not always 16 MiB.
 
-**Test.** `tests/bugs/waits/catch-up-starves-live-shard.py`, which is expected to fail. It has five replicas, so that the share is a fifth.
+**Cost.** A copy's window starts at 64 KiB, and takes eight round trips to open. Paused copies end later, and the others sooner. Not measured on quick links.
+
+**Test.** `tests/bugs/waits/catch-up-starves-live-shard.py`.

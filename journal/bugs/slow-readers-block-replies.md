@@ -6,6 +6,6 @@
 
 **Fix.** A reply counts against that limit for 4 s at most, as a request does in `Intake`. A reader that has stopped is still cut off. Cutting off slow readers too would keep the bound, but they would never get their replies.
 
-**Cost.** Memory. While readers are slow, a shard's unsent replies can grow by 128 MiB every 4 s, up to one for each worker.
+**Cost.** Memory. That has [since been bounded](slow-link-piles-up-replies.md).
 
 **Test.** `tests/bugs/waits/slow-readers-block-replies.py`.

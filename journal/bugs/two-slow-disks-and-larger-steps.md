@@ -1,13 +1,13 @@
 # Two slow disks stall a job unless steps are tiny
 
 **Found by** a model acting as a tester of the fixes, at e622a6e. With steps of 400 KB and 2 to 4 s for each write, both servers went as `disk_failed` in 7 of 9 runs, and tasks stood still for up to 39 s. At 99f2ece it was 79 s.
-[The restarts are fixed](slow-disks-restart-loop.md). **The stall is still open.**
+[The restarts are fixed](slow-disks-restart-loop.md).
 
-**Cause.** A commit made one write for each megabyte, and a server's three replicas share its disk.
+**Cause.** A server's three replicas share its disk, and a step waited for up to three rounds of their writes. Its entry stayed open until the one before was committed. A write that queued at the disk then held only what had come when it joined the queue.
 
-**Tried.** A write now takes up to 8 MiB. That cut the stall from 64 to 69 s, in three runs, to 23, 28, 36 and 36 s.
-What remains is three writes for a commit, and up to three commits for a step. One log for all of a server's replicas would mend that, and also `two-slower-disks` and `two-slow-disks-and-a-lost-worker`. It was not tried.
+**Fix.** A write takes up to 8 MiB, which alone gave 23 to 36 s. While a replica's writes take a second or more, its primary now also seals entries without waiting, and `LogTurns` has the server's replicas queue in the process. Each write then takes all that has come by its turn.
+A step waits for four writes, or six when the disk first turns slow: 25 s in this script. A disk that overlaps its writes gets no turns.
 
-**Cost.** Up to 7 MiB more for each thread that writes, and a large batch no longer stays in the processor's cache.
+**Cost.** A slow disk rests for a sixteenth of each write, and fewer steps are summed for it. Each thread that writes may hold 8 MiB. Not measured on quick disks, which take neither path.
 
-**Test.** `tests/bugs/recovery/two-slow-disks-and-larger-steps.py`, which is expected to fail. It and the other two have their first limits again.
+**Tests.** `tests/bugs/recovery/two-slow-disks-and-larger-steps.py`, and `log_turns_test.cc`.

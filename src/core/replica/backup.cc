@@ -54,6 +54,7 @@ bool Backup::OnEntry(ConnectionId connection, const EntryFrameHeader& header, By
   SharedBytes kept = Share(context_.network.Keep(entry));
   if (header.onward_stream != 0) forwarder_.Forward(header, kept);
   storage_.Append(std::move(kept));
+  stream_->got_data = true;
   stream_->commit_index = std::max(stream_->commit_index, header.commit_index);
   return true;
 }
@@ -83,6 +84,7 @@ void Backup::OnProbe(ConnectionId connection, const pb::Replication& message) {
 
 void Backup::OnSnapshot(const pb::SnapshotPiece& piece) {
   stream_->phase = piece.last() ? Phase::kOwesHistory : Phase::kReceivingSnapshot;
+  stream_->got_data = true;
   storage_.ReceiveCheckpoints(piece, [this, connection = stream_->connection, id = stream_->id,
                                       end = piece.offset() + piece.data().size()] {
     if (!stream_ || stream_->connection != connection || stream_->id != id) return;
@@ -111,16 +113,32 @@ void Backup::Drop() {
   storage_.AbandonReceiving();
 }
 
-void Backup::Poll() {
+void Backup::WatchLink(bool in_sync) {
+  const size_t partial = context_.network.PartialFrameBytes(stream_->connection);
+  const bool arrives = partial > std::exchange(stream_->partial_frame_bytes, partial);
+  const bool got_data = std::exchange(stream_->got_data, false);
+  if (got_data || partial == 0) {
+    stream_->frame_grew_at.reset();
+    stream_->frame_lasted = {};
+  }
+  if (!in_sync && (arrives || got_data)) {
+    context_.link_share.OnCopiedBytes(context_.now, storage_.shard());
+  }
+  if (!arrives) return;
+  last_heard_ = context_.now;
+  stream_->frame_arrives = true;
+  // One long gap is a lost packet or a paused sender, and no slow link.
+  const Time before = std::exchange(stream_->frame_grew_at, context_.now).value_or(context_.now);
+  stream_->frame_lasted += std::min(context_.now - before, kHeartbeatInterval);
+  context_.link_share.OnFrameUnderWay(context_.now, partial, stream_->frame_lasted, in_sync);
+}
+
+void Backup::Poll(bool in_sync) {
   if (storage_.failed()) Drop();
   if (last_heard_) context_.ReportWhenMissed(*last_heard_);
   if (!stream_) return;
   storage_.GiveUpUnreadable();
-  const size_t partial = context_.network.PartialFrameBytes(stream_->connection);
-  if (partial > std::exchange(stream_->partial_frame_bytes, partial)) {
-    last_heard_ = context_.now;
-    stream_->frame_arrives = true;
-  }
+  WatchLink(in_sync);
   if (stream_->phase == Phase::kOwesCheckpoint) {
     storage_.Commit(storage_.state().last());
     if (storage_.state().tail.empty()) storage_.checkpointer().Demand();
@@ -147,6 +165,9 @@ void Backup::Poll() {
     stream_->acknowledged = synced;
     message.set_synced(synced);
     message.set_frame_arrives(std::exchange(stream_->frame_arrives, false));
+    message.set_writes_slowly(context_.log_turns.WritesSlowly(context_.now));
+    message.set_link_is_slow(context_.link_share.IsSlow(context_.now));
+    message.set_link_is_needed(context_.link_share.MustPause(context_.now, storage_.shard()));
     Reply(message);
   }
 }

@@ -16,7 +16,7 @@ class Backup {
   void OnClosed(ConnectionId connection);
   // From now on, primaries of earlier terms get no acknowledgement from this replica.
   void LearnTerm(uint64_t term);
-  void Poll();
+  void Poll(bool in_sync);
   // Applies what the primary has committed.
   void Apply();
 
@@ -36,12 +36,16 @@ class Backup {
     LogIndex acknowledged = 0;
     Time last_sent;
     size_t partial_frame_bytes = 0;
+    std::optional<Time> frame_grew_at;
+    Duration frame_lasted{};
+    bool got_data = false;       // An entry or a piece, since the last poll.
     bool frame_arrives = false;  // As in pb::Replication.
   };
 
   bool Accepts(ConnectionId connection, uint64_t stream);
   void OnProbe(ConnectionId connection, const pb::Replication& message);
   void OnSnapshot(const pb::SnapshotPiece& piece);
+  void WatchLink(bool in_sync);
   void SendClosed(ConnectionId connection, uint64_t stream);
   void Reply(pb::Replication message);
   void Drop();

@@ -12,13 +12,15 @@ constexpr Duration kLogKeptFor = 10s;
 // A server's link must carry a step of every worker in this time. A slower one may as well be hung.
 constexpr Duration kLongestFrame = 12s;
 // A backup is near if it has no more left to sync than it has just written in this time, or than
-// this size.
+// this size, unless its link is slow.
 constexpr Duration kNearTime = 250ms;
 constexpr size_t kNearBytes = size_t{256} << 10;
 // If a forwarded entry is not acknowledged in time, the backup is served directly for a while,
 // and twice as long each time that this happens again.
 constexpr Duration kForwardingPatience = 300ms;
 constexpr Duration kDirectFor = 5s;
+// What has been sent cannot be called back, so a copy runs only so far ahead of its link.
+constexpr Duration kCopyLead = 2s;
 
 }  // namespace
 
@@ -39,8 +41,37 @@ BackupLink::~BackupLink() { Disconnect(); }
 
 void BackupLink::StartJoining() {
   throttle_ = {};
-  copied_for_ = {};
-  throttle_.Allow(storage_.checkpointer().budget().JoinerAllowance());
+  copied_for_ = busy_for_ = {};
+  SetAllowance();
+}
+
+void BackupLink::SetAllowance() {
+  throttle_.SetAllowance(std::max(storage_.checkpointer().budget().JoinerAllowance(), ShortLog()));
+}
+
+uint64_t BackupLink::ShortLog() const {
+  return link_is_slow_ ? 0 : storage_.checkpointer().budget().ShortLog();
+}
+
+// A slow link would carry a fresh checkpoint far sooner than the committed log after this entry.
+// Unless steps are summed, a backup that got level only that way would then stop the job.
+bool BackupLink::LogIsTooLong(LogIndex after) const {
+  const ReplicaState& state = storage_.state();
+  if (!link_is_slow_ || !steps_are_summed_ || after >= state.applied() ||
+      !storage_.can_checkpoint())
+    return false;
+  const uint64_t entry_bytes = storage_.LogBytesAfter(after) / (state.last() - after);
+  return (state.applied() - after) * entry_bytes >
+         std::max<uint64_t>(2 * state.weights->SnapshotBytes(), kNearBytes);
+}
+
+bool BackupLink::ShouldStartOver() const {
+  if (phase_ == Phase::kStreaming && LogIsTooLong(sent_ - unsynced_sizes_.size())) return true;
+  // It is further behind than an empty replica, and the disk has no room for more of its log.
+  return (phase_ == Phase::kStreaming || InSnapshot()) && sent_ < storage_.state().applied() &&
+         context_.now - kept_up_at_ >= kLogKeptFor &&
+         BytesLeft() > storage_.state().weights->SnapshotBytes() &&
+         storage_.LogBytesAfter(sent_) > storage_.checkpointer().budget().History();
 }
 
 template <typename Handler>
@@ -66,7 +97,7 @@ std::optional<LogIndex> BackupLink::NeedsAfter() const {
 bool BackupLink::IsNear() const {
   const bool keeps_up = unsynced_bytes_ == 0 || context_.now - progressed_at_ < kNearTime;
   return phase_ == Phase::kStreaming && reached_commit_index_ && keeps_up &&
-         unsynced_bytes_ <= std::max<uint64_t>(kNearBytes, sample_bytes_);
+         unsynced_bytes_ <= std::max<uint64_t>(link_is_slow_ ? 0 : kNearBytes, sample_bytes_);
 }
 
 uint64_t BackupLink::BytesLeft() const {
@@ -76,9 +107,28 @@ uint64_t BackupLink::BytesLeft() const {
   return left;
 }
 
+// What the backup has written in each kCopyLead, or so far if that is less.
+uint64_t BackupLink::TimelyBytes() const {
+  return throttle_.written() / (1 + busy_for_ / kCopyLead);
+}
+
+// How much of the files may be sent and not yet acknowledged. A slow disk needs large batches.
+uint64_t BackupLink::CopyWindow() const {
+  const ServerLimits& limits = context_.setup.limits;
+  if (writes_slowly_) return limits.unacknowledged_bytes;
+  return std::clamp<uint64_t>(TimelyBytes(), limits.PieceBytes() / 16 + 1,
+                              limits.unacknowledged_bytes);
+}
+
+size_t BackupLink::BytesToRead() const {
+  return std::min<size_t>(context_.setup.limits.disk_read_bytes, CopyWindow());
+}
+
 std::optional<double> BackupLink::SecondsLeft() const {
-  if (phase_ == Phase::kDisconnected ||
-      throttle_.written() < context_.setup.limits.unacknowledged_bytes)
+  const ServerLimits& limits = context_.setup.limits;
+  const uint64_t sample =
+      copied_for_ < kCopyLead ? limits.unacknowledged_bytes : limits.PieceBytes() / 2;
+  if (phase_ == Phase::kDisconnected || throttle_.written() < std::max<uint64_t>(sample, 1))
     return std::nullopt;
   return std::chrono::duration<double>(copied_for_).count() * static_cast<double>(BytesLeft()) /
          static_cast<double>(throttle_.written());
@@ -103,7 +153,7 @@ void BackupLink::Report(pb::CatchUp& report) const {
 void BackupLink::Enter(Phase phase) {
   phase_ = phase;
   progressed_at_ = context_.now;
-  throttle_.Suspend();
+  if (!link_is_slow_) throttle_.Suspend();
 }
 
 void BackupLink::OnWritten(uint64_t bytes) {
@@ -119,6 +169,10 @@ void BackupLink::Connect() {
     return;
   }
   connection_ = context_.network.Connect(known.address());
+  Probe();
+}
+
+void BackupLink::Probe() {
   stream_ = context_.jitter.Next();
   Enter(Phase::kProbing);
   sent_ = storage_.state().checkpoint_index;
@@ -136,6 +190,11 @@ void BackupLink::Disconnect() {
   phase_ = Phase::kDisconnected;
   throttle_.Suspend();
   retry_at_ = context_.now + context_.jitter.Around(kRetryDelay);
+  writes_slowly_ = link_is_needed_ = false;
+  EndStream();
+}
+
+void BackupLink::EndStream() {
   reading_ = reached_commit_index_ = follows_checkpoints_ = false;
   forwarded_at_.reset();
   storage_.Close(std::exchange(source_, nullptr));
@@ -152,6 +211,13 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
   last_heard_ = context_.now;
   ever_heard_ = true;
   if (message.frame_arrives()) receiving_at_ = context_.now;
+  if (message.has_synced()) {
+    writes_slowly_ = message.writes_slowly();
+    link_is_needed_ = message.link_is_needed();
+    if (std::exchange(link_is_slow_, message.link_is_slow()) != message.link_is_slow())
+      SetAllowance();
+    if (link_is_slow_ && message.frame_arrives()) throttle_.OnReceiving(context_.now);
+  }
   if (message.has_history() && phase_ == Phase::kProbing) {
     message.needs_snapshot() ? StartFromSnapshot()
                              : OnHistory(message.history(), message.checkpoint_index());
@@ -160,7 +226,8 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
       message.snapshot_written() <= snapshot_sent_) {
     OnWritten(message.snapshot_written() - snapshot_written_);
     snapshot_written_ = message.snapshot_written();
-    if (phase_ == Phase::kProbing && snapshot_written_ == snapshot_sent_) throttle_.Suspend();
+    if (phase_ == Phase::kProbing && snapshot_written_ == snapshot_sent_ && !link_is_slow_)
+      throttle_.Suspend();
   }
   if (message.has_synced() && phase_ == Phase::kStreaming) OnSynced(message.synced());
 }
@@ -186,9 +253,7 @@ bool BackupLink::PrefersDelta(LogIndex common) const {
   const std::optional<uint64_t> bytes = storage_.checkpointer().DeltaBytes(common);
   if (!bytes || common < storage_.dropped_through()) return bytes.has_value();
   // Only the log can bring a backup level, since it grows while each delta is sent.
-  return !follows_checkpoints_ &&
-         storage_.LogBytesAfter(common) >
-             std::max(2 * *bytes, storage_.checkpointer().budget().ShortLog());
+  return !follows_checkpoints_ && storage_.LogBytesAfter(common) > std::max(2 * *bytes, ShortLog());
 }
 
 // Sending and replaying a long log costs more than a fresh checkpoint.
@@ -197,8 +262,7 @@ void BackupLink::RefreshCheckpoints() {
   Checkpointer& checkpointer = storage_.checkpointer();
   const ReplicaState& state = storage_.state();
   const uint64_t log_bytes = storage_.LogBytesAfter(state.checkpoint_index);
-  if (checkpointer.busy() || state.applied() == state.checkpoint_index ||
-      log_bytes <= checkpointer.budget().ShortLog()) {
+  if (checkpointer.busy() || state.applied() == state.checkpoint_index || log_bytes <= ShortLog()) {
     return;
   }
   if (storage_.replicas_in_sync() >= 2) {
@@ -243,7 +307,7 @@ void BackupLink::OnHistory(const pb::TermHistory& history, LogIndex checkpoint_i
     storage_.checkpointer().DemandDelta(common);
     return StartCheckpoints(common);
   }
-  if (common < storage_.dropped_through() || history.last_index() == 0) {
+  if (common < storage_.dropped_through() || history.last_index() == 0 || LogIsTooLong(common)) {
     RefreshCheckpoints();
     if (storage_.state().checkpoint_index > 0 || storage_.checkpoint_underway()) {
       return StartCheckpoints(std::nullopt);
@@ -272,8 +336,22 @@ void BackupLink::Poll(bool held) {
   const Duration passed = context_.now - std::exchange(polled_at_, context_.now);
   if (held) progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
   // A held joiner still takes in what it was sent. Without that time it would seem ever faster.
-  const bool in_flight = snapshot_written_ < snapshot_sent_ || unsynced_bytes_ > 0;
+  const bool in_flight =
+      snapshot_written_ < snapshot_sent_ || (phase_ == Phase::kStreaming && unsynced_bytes_ > 0);
   if ((InSnapshot() || phase_ == Phase::kStreaming) && (!held || in_flight)) copied_for_ += passed;
+  if (in_flight) busy_for_ += passed;
+  if (!throttle_.IsOutrun()) kept_up_at_ = context_.now;
+  const bool starts_over = !held && ShouldStartOver();
+  held |= starts_over;
+  // The answer to a probe must not wait behind the old stream, or the backup would seem silent.
+  if (starts_over && !in_flight && !reading_) {
+    spdlog::info("shard {}: server {} has fallen too far behind, and starts over", storage_.shard(),
+                 backup_.server());
+    EndStream();
+    // A short copy gains nothing if training then runs ahead again.
+    if (storage_.LogBytesAfter(sent_) > storage_.checkpointer().budget().History()) StartJoining();
+    Probe();
+  }
   if (context_.now - sample_began_ > kNearTime) {
     sample_began_ = context_.now;
     sample_bytes_ = 0;
@@ -317,7 +395,7 @@ bool BackupLink::ChooseSource() {
 }
 
 void BackupLink::SendCheckpoints() {
-  const uint64_t window = context_.setup.limits.unacknowledged_bytes;
+  const uint64_t window = CopyWindow();
   if (reading_ || snapshot_sent_ - snapshot_written_ >= window) return;
   if (!source_ && !ChooseSource()) return;
   if (source_->draft) {
@@ -328,7 +406,7 @@ void BackupLink::SendCheckpoints() {
       return;
     }
   }
-  storage_.ReadCheckpoints(source_, context_.setup.limits.disk_read_bytes,
+  storage_.ReadCheckpoints(source_, BytesToRead(),
                            WhileOpen([this](std::optional<ReplicaStorage::CheckpointRun> run) {
                              if (!run) return Disconnect();
                              SendPieces(run->records.view(), run->last);
@@ -376,8 +454,9 @@ void BackupLink::SendEntries() {
       continue;
     }
     if (sent_ < storage_.dropped_through()) return Disconnect();
+    if (unsynced_bytes_ >= CopyWindow()) break;
     if (!source_) source_ = std::make_shared<ReplicaStorage::OpenFiles>();
-    storage_.ReadLog(source_, sent_ + 1, context_.setup.limits.disk_read_bytes,
+    storage_.ReadLog(source_, sent_ + 1, BytesToRead(),
                      WhileOpen([this, wanted = state.applied()](std::vector<SharedBytes> entries) {
                        if (entries.empty()) return Disconnect();
                        for (const SharedBytes& entry : entries) SendEntry(entry);
@@ -388,7 +467,7 @@ void BackupLink::SendEntries() {
   if (sent_ >= state.applied()) {
     reached_commit_index_ = true;
     if (!reading_) storage_.Close(std::exchange(source_, nullptr));
-  } else if (unsynced_bytes_ >= context_.setup.limits.unacknowledged_bytes) {
+  } else if (unsynced_bytes_ >= CopyWindow()) {
     reached_commit_index_ = false;
   }
 }

@@ -22,6 +22,7 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   void SendForBoth(BackupLink& other);
   // The backup was in sync, and must now catch up.
   void StartJoining();
+  void SetStepsAreSummed(bool summed) { steps_are_summed_ = summed; }
 
   const pb::Member& backup() const { return backup_; }
   // The backup has this primary's log on its disk up to here. Raft calls this the match index.
@@ -31,14 +32,19 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   // The backup still needs the log after this entry. Nothing if it is disconnected, has not said
   // what it has, or seems hung.
   std::optional<LogIndex> NeedsAfter() const;
-  // Until it has caught up, at its speed so far. Unknown until it has written a full window.
+  // Until it has caught up, at its speed so far. Unknown at first.
   std::optional<double> SecondsLeft() const;
   CatchUpThrottle& throttle() { return throttle_; }
   void Report(pb::CatchUp& report) const;
   // When it last gave up on the other backup's forwarding.
   Time resent_at() const { return resent_at_; }
   ConnectionId connection() const { return connection_; }
-  Time progressed_at() const { return progressed_at_; }
+  // When it last wrote or received anything.
+  Time advanced_at() const { return std::max(progressed_at_, receiving_at_); }
+  // These three are as in pb::Replication.
+  bool writes_slowly() const { return writes_slowly_; }
+  bool link_is_slow() const { return link_is_slow_; }
+  bool link_is_needed() const { return link_is_needed_; }
   // For how much of a wait since `began` bytes were still reaching it, which is progress.
   Duration ReceivedFor(Time began) const;
   Time last_heard() const { return last_heard_; }
@@ -48,10 +54,19 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   enum class Phase { kDisconnected, kProbing, kSendingSnapshot, kStreaming };
 
   uint64_t BytesLeft() const;
+  uint64_t TimelyBytes() const;
+  uint64_t CopyWindow() const;
+  size_t BytesToRead() const;
+  uint64_t ShortLog() const;
+  bool LogIsTooLong(LogIndex after) const;
+  bool ShouldStartOver() const;
+  void SetAllowance();
   bool InSnapshot() const {
     return phase_ == Phase::kSendingSnapshot || snapshot_written_ < snapshot_sent_;
   }
   void Connect();
+  void Probe();
+  void EndStream();
   void Disconnect();
   void Enter(Phase phase);
   void OnWritten(uint64_t bytes);
@@ -88,11 +103,17 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   Time last_heard_;
   bool ever_heard_ = false;
   bool reading_ = false;
+  bool steps_are_summed_ = false;
+  bool writes_slowly_ = false;
+  bool link_is_slow_ = false;
+  bool link_is_needed_ = false;
 
   CatchUpThrottle throttle_;
   Time polled_at_;
   Duration copied_for_{};  // The time that it has had for what throttle_ has seen it write.
+  Duration busy_for_{};    // The part of it in which something was on its way.
   Time progressed_at_;
+  Time kept_up_at_;  // When the log had last not outrun it.
   Time receiving_at_;
   Time starved_at_;            // It last had nothing to write, and waited for the primary's disk.
   Time sample_began_;          // Its speed is sampled over short spans.

@@ -18,26 +18,32 @@ class CatchUpThrottle {
   static constexpr Duration kStuckAfter = 5s;
   static constexpr int64_t kNoLimit = std::numeric_limits<int64_t>::max();
 
-  void Allow(uint64_t bytes) { credit_ += static_cast<int64_t>(bytes); }
+  void SetAllowance(uint64_t bytes) { allowance_ = bytes; }
   void OnWritten(Time now, uint64_t bytes) {
-    Allow(bytes / 4);
     written_ += bytes;
     written_at_ = now;
   }
+  // More of a frame has reached it over a slow link.
+  void OnReceiving(Time now) { written_at_ = now; }
   // The joiner has begun something that training cannot speed up, such as loading its disk.
   void Suspend() { written_at_.reset(); }
   void OnLogGrew(Time now, uint64_t bytes) {
-    if (Active(now)) credit_ -= static_cast<int64_t>(bytes);
+    if (Active(now)) grown_ += bytes;
   }
 
   // How many more bytes the log may grow by. Negative once it has grown too much.
-  int64_t Headroom(Time now) const { return Active(now) ? credit_ : kNoLimit; }
+  int64_t Headroom(Time now) const {
+    return Active(now) ? static_cast<int64_t>(allowance_ + written_ / 4 - grown_) : kNoLimit;
+  }
+  // A yield is bounded in time, so the log can outrun a joiner all the same.
+  bool IsOutrun() const { return grown_ > allowance_ + written_; }
   uint64_t written() const { return written_; }
 
  private:
   bool Active(Time now) const { return written_at_ && now - *written_at_ < kStuckAfter; }
 
-  int64_t credit_ = 0;
+  uint64_t allowance_ = 0;
+  uint64_t grown_ = 0;
   uint64_t written_ = 0;
   std::optional<Time> written_at_;
 };

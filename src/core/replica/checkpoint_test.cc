@@ -1,8 +1,6 @@
 // When a server takes checkpoints, and how a joiner catches up from them.
 #include <numeric>
 
-#include <gtest/gtest-spi.h>
-
 #include "core/replica/testing.h"
 
 namespace nightjar {
@@ -343,7 +341,6 @@ TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhateverChanges) {
   EXPECT_LT(peak_disk_, 3 * kShardBytes);
 }
 
-// Open, and expected to fail: see docs/known-issues.md.
 TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAJoinerFallsBehind) {
   LoseBackup();
   disks_[2].Restore({});
@@ -355,7 +352,9 @@ TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAJoinerFallsBehind) {
     world_.RunFor(1s);
     peak_disk_ = std::max(peak_disk_, disks_[0].UsedBytes());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_disk_, 3 * kShardBytes), "peak_disk_");
+  EXPECT_LT(peak_disk_, 3 * kShardBytes);
+  processes_[2]->HealLinks();
+  EXPECT_TRUE(world_.RunUntil([&] { return master_.reports[0].caught_up_size() == 1; }, 30s));
 }
 
 TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAJoinerLoads) {

@@ -4,6 +4,8 @@
 #include "base/jitter.h"
 #include "core/protocol/control.h"
 #include "core/protocol/stage_times.h"
+#include "core/replica/link_share.h"
+#include "core/replica/log_turns.h"
 #include "core/replica/server.h"
 
 namespace nightjar {
@@ -11,6 +13,7 @@ namespace nightjar {
 // A primary and its backups hear from each other at least this often.
 constexpr Duration kHeartbeatInterval = 250ms;
 constexpr Duration kMissedAfter = 2 * kHeartbeatInterval;
+constexpr Duration kLongestResending = 8s;
 
 struct ServerContext {
   ServerSetup setup;
@@ -28,6 +31,8 @@ struct ServerContext {
   bool checkpoint_underway = false;      // In one of this server's replicas.
   std::optional<Time> slow_write_ended;  // The latest piece of disk work that took long.
   TimesByStage stage_times;
+  LogTurns log_turns;
+  LinkShare link_share;
 
   const pb::JobShape& job() const { return setup.job; }
   void Send(ConnectionId connection, const pb::Control& message) {
@@ -52,12 +57,17 @@ struct ServerContext {
     report_soon |= polled - last_heard < kMissedAfter && now - last_heard >= kMissedAfter;
   }
   void NoteIfSilent(pb::ServerReport& report, const pb::Member& server, ConnectionId connection,
-                    Time last_heard, bool first_contact = false) const {
+                    Time last_heard, bool link_is_slow, bool first_contact = false) const {
     if (now - last_heard < kMissedAfter) return;
+    const std::optional<Duration> quiet = network.SinceLastPacket(connection);
+    // A slow link is always full, so its streams stand still again and again for a lost packet.
+    if (link_is_slow && quiet) {
+      last_heard = std::clamp(now - *quiet, last_heard, last_heard + kLongestResending);
+      if (now - last_heard < kMissedAfter) return;
+    }
     AddSilence(*report.mutable_silent_servers(), server.server(), server.attempt(), last_heard);
     pb::Silence& silence = *report.mutable_silent_servers()->rbegin();
     silence.set_first_contact(first_contact);
-    const std::optional<Duration> quiet = network.SinceLastPacket(connection);
     if (quiet && now - *quiet > last_heard) {
       silence.set_packets_for_ms(ToMilliseconds(now - *quiet - last_heard));
     }

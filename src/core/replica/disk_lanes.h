@@ -12,8 +12,6 @@ namespace nightjar {
 
 class DiskLanes {
  public:
-  static constexpr Duration kSlowWrite = 1s;
-
   enum Files {
     kLog,
     kCheckpoints,

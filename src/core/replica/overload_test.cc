@@ -62,9 +62,10 @@ class OverloadTest : public ServerTest {
 // A primary has lost both backups, and two empty servers join. Shard 0 prefers server 1.
 class LonePrimaryTest : public OverloadTest {
  protected:
-  void AddJoiners(uint64_t first_bytes_per_second, uint64_t second_bytes_per_second) {
+  void AddJoiners(uint64_t first_bytes_per_second, uint64_t second_bytes_per_second,
+                  size_t window_bytes = 256 << 10) {
     Train(Join(0), 4s, [] { return false; });
-    window_bytes_ = 256 << 10;
+    window_bytes_ = window_bytes;
     for (const ServerId id : {0, 1, 2}) {
       processes_[id]->Kill();
       if (id > 0) disks_[id].Restore({});
@@ -86,6 +87,14 @@ TEST_F(LonePrimaryTest, ItFeedsOneJoinerFirst) {
   const pb::ReplicaReport& report = master_.reports[0];
   EXPECT_LT(report.catch_up(1).bytes_done(), report.catch_up(0).bytes_done() * 2 / 3);
   EXPECT_TRUE(CaughtUp(2, 6s));
+}
+
+TEST_F(LonePrimaryTest, ItFeedsOneJoinerFirstEvenIfAWindowWouldHoldTheShard) {
+  AddJoiners(400 << 10, 400 << 10, ServerLimits().unacknowledged_bytes);
+  ASSERT_TRUE(CaughtUp(1, 30s));
+  const pb::ReplicaReport& report = master_.reports[0];
+  EXPECT_LT(report.catch_up(1).bytes_done(), report.catch_up(0).bytes_done() * 2 / 3);
+  EXPECT_TRUE(CaughtUp(2, 30s));
 }
 
 TEST_F(LonePrimaryTest, ASlowJoinerHoldsNobody) {
@@ -310,6 +319,25 @@ TEST_F(OverloadTest, ReadersThatStopHoldLittleMemoryAndDoNotStarveTheOthers) {
   EXPECT_GT(master_.most_queued_bytes, kShardBytes);
   constexpr size_t kParkedKeyBytes = 4 * kMaxOpenReads * kRows * sizeof(uint32_t);
   EXPECT_LT(master_.most_queued_bytes, kQueueBytes + kShardBytes + kParkedKeyBytes);
+}
+
+TEST_F(OverloadTest, SlowReadersFillNoMemoryAndLetAQuickOnePass) {
+  std::vector<Puppet*> slow(8);
+  for (Puppet*& reader : slow) reader = &Join(1);
+  Puppet& quick = Join(0);
+  for (Puppet* reader : slow) {
+    reader->process->SlowLinks(50'000);
+    AskForEverything(*reader);
+  }
+  Settle();
+  AskForEverything(quick);
+  const auto has_values = [](const Puppet* reader) {
+    return std::ranges::any_of(reader->replies, [](const auto& r) { return r.header.read != 0; });
+  };
+  EXPECT_TRUE(world_.RunUntil([&] { return has_values(&quick); }, 30s));
+  world_.RunFor(70s);
+  EXPECT_LT(master_.most_queued_bytes, kQueueBytes + 2 * kShardBytes);
+  EXPECT_GE(std::ranges::count_if(slow, has_values), 2);
 }
 
 }  // namespace

@@ -54,7 +54,13 @@ void Primary::OnHello(ConnectionId connection, const pb::Hello& hello) {
     return EndSession(session, {pb::Refusal::NOT_PRIMARY, ""});
   }
   if (session.attempt == tip_.attempt(session.task)) quiet_.Hear(session.task);
-  AfterCommit(Barrier(), session, [this](WorkerSession& greeted) {
+  // Only the attempt itself adds steps after its fence, so the fence's commit serves its first
+  // Hello too. A worker that has met a later primary meanwhile rejects this one's term.
+  const bool follows_fence = session.attempt == tip_.attempt(session.task) &&
+                             awaiting_hello_.erase(session.task) > 0 &&
+                             session.attempt == committed().attempt(session.task);
+  const LogIndex proof = follows_fence ? storage_.state().applied() : Barrier();
+  AfterCommit(proof, session, [this](WorkerSession& greeted) {
     if (const auto objection = committed().JudgeAttempt(greeted.task, greeted.attempt)) {
       return EndSession(greeted, *objection);
     }
@@ -185,7 +191,12 @@ void Primary::OnFence(ConnectionId connection, const pb::Fence& fence) {
     if (IsBefore(tip_.Mark(mark.task()).stage(), mark.stage())) {
       join({mark.task(), mark.stage(), std::span(mark.clocks().data(), mark.clocks_size())});
     }
-    if (mark.attempt() > tip_.attempt(mark.task())) quiet_.Hear(mark.task());
+    if (mark.attempt() > tip_.attempt(mark.task())) {
+      quiet_.Hear(mark.task());
+      // Before its first step, a task's clocks may still change.
+      if (tip_.steps(mark.task()) > 0) awaiting_hello_.insert(mark.task());
+    }
+    if (mark.retired()) awaiting_hello_.erase(mark.task());
     const TaskFence change{mark.task(), mark.attempt(), mark.retired() ? 1U : 0U};
     AddChange(entry, change);
     tip_.Record(change);

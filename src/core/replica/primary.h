@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/replica/worker_heartbeats.h"
 
@@ -48,6 +49,7 @@ class Primary {
   ServerContext& context_;
   ReplicaStorage& storage_;
   Replicator replicator_;
+  std::set<TaskIndex> awaiting_hello_;  // Their newest attempts were fenced in by this primary.
   Ledger tip_;
   WorkerSessions sessions_;
   QuietTasks quiet_{context_, tip_, committed()};

@@ -112,7 +112,8 @@ void Replica::OnClosed(ConnectionId connection) {
 
 bool Replica::Poll() {
   UpdateRole();
-  backup_.Poll();
+  const auto is_self = [this](const pb::Member& member) { return member == context_.self(); };
+  backup_.Poll(std::ranges::any_of(config_.in_sync(), is_self));
   const bool more = primary_ && primary_->Poll();
   if (export_order_ && !exporting_ && !exported_ && primary_ && storage_.ready() &&
       storage_.state().ledger.retired_tasks() == storage_.state().ledger.tasks()) {
@@ -156,7 +157,8 @@ void Replica::Report(pb::ServerReport& report) const {
   if (const auto heard = backup_.last_heard();
       heard && config_.has_primary() && !primary_ && IsMember()) {
     context_.NoteIfSilent(report, config_.primary(), backup_.connection(),
-                          std::max(*heard, left_out_until_));
+                          std::max(*heard, left_out_until_),
+                          context_.link_share.IsSlow(context_.now));
   }
   // Also once the lead has passed on, since a later export would wait behind this one.
   if (exporting_) {

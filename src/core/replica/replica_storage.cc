@@ -171,7 +171,7 @@ void ReplicaStorage::Commit(LogIndex index, std::optional<uint64_t> own_term) {
 }
 
 void ReplicaStorage::Poll() {
-  if (ready()) WriteLog();
+  if (context_.log_turns.Poll(context_.now, shard_, LogNeed())) WriteLog();
   if (can_checkpoint()) TendCheckpoints();
   if (load_again_at_ && context_.now >= *load_again_at_) Load();
   const uint64_t loaded = load_progress_;
@@ -181,16 +181,21 @@ void ReplicaStorage::Poll() {
   lanes_.Watch(std::exchange(records_loaded_, loaded) != loaded || (advanced && !ready()));
 }
 
-void ReplicaStorage::WriteLog() {
-  if (writing_through_ || synced_ >= state_->last()) return;
+LogTurns::Need ReplicaStorage::LogNeed() {
+  if (writing_log()) return LogTurns::Need::kWriting;
+  if (!ready() || synced_ >= state_->last()) return LogTurns::Need::kNone;
   if (can_checkpoint() && checkpointer_->IsBehind()) {
-    if (context_.now - log_written_at_ < kLogPause) return;
+    if (context_.now - log_written_at_ < kLogPause) return LogTurns::Need::kNone;
     if (!checkpointer_->HasMatchedLog()) {
       // The master is to judge the disk's writes, and not take a backup that waits for a hung one.
-      if (lanes_.Wait() < DiskLanes::kSlowWrite) context_.slow_write_ended = context_.now;
-      return;
+      if (lanes_.Wait() < kSlowWrite) context_.slow_write_ended = context_.now;
+      return LogTurns::Need::kNone;
     }
   }
+  return LogTurns::Need::kWantsToWrite;
+}
+
+void ReplicaStorage::WriteLog() {
   std::vector<SharedBytes> entries;
   const uint64_t most_bytes = checkpointer_->LargestLogWrite();
   LogIndex index = synced_;

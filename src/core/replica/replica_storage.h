@@ -108,6 +108,7 @@ class ReplicaStorage {
   // Leaves the replica without a state, and stops all that was under way with it.
   std::optional<ReplicaState> TakeState();
   void Discard();
+  LogTurns::Need LogNeed();
   void WriteLog();
   void TendCheckpoints();
   void OnSnapshot(LogIndex index);

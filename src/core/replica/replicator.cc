@@ -16,6 +16,9 @@ constexpr Duration kLongestGathering = 100ms;
 // apply. Turns say when a commit is needed, so a job that takes them can gather for longer.
 constexpr size_t kMostBytesToSum = size_t{8} << 20;
 constexpr Duration kLongestGatheringWithTurns = 400ms;
+// Workers that yield must wait anyway, and the sum of their steps may be all that the link carries.
+constexpr Duration kGatheringForSlowJoiner = 500ms;
+constexpr size_t kMostEntriesForSlowDisk = 256;  // In case it has hung.
 // Training yields in short bursts. Reports smooth over the gaps between them.
 constexpr Duration kYieldReportedFor = 2s;
 // A new attempt waits behind the queue three times: for its fence, its Hello and its first step.
@@ -93,10 +96,14 @@ void Replicator::AddStep(const Step& step, std::optional<Time> read_at) {
   unmerged_ = step;
   dense_.Take(unmerged_.sections);
   for (Section& section : unmerged_.sections) {
-    if (!merger_.Take(section) && !row_merger_.Take(section)) continue;
+    if (!merger_.Take(section) && !row_merger_.Take(section, HasSlowLink())) continue;
     section.count = 0;
     section.form = KeyForm::kPlain;
     section.keys = section.values = {};
+  }
+  if (HasSlowLink() && CountKeys(step.sections) > 0) {
+    const bool summed = 8 * CountKeys(unmerged_.sections) < CountKeys(step.sections);
+    for (const Progress& backup : backups_) backup.link->SetStepsAreSummed(summed);
   }
   *window_rows_ += step.header.summary.rows;
   const bool closes_window = *window_rows_ >= context_.job().window_rows();
@@ -115,6 +122,22 @@ bool Replicator::OpenIsFull() const {
   return open_ends_window_ || open_.size() >= context_.setup.limits.full_entry_bytes ||
          merger_.bytes() >= kMostBytesToSum ||
          row_merger_.bytes() >= context_.setup.limits.most_summed_bytes;
+}
+
+bool Replicator::HasSlowLink() const {
+  return std::ranges::any_of(backups_, [](const Progress& b) { return b.link->link_is_slow(); });
+}
+
+// How many uncommitted entries the open one may follow. Waiting for them lets it gather more.
+size_t Replicator::MostEntriesAhead() const {
+  // A slow disk's next write takes all that it has by then, and the one after is a long way off.
+  const auto is_slow = [](const Progress& b) { return b.in_sync && b.link->writes_slowly(); };
+  if (context_.now - opened_at_ >= kLongestGathering &&
+      (context_.log_turns.WritesSlowly(context_.now) || std::ranges::any_of(backups_, is_slow))) {
+    return kMostEntriesForSlowDisk;
+  }
+  // A dense window that is full gains nothing by waiting, so it travels while the last is synced.
+  return dense_.full() ? 1 : 0;
 }
 
 void Replicator::Seal() {
@@ -172,10 +195,10 @@ size_t Replicator::QueueLimit() const {
 void Replicator::Poll(bool awaited) {
   const Duration longest =
       context_.job().rows_in_flight() > 0 ? kLongestGatheringWithTurns : kLongestGathering;
-  const bool due = awaited || context_.now - opened_at_ >= longest;
-  // A dense window that is full gains nothing by waiting, so it travels while the last is synced.
-  const size_t most_ahead = dense_.full() ? 1 : 0;
-  if (OpenIsFull() || (!open_.empty() && due && sealed_at_.size() <= most_ahead)) Seal();
+  const Duration gathered = context_.now - opened_at_;
+  const bool due = HasSlowLink() && Headroom() < 0 ? gathered >= kGatheringForSlowJoiner
+                                                   : awaited || gathered >= longest;
+  if (OpenIsFull() || (!open_.empty() && due && sealed_at_.size() <= MostEntriesAhead())) Seal();
   // In a ring every server would forward as much as it saved.
   if (ShardMap(context_.job()).spread() && backups_.size() >= 2 && backups_[0].in_sync &&
       backups_[1].in_sync) {
@@ -183,8 +206,10 @@ void Replicator::Poll(bool awaited) {
   }
   std::optional<LogIndex> pin;
   const Progress* held = JoinerToHold();
+  const bool can_commit = std::ranges::any_of(backups_, &Progress::in_sync);
   for (Progress& backup : backups_) {
-    backup.link->Poll(&backup == held);
+    const bool gives_way = can_commit && !backup.counts() && backup.link->link_is_needed();
+    backup.link->Poll(&backup == held || gives_way);
     context_.ReportWhenMissed(backup.link->last_heard());
     if (!backup.in_sync) AdvanceJoin(backup);
     if (const auto after = backup.link->NeedsAfter()) pin = std::min(*after, pin.value_or(*after));
@@ -207,7 +232,7 @@ const Replicator::Progress* Replicator::JoinerToHold() const {
   const std::optional<double> first_needs = first.SecondsLeft();
   const std::optional<double> second_needs = second.link->SecondsLeft();
   const bool holds = first_needs && second_needs && *first_needs <= 2 * *second_needs &&
-                     context_.now - first.progressed_at() < kMissedAfter;
+                     context_.now - first.advanced_at() < kMissedAfter;
   return holds ? &second : nullptr;
 }
 
@@ -307,6 +332,7 @@ void Replicator::Report(pb::ReplicaReport& replica, pb::ServerReport& report) co
     if (stalled_ == link.backup().server()) *replica.mutable_stalled() = link.backup();
     if (backup.caught_up) *replica.add_caught_up() = link.backup();
     context_.NoteIfSilent(report, link.backup(), link.connection(), link.last_heard(),
+                          link.link_is_slow() || context_.link_share.IsSlow(context_.now),
                           !link.ever_heard());
   }
 }

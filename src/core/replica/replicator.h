@@ -69,6 +69,8 @@ class Replicator {
     return open_.size() + merger_.bytes() + row_merger_.bytes() + dense_.bytes();
   }
   bool OpenIsFull() const;
+  bool HasSlowLink() const;
+  size_t MostEntriesAhead() const;
   void Seal();
   const Progress* JoinerToHold() const;
   void AdvanceJoin(Progress& backup);

@@ -32,19 +32,21 @@ bool FitIn32Bits(ByteView integers) {
 
 }  // namespace
 
-bool RowMerger::Take(const Section& section) {
-  // A lone worker's sums stay the same from run to run. A window that counts steps instead of rows
-  // would count the sums as one. Sums of bfloat16 would be twice as long, or rounded again.
-  if (section.count < least_keys_ || job_.workers() == 1 || job_.window_rows() == 0 ||
+bool RowMerger::Take(const Section& section, bool bytes_are_dear) {
+  // A lone worker's sums stay the same from run to run. Sums of bfloat16 would be twice as long, or
+  // rounded again.
+  if (section.count < least_keys_ || job_.workers() == 1 ||
       section.encoding == Encoding::kBfloat16) {
     return false;
   }
   const pb::MatrixSpec& matrix = job_.matrices(section.matrix);
+  // A window that counts steps instead of rows would count the sums as one.
+  if (job_.window_rows() == 0 && (!bytes_are_dear || TakesGradients(matrix))) return false;
   if (IsEmbedding(matrix)) return false;  // Each of its pushes is an update of its own.
   const size_t sum_bytes = KeyBytes(matrix) + RowBytes(matrix);
   if (bytes_ + section.count * sum_bytes > kMostHeldBytes) return false;
   Sums& sums = matrices_.try_emplace(section.matrix, RowBytes(matrix)).first->second;
-  if (sums.sections_to_skip > 0) {
+  if (sums.sections_to_skip > 0 && !bytes_are_dear) {
     --sums.sections_to_skip;
     return false;
   }

@@ -17,7 +17,8 @@ class RowMerger {
   RowMerger(const pb::JobShape& job, size_t least_keys) : job_(job), least_keys_(least_keys) {}
 
   // Takes a checked section's pushes. False if they are not to be summed.
-  bool Take(const Section& section);
+  // If `bytes_are_dear`, it tries even where summing has not paid before.
+  bool Take(const Section& section, bool bytes_are_dear = false);
   // Appends a section for each matrix that has pushes, as `weights` numbers it, and forgets them.
   void MoveTo(Weights& weights, Bytes& out);
   size_t bytes() const { return bytes_; }  // Of the sums.

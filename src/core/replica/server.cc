@@ -239,6 +239,7 @@ class ServerNode final : public Server {
     report.set_disk_advanced_ms(ToMilliseconds(disk_wait_ - disk_idle_));
     if (context_.slow_write_ended)
       report.set_since_slow_write_ms(context_.MillisSince(*context_.slow_write_ended));
+    report.set_link_is_slow(context_.link_share.IsSlow(context_.now));
     report.set_load_wait_ms(ToMilliseconds(load_wait_));
     report.set_disk_busy_us(disk_busy_ / 1us);
     *report.mutable_stage_times() = context_.stage_times;

@@ -179,6 +179,23 @@ TEST_F(ServerTest, DeposedPrimaryCommitsNothingAndDropsItsTailOnRejoining) {
   EXPECT_EQ(Pull(Join(1), 0), 12);
 }
 
+TEST_F(ServerTest, OnlyTheFirstHelloAfterACommittedFenceNeedsNoCommit) {
+  Push(Join(0), {0, 1, 0}, 5);
+  Fence(0, 2);
+  processes_[1]->work_stalls = true;
+  Puppet& successor = Join(0, 2);
+  EXPECT_EQ(successor.last.welcome().steps(), 1);
+  Push(successor, {0, 2, 1}, 7);
+  const Puppet& again = Join(0, 2);
+  EXPECT_FALSE(again.last.has_welcome());
+  Fence(0, 3);
+  const Puppet& early = Join(0, 3);
+  EXPECT_FALSE(early.last.has_welcome());
+  processes_[1]->work_stalls = false;
+  Settle();
+  EXPECT_EQ(early.last.welcome().steps(), 2);
+}
+
 TEST_F(ServerTest, ReportsWhichDiskCommitsWaitFor) {
   Puppet& worker = Join(0);
   processes_[1]->extra_work_delay = 3s;

@@ -44,10 +44,10 @@ class StorageBudget {
   uint64_t LogLead() const { return std::max(snapshot_ / 16, least_ / 4); }
   // The old rows that memory may hold for that checkpoint.
   uint64_t OldRows() const { return std::max(memory_ / 6, least_ / 4); }
-  // Log that any replica replays quickly. What is short for a disk takes a slow link many seconds.
+  // Log that any replica replays quickly, unless its link is slow.
   uint64_t ShortLog() const { return least_ / 128; }
-  // How much the log may grow before training yields to a joiner.
-  uint64_t JoinerAllowance() const { return std::max(snapshot_ / 4, ShortLog()); }
+  // How much the log may grow before training yields to a joiner, unless it is still short.
+  uint64_t JoinerAllowance() const { return snapshot_ / 4; }
 
  private:
   // The budget counts applied entries, but the log is written in batches and dropped in segments.

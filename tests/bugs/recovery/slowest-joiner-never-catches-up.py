@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A lost server's successor is behind a link that cannot carry one step of each worker in 12 s. Training
 must yield to it, so that its shards get their third replica back. They stay short instead.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Two of four servers' disks take 4 s for each write, as in two-slow-disks.py, and then one worker is killed.
 No task may stand still for LIMIT seconds.
 

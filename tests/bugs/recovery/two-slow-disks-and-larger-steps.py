@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: a step may wait for two commits of 12 s, or for more.
 """Two of four servers' disks take 4 s for each write, for 70 s, and steps are 400 KB for each shard.
 No task may stand still for 30 s, and the servers must stay, since no machine is free.
 

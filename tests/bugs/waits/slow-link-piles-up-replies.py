@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the master must leave the workers alone while their replies are built.
 """Twenty workers pull 38 MB each over a link that has become slow, and their server keeps all the replies.
 
 The manual allows a server 128 MiB for each replica beyond its rows. This one takes that much more every

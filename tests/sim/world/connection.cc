@@ -137,7 +137,7 @@ void Connection::SetReading(int side, bool reading) {
 }
 
 size_t Connection::UnsentBytes(int side) const {
-  const size_t bytes = ends_[1 - side].inbox_bytes;
+  const size_t bytes = ends_[1 - side].inbox_bytes - PartialFrameBytes(1 - side);
   return bytes - std::min(bytes, world_.options().socket_bytes);
 }
 

@@ -52,6 +52,7 @@ Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& memb
           machine != nullptr && FoundSlow(cluster, *machine),
           (machine != nullptr && InTrouble(cluster, *machine)) ||
               WritesSlowly(cluster.servers[member.server()]) ||
+              cluster.servers[member.server()].report.link_is_slow() ||
               cluster.servers[member.server()].untried_by_workers,
           JoinsAnotherShard(cluster, shard, member),
           machine != nullptr && LeadsAnotherShard(cluster, *machine, member.server())};

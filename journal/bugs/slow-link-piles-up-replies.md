@@ -1,0 +1,11 @@
+# A slow link piles up replies in a server
+
+**Found by** a model acting as a tester. Twenty workers pulled 38 MB each over 100 Mbit/s, and their server grew by over 512 MiB.
+
+**Cause.** [So that quick readers go on](slow-readers-block-replies.md), a reply counted against the limit for only 4 s. It also counted only its unsent part, though all its memory is held.
+
+**Fix.** A reply counts whole until it is sent. While slow readers fill the limit, only a quarter as much, and one more reply, may pass them. A passing reply that would take over 30 s loses its connection if another is waiting. The first ones keep theirs, so every reader gets its turn. The server now grows by 191 MiB.
+
+**Cost.** A quick reader waits 4 s for each hopeless one before it. Fewer large replies are built ahead; speed was not measured.
+
+**Tests.** `tests/bugs/waits/slow-link-piles-up-replies.py`, and `OverloadTest.SlowReadersFillNoMemoryAndLetAQuickOnePass`.
