@@ -1,6 +1,7 @@
 # Losses that take more than one fault
 
 The promise covers the crash of any single server. Three recorded losses need more, and none has a safe fix.
+Each has a script in `tests/bugs/replicas` that is expected to fail: `three-lost-machines-lose-shard.py`, `lone-disk-never-goes-on.py` and `two-rolled-back-disks-lose-updates.py`.
 
 ## A fifth of the machines
 

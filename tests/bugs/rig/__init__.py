@@ -23,6 +23,7 @@ from .answers import (
 from .faults import apply_brake, faulty_storage, interrupt_at_rename, release_brake
 from .loopback import Etcd, agent, agents, cluster, linked_cluster
 from .machines import Machines
+from .old_night import follow_old_night, unpack_old_night
 from .places import BUILD, FOLDER, NIGHTJAR, PYARROW_PYTHON, ROOT, STORAGE_SH, path, scratch, write
 from .processes import (
     ENV,
@@ -47,6 +48,7 @@ from .processes import (
     until,
     wait_for,
 )
+from .publications import HeldPublication
 from .series import flip_middle_bit, train_hour, weights_files
 from .storage import S3, Nginx, Proxy, Server
 from .tenants import Tenants

@@ -4,10 +4,10 @@ import pathlib
 import signal
 import subprocess
 
-from .answers import ask_status
+from .answers import ask_status, steps_of
 from .loopback import await_etcd, etcd_command
 from .places import NIGHTJAR
-from .processes import ENV, call, signal_all
+from .processes import ENV, call, signal_all, until
 
 
 def family(pid):
@@ -143,6 +143,21 @@ class Machines:
 
     def box_at(self, host):
         return next((box for box in self.boxes if box.ip == host), None)
+
+    def crash(self, boxes):
+        """All at one moment, as in a power cut."""
+        signal_all([pid for box in boxes for pid in box.pids()], signal.SIGSTOP)
+        for box in boxes:
+            box.crash()
+
+    def await_steps(self, steps):
+        """Returns the status once every task has taken so many."""
+
+        def is_there():
+            now = self.status()
+            return now and now["tasks"] and min(steps_of(now)) >= steps and now
+
+        return until(is_there, 60, "the job's first steps", every=0.2)
 
     def cut(self, pairs):
         """Drops the packets from each pair's first box to its second. Returns the function that mends it."""
