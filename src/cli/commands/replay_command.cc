@@ -5,6 +5,8 @@
 #include <absl/time/time.h>
 #include <sys/wait.h>
 
+#include <nlohmann/json.hpp>
+
 #include "cli/commands/commands.h"
 #include "cli/commands/train_guard.h"
 #include "cli/roles/spawn.h"
@@ -23,6 +25,7 @@ struct ReplayOptions {
   std::string model;
   uint32_t version = 0;
   std::vector<std::string> corrections;  // Jobs that were no nights of their own.
+  std::vector<std::string> shortened;    // Jobs whose nights may have lost files.
   std::vector<std::string> passed_on;    // To each `train`.
   OptionTexts given;                     // The same options, by name.
   // How to read doubtful input, for each night that was trained without that option.
@@ -181,6 +184,62 @@ struct ReplayedNight {
   bool HasLostAPlace() const { return !std::ranges::includes(PlacesOf(now), PlacesOf(then)); }
 };
 
+// A file has not gone if its place still holds rows, as after a correction, or if its rows have a
+// new place, as after they were compressed.
+int CountGoneFiles(const ReplayedNight& night) {
+  const std::set<uint64_t> old_places = PlacesOf(night.then);
+  std::set<uint64_t> filled;
+  std::multiset<uint64_t> moved;
+  for (int i = 0; i < std::min(night.now.files_size(), night.now.file_digests_size()); ++i) {
+    if (night.now.file_digests(i) == 0) continue;
+    const uint64_t place = PlaceOfFile(night.now.files(i));
+    filled.insert(place);
+    if (!old_places.contains(place)) moved.insert(night.now.file_digests(i));
+  }
+  int gone = 0;
+  for (int i = 0; i < std::min(night.then.files_size(), night.then.file_digests_size()); ++i) {
+    const uint64_t digest = night.then.file_digests(i);
+    if (digest == 0 || filled.contains(PlaceOfFile(night.then.files(i)))) continue;
+    if (moved.extract(digest).empty()) ++gone;
+  }
+  return gone;
+}
+
+uint64_t RowsOfNight(const Manifest& version) {
+  const auto report = nlohmann::json::parse(version.text);
+  return report.value("rows_trained", uint64_t{0}) / std::max(version.job().epochs(), 1U);
+}
+
+// A file that was deleted on purpose looks like one that has expired, so the user must say which.
+// `then` is the last job that read the paths which `candidate` has read again.
+absl::Status CheckNoFileHasGone(const ReplayOptions& options, const pb::TrainedNight& then,
+                                const Manifest& candidate) {
+  NJ_ASSIGN_OR_RETURN(const auto history, ReadInputHistory(options.model, candidate));
+  const pb::TrainedNight& now = *NightsOf(history).back();
+  if (now.rows().digest() == then.rows().digest()) return absl::OkStatus();
+  const absl::StatusOr<Manifest> original = ReadVersionOfJob(options.model, then.job());
+  if (!absl::IsNotFound(original.status())) NJ_RETURN_IF_ERROR(original.status());
+  const uint64_t rows = RowsOfNight(candidate);
+  // Spark gives the files of a corrected day new names.
+  if (original.ok() && rows == RowsOfNight(*original)) return absl::OkStatus();
+  const bool has_shrunk = original.ok() && rows < RowsOfNight(*original);
+  std::string change = absl::StrCat(absl::StrJoin(then.data(), " "), " now has ", rows, " rows");
+  if (original.ok()) absl::StrAppend(&change, ", where it had ", RowsOfNight(*original));
+  const int gone = CountGoneFiles({then, now});
+  // A very old night no longer lists its files.
+  const bool lacks_files = then.files().empty() ? has_shrunk || !original.ok() : gone > 0;
+  if (lacks_files && std::ranges::count(options.shortened, then.job()) == 0) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        change, ", and ", gone > 0 ? absl::StrCat("lacks ", gone) : "may lack some",
+        " of the files that job ", then.job(),
+        " trained, so the current model stays. Bring them back or, to go on without their rows, "
+        "add --fewer-files ",
+        then.job()));
+  }
+  if (lacks_files || has_shrunk) absl::FPrintF(stderr, "%s.\n", change);
+  return absl::OkStatus();
+}
+
 // `later.now`, without the files that have since come into a folder which both nights name.
 // Where a file has gone, a new one may be that file under another name, so none counts as late.
 pb::TrainedNight WithoutLateFiles(const ReplayedNight& earlier, const ReplayedNight& later) {
@@ -255,6 +314,10 @@ absl::Status Replay(const ReplayOptions& options, int64_t deadline_unix_ms) {
     absl::FPrintF(stderr, "Night %d of %d: %s\n", ++done, nights.size(), night->data(0));
     NJ_ASSIGN_OR_RETURN(latest, TrainAgain(options, latest, *night));
     NJ_RETURN_IF_ERROR(CheckNoNewOverlap(options, std::span(nights).first(done), latest));
+    const auto last_reader =
+        std::find_if(history.nights().rbegin(), history.nights().rend(),
+                     [&](const pb::TrainedNight& other) { return HaveSamePaths(other, *night); });
+    NJ_RETURN_IF_ERROR(CheckNoFileHasGone(options, *last_reader, latest));
   }
   if (deadline_unix_ms != 0 && UnixMillis() >= deadline_unix_ms) {
     return absl::DeadlineExceededError("the deadline has passed, and the current model stays");
@@ -288,6 +351,11 @@ void AddReplayCommand(CLI::App& app) {
   command
       ->add_option("--correction", options->corrections,
                    "A job that read an earlier night's paths to correct it, and was no new night")
+      ->type_name("JOB")
+      ->allow_extra_args(false);
+  command
+      ->add_option("--fewer-files", options->shortened,
+                   "A job whose night is to be trained although some of its files have gone")
       ->type_name("JOB")
       ->allow_extra_args(false);
   for (const OptionInfo& info : OptionTable()) {
