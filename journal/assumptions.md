@@ -67,7 +67,7 @@ master treats as an old disk.
 - WebDAV has a `PUT` into a missing folder fail, and lets `MOVE` delete its target first. We need nginx's
   way in both. The probe refuses a server that does the first, and cannot see the second.
 - An S3 server that ignores `If-Match`, or sends weak tags, would leave a short race between two masters, so the probe refuses it.
-- The manifest's swap on a path needs a fresh listing of its folder. NFS's caching was not checked.
+- The manifest's swap on a path needs a rename that fails on a folder that is not empty. It was not run on real NFS.
 - etcd's delete does nothing if the key changes between its read and its write, and still succeeds.
 - etcd's space alarm must be cleared by hand. Until then writes are retried.
 

@@ -105,7 +105,8 @@ that is not there yet. For a web server each file is kept on the local disk unti
 The manual states the rules that a user needs. These complete them.
 
 - Every export has new file names, so a published part is never written again. A master that starts asks `--out` whether its job has already published, as it may have if the store was restored from a backup.
-- On a path, the swap takes no lock, and waits for a listing that shows its own draft.
+- On a path, the swap takes no lock, and [does not trust a listing](bugs/stale-listing-defeats-swap.md).
+- On ext4, a folder that is moved in while `deploy/storage.sh` runs is not made synchronous. Uploads still come from one that is, and one follows each swap. A copy of the disk just after a publication or a rollback had it in 4 of 4 runs.
 - On a web server, each swap leaves an empty file in `.drafts/` for a week. If the server deletes folders, that keeps a proxy's repeats of its requests from taking effect.
 - The state is that of AdaGrad; Adam's is not stored. Plane 2 is Z, the sum of squared gradients. Plane 1, present only with
   L1, is the weight before it is moved towards zero by `l1 / (beta + sqrt(Z) / learning_rate)`.

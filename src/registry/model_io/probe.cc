@@ -55,6 +55,16 @@ absl::Status ProbePart(const pb::JobSpec& job, size_t shard, uint64_t bytes) {
   return status;
 }
 
+// A writer that has lost a swap still sends its MOVE, though its draft is gone.
+absl::Status CheckLateMoveDoesNothing(const std::string& url) {
+  const absl::Status moved = MoveWebBlob(url + "-0-0", url);
+  const absl::Status left = ReadModelFile(url).status();
+  if (!absl::IsNotFound(left)) return IsTransient(moved) ? moved : left;
+  return absl::FailedPreconditionError(
+      "the server deletes the destination of a MOVE that fails, which could cost the folder its "
+      "report.json");
+}
+
 absl::Status WithNeeds(const absl::Status& status, const std::string& out) {
   if (status.ok() || !IsRemoteUrl(out)) return status;
   const char* needs =
@@ -75,6 +85,7 @@ absl::Status ProbeSwap(const pb::JobSpec& job) {
   const auto always = [](const auto&) { return true; };
   NJ_RETURN_IF_ERROR(SwapFile(url, "new", always));
   absl::Status status = SwapFile(url, "replaced", always);
+  if (status.ok() && IsWebUrl(url)) status = CheckLateMoveDoesNothing(url);
   RemoveBlob(url).IgnoreError();  // Storage that only takes writes is enough to publish.
   return status;
 }
@@ -92,7 +103,7 @@ absl::Status RemoveOldProbes(const std::string& out, uint64_t generation) {
       uint64_t own = 0;
       if (std::regex_match(name, match, kProbe) && absl::SimpleAtoi(match.str(1), &own) &&
           own <= generation) {
-        NJ_RETURN_IF_ERROR(RemoveBlob(JoinUrl(folder, name)));
+        NJ_RETURN_IF_ERROR(RemoveDraft(JoinUrl(folder, name)));
       }
     }
   }

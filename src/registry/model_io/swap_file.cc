@@ -4,6 +4,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/time/clock.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -50,47 +51,91 @@ absl::Status AbortedIfGone(const absl::Status& status) {
   return absl::IsNotFound(status) ? absl::AbortedError(status.message()) : status;
 }
 
-// On NFS a listing may come from a cache. One that shows this draft is newer than it, and so also
-// shows every draft that was left before.
-absl::StatusOr<std::vector<std::string>> ListWithDraft(const fs::path& draft) {
-  constexpr auto kPause = 50ms;
-  constexpr auto kLongestCache = 70s;  // Linux keeps a folder's attributes for up to a minute.
-  for (auto waited = 0ms; waited < kLongestCache; waited += kPause) {
-    NJ_ASSIGN_OR_RETURN(std::vector<std::string> names, ListNames(draft.parent_path()));
-    if (std::ranges::count(names, draft.filename().string()) > 0) return names;
-    NJ_RETURN_IF_ERROR(AbortedIfGone(OpenFile::Open(draft, O_RDONLY).status()));
-    std::this_thread::sleep_for(kPause);
-  }
-  return absl::UnavailableError(draft.parent_path().string() + " does not list its new files");
+bool MeansGone(int error) { return error == ENOENT || error == ESTALE; }
+
+// Whoever may write beside a draft's folder must be able to empty it. Both calls may be refused.
+void OpenLikeItsParent(const fs::path& folder) {
+  struct stat parent {};
+  if (stat(folder.parent_path().c_str(), &parent) != 0) return;
+  const absl::StatusOr<OpenFile> own = OpenFile::Open(folder, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  if (!own.ok()) return;
+  std::ignore = fchown(own->descriptor(), static_cast<uid_t>(-1), parent.st_gid);
+  fchmod(own->descriptor(), (parent.st_mode | S_IRWXU) & ALLPERMS);
 }
 
-absl::Status RemoveOtherDrafts(const fs::path& draft, const std::string& prefix) {
-  NJ_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListWithDraft(draft));
+absl::Status WriteDraft(const fs::path& draft, std::string_view contents) {
+  NJ_ASSIGN_OR_RETURN(const auto writer, CreateBlob(draft));
+  OpenLikeItsParent(draft.parent_path());
+  NJ_RETURN_IF_ERROR(writer->Append(contents));
+  return writer->Commit();
+}
+
+// The folder stays if it has a file that its listing lacks.
+absl::Status RemoveDraftFolder(const fs::path& path) {
+  const absl::StatusOr<OpenFile> folder = OpenFile::Open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  if (!folder.ok()) {
+    return absl::IsPermissionDenied(folder.status()) ? folder.status() : absl::OkStatus();
+  }
+  for (const std::string& name : ListNames(path).value_or(std::vector<std::string>())) {
+    if (unlinkat(folder->descriptor(), name.c_str(), 0) != 0 && !MeansGone(errno)) {
+      return FileError("remove", path / name);
+    }
+  }
+  rmdir(path.c_str());
+  return absl::OkStatus();
+}
+
+// Renames the folder `own` to `turn`, which works only once that holds no draft. On NFS the server
+// decides this, so a listing that comes from a cache can only delay it.
+absl::Status TakeTurn(const fs::path& own, const fs::path& turn) {
+  constexpr auto kPause = 20ms;
+  constexpr auto kLongestCache = 70s;  // Linux keeps a folder's attributes for up to a minute.
+  for (auto waited = 0ms; waited < kLongestCache; waited += kPause) {
+    NJ_RETURN_IF_ERROR(RemoveDraftFolder(turn));
+    if (rename(own.c_str(), turn.c_str()) == 0) return absl::OkStatus();
+    if (MeansGone(errno)) return absl::AbortedError("another writer came between");
+    if (errno != ENOTEMPTY && errno != EEXIST) return FileError("create", turn);
+    std::this_thread::sleep_for(kPause);
+  }
+  return absl::UnavailableError(turn.string() + " does not list its files");
+}
+
+// These are of writers that crashed before their turn, or of release 0.4.0, which took no turns.
+absl::Status RemoveStrayDrafts(const fs::path& turn, const std::string& prefix) {
+  NJ_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(turn.parent_path()));
   for (const std::string& name : names) {
-    // A draft that is not yet whole has one more dot.
-    if (name != draft.filename() && (name.starts_with(prefix) || name.starts_with("." + prefix))) {
-      NJ_RETURN_IF_ERROR(RemoveBlob(draft.parent_path() / name));
+    // That release gave a draft one more dot until it was whole.
+    if (name != turn.filename() && (name.starts_with(prefix) || name.starts_with("." + prefix))) {
+      NJ_RETURN_IF_ERROR(RemoveDraft(turn.parent_path() / name));
     }
   }
   return absl::OkStatus();
 }
 
-// Each writer leaves a draft, removes the other drafts, reads the file, and renames its draft.
-// Of two overlapping writers, the later to leave a draft either removes the other's, which makes
-// that rename fail, or finds it renamed already and reads its result.
+// Each writer puts its draft in a folder, gives that folder the one name that all writers use,
+// reads the file, and renames its draft. Of two overlapping writers, the later either removes the
+// other's draft, which makes that rename fail, or finds it renamed already and reads its result.
 absl::Status TryLocalSwap(const fs::path& path, std::string_view contents,
                           const SwapDecision& decide) {
   const std::string prefix = absl::StrCat(".draft-of-", path.filename().string(), "-");
-  const fs::path draft = path.parent_path() / Unique(prefix);
-  NJ_RETURN_IF_ERROR(AbortedIfGone(WriteBlob(draft, contents)));
-  const absl::Cleanup discard = [&] { unlink(draft.c_str()); };
-  NJ_RETURN_IF_ERROR(RemoveOtherDrafts(draft, prefix));
+  const std::string name = Unique("");
+  const fs::path own = path.parent_path() / (prefix + name);
+  const fs::path turn = path.parent_path() / (prefix + "0-0");
+  const fs::path draft = turn / name;
+  const absl::Cleanup discard = [&] {
+    RemoveDraft(own).IgnoreError();
+    unlink(draft.c_str());
+    rmdir(turn.c_str());  // Fails if another writer has the turn by now.
+  };
+  NJ_RETURN_IF_ERROR(AbortedIfGone(WriteDraft(own / name, contents)));
+  NJ_RETURN_IF_ERROR(TakeTurn(own, turn));
+  NJ_RETURN_IF_ERROR(RemoveStrayDrafts(turn, prefix));
   // Opening the folder makes an NFS client ask whether the names that it has cached still hold.
   NJ_ASSIGN_OR_RETURN(const OpenFile folder, OpenFile::Open(path.parent_path(), O_RDONLY));
   NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(path, decide));
   if (replace && rename(draft.c_str(), path.c_str()) != 0) {
-    return errno == ENOENT ? absl::AbortedError("another writer came between")
-                           : absl::ErrnoToStatus(errno, "cannot replace " + path.string());
+    return MeansGone(errno) ? absl::AbortedError("another writer came between")
+                            : absl::ErrnoToStatus(errno, "cannot replace " + path.string());
   }
   // Also after another writer's rename, which the caller is about to rely on.
   return folder.Sync();
@@ -170,6 +215,14 @@ absl::Status TryWebSwap(const std::string& url, std::string_view contents,
 }
 
 }  // namespace
+
+absl::Status RemoveDraft(const std::string& url) {
+  if (std::error_code error; IsRemoteUrl(url) || !fs::is_directory(url, error)) {
+    return RemoveBlob(url);
+  }
+  RemoveDraftFolder(url).IgnoreError();  // A draft in a folder does nothing without the turn.
+  return absl::OkStatus();
+}
 
 absl::Status SwapFile(const std::string& url, std::string_view contents,
                       const SwapDecision& decide) {

@@ -17,4 +17,7 @@ using SwapDecision = std::function<absl::StatusOr<bool>(const std::optional<std:
 absl::Status SwapFile(const std::string& url, std::string_view contents,
                       const SwapDecision& decide);
 
+// Removes a draft that SwapFile has left. On a path, that is a folder.
+absl::Status RemoveDraft(const std::string& url);
+
 }  // namespace nightjar

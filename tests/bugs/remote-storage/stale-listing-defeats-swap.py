@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A preloaded library stands in for an NFS client that adds its own new files to a stale listing. A master's
 rename of its draft is slow, and `rollback` succeeds on that machine meanwhile. The rollback must hold.
 
@@ -31,10 +30,17 @@ int rename(const char *from, const char *to) {
   return ((int (*)(const char *, const char *))dlsym(RTLD_NEXT, "rename"))(from, to);
 }
 
+/* The draft is never listed. If it is a folder, its first 50 listings lack its file too. */
+static int is_unlisted(const char *name) {
+  static int stale = 50;
+  if (!getenv("UNLISTED")) return 0;
+  return !strcmp(name, getenv("UNLISTED")) || (!strcmp(name, getenv("INSIDE")) && stale-- > 0);
+}
+
 struct dirent *readdir(DIR *folder) {
   struct dirent *entry;
   while ((entry = ((struct dirent *(*)(DIR *))dlsym(RTLD_NEXT, "readdir"))(folder)) &&
-         getenv("UNLISTED") && !strcmp(entry->d_name, getenv("UNLISTED"))) {}
+         is_unlisted(entry->d_name)) {}
   return entry;
 }
 """
@@ -50,7 +56,8 @@ def case():
     rig.ENV.clear()
     if not CONTROL:
         (draft,) = Path("m").rglob("*draft-of-report.json*")
-        rig.ENV.update(LD_PRELOAD=library, UNLISTED=draft.name)
+        inside = "".join(file.name for file in draft.glob("*"))
+        rig.ENV.update(LD_PRELOAD=library, UNLISTED=draft.name, INSIDE=inside)
     rig.must("rollback", "m")
     rig.ENV.clear()
     os.remove(gate)
