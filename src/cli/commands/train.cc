@@ -20,6 +20,7 @@
 #include "io/os/open_file_limit.h"
 #include "job/shape.h"
 #include "registry/gate/refusal.h"
+#include "registry/model_io/versions.h"
 
 namespace nightjar {
 namespace {
@@ -36,11 +37,15 @@ bool Rest(const Descriptor& signals) {
 }
 
 // A job that was ended as it was publishing must not do so after its command has reported a
-// failure.
-absl::StatusOr<pb::JobStatus> FinalOutcome(const ClusterView& view, const pb::CurrentJob& ended) {
+// failure. If its write cannot be stopped, the command completes it, and so reports a success.
+absl::StatusOr<pb::JobStatus> FinalOutcome(const ClusterView& view, const pb::JobSpec& job,
+                                           const pb::CurrentJob& ended) {
   if (!ended.publishing() || ended.abandoned().empty()) return view.Outcome(ended);
   std::cerr << "The job was ended as it was publishing. Finding out whether it still can.\n";
-  if (!view.StopPublishing(ended).ok()) return view.Outcome(ended);
+  const absl::Status stopped = view.StopPublishing(ended);
+  const bool is_overdue = ended.deadline_unix_ms() != 0 && UnixMillis() >= ended.deadline_unix_ms();
+  if (absl::IsUnimplemented(stopped) && is_overdue) FinishPublication(job).IgnoreError();
+  if (!stopped.ok()) return view.Outcome(ended);
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
   const pb::CurrentJob* now = FindJobRecord(current, ended.job());
   return view.Outcome(now != nullptr && now->run() == ended.run() ? *now : ended);
@@ -71,7 +76,7 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
   }
   if (record->ended()) {
     if (agent_runs) return std::nullopt;  // Its workers are finishing.
-    return FinalOutcome(view, *record);
+    return FinalOutcome(view, job, *record);
   }
   NJ_RETURN_IF_ERROR(disk);
   NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(*record));

@@ -43,9 +43,10 @@ void TrainGuard::Watch(const std::stop_token& stop) const {
     const int64_t deadline = deadline_unix_ms_;
     overdue = deadline != 0 && UnixMillis() >= deadline ? overdue + kGuardTick : Duration();
     if (overdue > kDeadlineGrace) {
-      Exit(absl::DeadlineExceededError(
-          "the job's deadline passed while this command was waiting for the store or for storage; "
-          "the same command goes on from here"));
+      Exit(absl::DeadlineExceededError(absl::StrCat(
+          "the job's deadline passed while this command was waiting for the store or for storage",
+          has_job_ ? ", so its model may yet become current" : "",
+          "; the same command goes on from here")));
     }
   }
 }

@@ -240,7 +240,7 @@ absl::Status InterruptSwaps(const ModelFolder& folder, const pb::JobSpec& job) {
     return folder.SwapCurrent(*current, HistoryWith(folder, *current), NewSwapName());
   }
   if (!has_version) return absl::OkStatus();
-  return absl::FailedPreconditionError("S3 cannot stop the write of a folder's first report.json");
+  return absl::UnimplementedError("S3 cannot stop the write of a folder's first report.json");
 }
 
 // One master's try at a job's publication.
@@ -634,6 +634,12 @@ absl::Status WithdrawPublication(const pb::JobSpec& job, uint32_t run) {
     }
     return ReadAgain();
   });
+}
+
+absl::Status FinishPublication(const pb::JobSpec& job) {
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(job.out()));
+  const Manifest* own = folder.FindJob(job.id());
+  return own != nullptr ? Publisher(job, *own).Run() : absl::NotFoundError("it has no version");
 }
 
 std::optional<absl::Status> SettledOutcome(const pb::JobSpec& job) {

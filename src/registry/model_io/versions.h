@@ -15,8 +15,12 @@ absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPar
                           const Report& report, uint32_t run = 0);
 
 // Once this succeeds, no master of this run or an earlier one can make the job's model current,
-// even by a write that is on its way. AlreadyExists if the job has made its version.
+// even by a write that is on its way. AlreadyExists if the job has made its version, and
+// Unimplemented if the storage has no means to stop that write.
 absl::Status WithdrawPublication(const pb::JobSpec& job, uint32_t run);
+
+// Publishes the version that a master has written for the job, even if its run was withdrawn.
+absl::Status FinishPublication(const pb::JobSpec& job);
 
 // What PublishModel would return, if job.out has settled that already: the job has published, was
 // refused, or is overtaken. A store that is restored from a backup knows none of that.
