@@ -9,4 +9,4 @@
 **Cost.** Weighted logs with any damaged line need `max-damaged` in their job file. With it, short lines that the estimate did catch are no longer caught.
 
 **Test.** The scripts in `tests/bugs/damaged-lines`, among them `torn-lines-hide-lost-clicks.py` and `few-short-lines-hide-clicks.py`.
-`torn-weighted-lines-hide-clicks.py` shows the loss under `--max-damaged`, and is expected to fail.
+`one-torn-weighted-line-hides-clicks.py` shows the loss under `--max-damaged`, and is expected to fail.

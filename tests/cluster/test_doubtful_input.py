@@ -146,7 +146,7 @@ def test_a_replay_can_settle_what_a_night_had_left_open(lab, line, option, value
         lab.run("train", *own, *flags(data=name, columns=order, weight="n", init="model", **CSV))
     for name, more in ("2.csv", 0), ("3.csv", 100):  # Too many for the replay's --max-damaged.
         path = lab.folder / name
-        path.write_text(f"{line}\n{path.read_text()}" + "1,s1\n" * more)
+        path.write_text(f"{line}\n{path.read_text()}" + "0,s1\n" * more)
     assert option in refusal(lab, "replay", "model", 1)
     assert "now current" in lab.run("replay", "model", 1, option, value).stdout
 

@@ -8,6 +8,7 @@
 #include "registry/gate/findings.h"
 #include "registry/gate/model_checks.h"
 #include "registry/gate/refusal.h"
+#include "registry/gate/unweighed_clicks.h"
 #include "registry/gate/watched_rows.h"
 #include "registry/model_io/checked_file.h"
 #include "registry/model_io/cleaning.h"
@@ -68,13 +69,18 @@ class RepeatJudge {
             "add --fresh"));
       }
     }
-    if (prints.rows() == 0) return absl::OkStatus();
+    if (prints.rows() == 0) {
+      tonight_.mutable_rows()->set_bound(job_.inputs().sample_bound());  // See LacksFingerprint.
+      return absl::OkStatus();
+    }
     prints.StoreIn(tonight_);
     // A file without tallies may have been read under an older release, and so need not be empty.
     if (!counts_agree_) std::ranges::replace(*tonight_.mutable_file_digests(), 0U, kUnknownDigest);
     has_watched_rows_ = TrainedOnWatchedRows(job_, tallies);
     if (!tonight_.accepts_overlap()) CheckOverlap(prints, files);
-    if (verdict_.held() || tonight_.accepts_copies()) return absl::OkStatus();
+    if (verdict_.held()) return absl::OkStatus();
+    CheckUnweighedClicks(job_, tallies, findings_);  // The gate's later checks see no tallies.
+    if (tonight_.accepts_copies()) return absl::OkStatus();
     if (const auto copy = prints.FindCopy()) RefuseCopy(files[copy->first], files[copy->second]);
     return absl::OkStatus();
   }

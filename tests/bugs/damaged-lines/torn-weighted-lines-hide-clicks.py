@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With --weight and --max-damaged, ten clicked lines are torn off before their weight. They hold
 40,000 of about 54,000 clicks, and count as ten. The night must be refused.
 

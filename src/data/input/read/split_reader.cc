@@ -200,7 +200,8 @@ class SplitReader::Impl {
       std::string message = scanner.Locate(records[rejection.record]) + ": " + rejection.reason;
       if (rejection.is_fatal) return absl::InvalidArgumentError(message);
       NJ_RETURN_IF_ERROR(scanner.WeighDamage(records[rejection.record]));
-      damaged.push_back({first_row + rejection.record - earlier++, std::move(message)});
+      damaged.push_back(
+          {first_row + rejection.record - earlier++, std::move(message), rejection.lost_weight});
     }
     rows.skipped += rejections_.size();
     return absl::OkStatus();

@@ -65,6 +65,12 @@ TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split,
 absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tallies& tallies) {
   const size_t first = rows.size();
   NJ_ASSIGN_OR_RETURN(const uint64_t read, source_.Read(records, rows));
+  for (const DamagedRecord& record : source_.damaged()) {
+    if (bound_ == 0 || record.lost_weight == LostWeight::kNone) continue;
+    tallies.Add({.file = kUnweighedLines,
+                 .count = 1,
+                 .sum = record.lost_weight == LostWeight::kOfClick ? 1U : 0U});
+  }
   if (rows.size() == first) return read;
   hasher_.Hash(rows, first, hashes_);
   if (bound_ != 0) hasher_.AddClicks(rows, first, tallies);

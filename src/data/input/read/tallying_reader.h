@@ -14,6 +14,11 @@
 
 namespace nightjar {
 
+// In place of Tally::file, for the lines that have lost their weight. Its `sum` counts their
+// clicks.
+constexpr uint64_t kUnweighedLines = 3;
+static_assert(kUnweighedLines > kKeyedRows);
+
 uint64_t FileKey(std::string_view url);  // For Tally::file.
 // Likewise, for the totals of its rows without the columns that come from key=value folders.
 inline uint64_t BareFileKey(uint64_t file_key) { return ~file_key; }

@@ -12,6 +12,7 @@ struct Rejection {
   size_t record;  // Its place in the batch.
   std::string reason;
   bool is_fatal = false;  // It shows that other rows are misread, as after a different header.
+  LostWeight lost_weight = LostWeight::kNone;
 };
 
 class Parser {

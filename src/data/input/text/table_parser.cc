@@ -51,7 +51,7 @@ class TableParser : public Parser {
   void Parse(std::span<const Record> records, const FileLayout& layout, Rows& rows,
              std::vector<Rejection>& rejections) override {
     count_ = records.size();
-    rejected_ = fatal_ = 0;
+    rejected_ = fatal_ = unsplit_clicks_ = 0;
     held_out_ = layout.held_out;
     SplitFields(records, layout, rows);
     unsplit_ = rejected_;
@@ -75,7 +75,8 @@ class TableParser : public Parser {
     ForEachRow(rejected_, [&](size_t row) {
       if (!ratings_) CountLostClicks(first + row, rows);
       if (HeaderIn(row, layout) == LaterHeader::kOther) Stop(row, kOtherHeader);
-      rejections.push_back({row, std::move(reasons_[row]), (fatal_ >> row & 1) != 0});
+      rejections.push_back(
+          {row, std::move(reasons_[row]), (fatal_ >> row & 1) != 0, LostWeightOf(row)});
     });
     RemoveRejected(rows.labels);
     if (weighted) RemoveRejected(rows.weights);
@@ -241,7 +242,11 @@ class TableParser : public Parser {
       }
       std::string fault = SplitIrregular(records[row], layout, table_.row(row), fields);
       if (fault.empty()) return;
-      if (!ratings_) CountLostClicks(MisshapenTarget(row, fields, layout), rows);
+      if (!ratings_) {
+        const RowTarget target = MisshapenTarget(row, fields, layout);
+        CountLostClicks(target, rows);
+        unsplit_clicks_ |= RowMask{target.label > 0} << row;
+      }
       Reject(row, std::move(fault));
       std::fill_n(table_.row(row), layout.fields + 1, 0);  // Keeps the kernel's loads in bounds.
     });
@@ -328,6 +333,11 @@ class TableParser : public Parser {
     TargetTexts texts{Text(row, *layout.label)};
     if (layout.trials) texts.trials = "";
     return {targets_.Read(texts).label > 0 ? 1.0F : 0.0F, 1};
+  }
+
+  LostWeight LostWeightOf(size_t row) const {
+    if (!weighted_ || (unsplit_ >> row & 1) == 0) return LostWeight::kNone;
+    return (unsplit_clicks_ >> row & 1) != 0 ? LostWeight::kOfClick : LostWeight::kOfOtherRow;
   }
 
   TargetTexts TargetTextsOf(size_t row, const FileLayout& layout) const {
@@ -579,6 +589,7 @@ class TableParser : public Parser {
   RowMask padded_ = 0;    // Rows in which a value may have spaces around it.
   RowMask rejected_ = 0;
   RowMask fatal_ = 0;
+  RowMask unsplit_clicks_ = 0;
   RowMask unsplit_ = 0;  // Rejected before their fields were known.
   std::array<std::string, kBatchRecords> reasons_;
 };
