@@ -12,12 +12,13 @@
 namespace nightjar {
 namespace {
 
-// Cohen's kappa of the outcomes that two nights give the same keys: 0 if they are unrelated, and 1
-// if they are equal. Unlike the plain share of equal rows, it barely moves when traffic falls.
+// Of the outcomes that two nights give the same keys: 1 if they are equal.
 struct OutcomeAgreement {
-  double kappa;
-  double error;  // At least its standard error.
+  double value;
+  double error;  // About its standard error, or more.
 };
+using AgreementMeasure = std::optional<OutcomeAgreement> (*)(const pb::Fingerprint&,
+                                                             const pb::Fingerprint&);
 
 absl::flat_hash_map<uint64_t, uint64_t> OutcomesOfSingleKeys(const pb::Fingerprint& print,
                                                              uint64_t bound) {
@@ -31,8 +32,10 @@ absl::flat_hash_map<uint64_t, uint64_t> OutcomesOfSingleKeys(const pb::Fingerpri
   return outcomes;
 }
 
+// Cohen's kappa. Unlike the plain share of equal rows, it barely moves when traffic falls.
 // Nothing unless most keys recur, and outcomes vary.
-std::optional<OutcomeAgreement> AgreementOf(const pb::Fingerprint& a, const pb::Fingerprint& b) {
+std::optional<OutcomeAgreement> KappaOfOutcomes(const pb::Fingerprint& a,
+                                                const pb::Fingerprint& b) {
   const uint64_t bound = std::min(a.key_bound(), b.key_bound());
   const auto first = OutcomesOfSingleKeys(a, bound);
   const auto second = OutcomesOfSingleKeys(b, bound);
@@ -56,31 +59,113 @@ std::optional<OutcomeAgreement> AgreementOf(const pb::Fingerprint& a, const pb::
                           std::sqrt(shared) / 2 / (shared - by_chance)};
 }
 
-// The median of the last week's, which one accepted repeat does not move.
-double UsualAgreement(std::span<const pb::TrainedNight* const> nights) {
-  constexpr size_t kPairs = 7;
-  constexpr double kOfRandomTraffic = 0.15;  // journal/bugs/recurring-totals-partly-repeated.md
-  std::vector<double> seen;
-  for (size_t end = nights.size(); end >= 2 && seen.size() < kPairs; --end) {
-    if (const auto pair = AgreementOf(nights[end - 2]->rows(), nights[end - 1]->rows())) {
-      seen.push_back(pair->kappa);
-    }
-  }
-  std::ranges::sort(seen);
-  return seen.empty() ? kOfRandomTraffic : std::max(seen[seen.size() / 2], 0.0);
+uint64_t BoundOfClicks(const pb::Fingerprint& print) {
+  return std::max(print.bound(), print.click_bound());
 }
+
+// In ascending order.
+std::vector<uint64_t> ClickedRows(const pb::Fingerprint& print, uint64_t bound) {
+  std::vector<uint64_t> clicked;
+  for (const uint64_t hash :
+       print.click_bound() > print.bound() ? print.clicks() : print.sample()) {
+    if (hash < bound && (hash & (kRunBit | kClickedBit)) == kClickedBit) clicked.push_back(hash);
+  }
+  return clicked;
+}
+
+// Rows without clicks are often equal, and under fixed trials nearly always. Those with clicks
+// seldom are, so a smaller repeat shows among them.
+std::optional<OutcomeAgreement> ShareOfEqualClicks(const pb::Fingerprint& a,
+                                                   const pb::Fingerprint& b) {
+  if (!KappaOfOutcomes(a, b)) return std::nullopt;
+  const uint64_t bound = std::min(BoundOfClicks(a), BoundOfClicks(b));
+  const std::vector<uint64_t> first = ClickedRows(a, bound);
+  const std::vector<uint64_t> second = ClickedRows(b, bound);
+  std::vector<uint64_t> both;
+  std::ranges::set_intersection(first, second, std::back_inserter(both));
+  // Of the larger side: a quiet night's few clicks are those that any night is likeliest to have.
+  const auto clicked = static_cast<double>(std::max(first.size(), second.size()));
+  if (clicked == 0) return std::nullopt;
+  const double share = static_cast<double>(both.size()) / clicked;
+  return OutcomeAgreement{share, std::sqrt(clicked * share * (1 - share) + 1) / clicked};
+}
+
+// What one measure has shown in a series. Each figure is the median of the last week's, which one
+// accepted repeat does not move.
+class UsualAgreement {
+ public:
+  UsualAgreement(AgreementMeasure measure, std::span<const pb::TrainedNight* const> nights)
+      : measure_(measure), nights_(nights) {}
+
+  // Whether `tonight` agrees with some night by more than `factor` times the usual, and `margin`.
+  bool IsExceededBy(const pb::Fingerprint& tonight, double factor, double margin) const {
+    constexpr double kErrorsBeyondChance = 5;
+    const double usual = WithClosestNight();
+    for (size_t lag = 1; lag <= nights_.size(); ++lag) {
+      const pb::TrainedNight* night = nights_[nights_.size() - lag];
+      const auto found = measure_(tonight, night->rows());
+      if (!found) continue;
+      const double excess = found->value - kErrorsBeyondChance * found->error - margin;
+      if (excess <= factor * usual || excess <= factor * AtLag(lag)) continue;
+      // Under a weekly plan, each weekday has a level of its own.
+      const bool has_plan = usual > AtLag(1) + margin;
+      if (!has_plan || excess > factor * Highest(*night, nights_)) return true;
+    }
+    return false;
+  }
+
+ private:
+  static constexpr size_t kNights = 7;
+
+  static double MedianOr(std::vector<double> seen, double otherwise) {
+    std::ranges::sort(seen);
+    return seen.empty() ? otherwise : std::max(seen[seen.size() / 2], 0.0);
+  }
+
+  double Highest(const pb::TrainedNight& night,
+                 std::span<const pb::TrainedNight* const> others) const {
+    constexpr double kErrorsOfHighest = 3;  // The highest of many is that high by chance.
+    double highest = 0;
+    for (const pb::TrainedNight* other : others) {
+      const auto pair = other != &night ? measure_(other->rows(), night.rows()) : std::nullopt;
+      if (pair) highest = std::max(highest, pair->value - kErrorsOfHighest * pair->error);
+    }
+    return highest;
+  }
+
+  // Under a weekly plan, a night is most like the one a week before, and not like its neighbour.
+  double WithClosestNight() const {
+    constexpr double kOfRandomTraffic = 0.15;  // journal/bugs/recurring-totals-partly-repeated.md
+    std::vector<double> seen;
+    for (size_t end = nights_.size(); end >= 2 && seen.size() < kNights; --end) {
+      const pb::TrainedNight& night = *nights_[end - 1];
+      const auto neighbour = measure_(nights_[end - 2]->rows(), night.rows());
+      if (neighbour) seen.push_back(std::max(neighbour->value, Highest(night, nights_.first(end))));
+    }
+    return MedianOr(std::move(seen), kOfRandomTraffic);
+  }
+
+  // This knows such a plan as soon as one night of its second week has been accepted.
+  double AtLag(size_t lag) const {
+    std::vector<double> seen;
+    for (size_t end = nights_.size(); end > lag && seen.size() < kNights; --end) {
+      const auto pair = measure_(nights_[end - 1 - lag]->rows(), nights_[end - 1]->rows());
+      if (pair) seen.push_back(pair->value);
+    }
+    return MedianOr(std::move(seen), 0);
+  }
+
+  AgreementMeasure measure_;
+  std::span<const pb::TrainedNight* const> nights_;
+};
 
 }  // namespace
 
 bool RepeatsRecurringTotals(const pb::Fingerprint& tonight,
                             std::span<const pb::TrainedNight* const> nights) {
-  constexpr double kMostDrift = 0.2;
-  constexpr double kErrorsBeyondChance = 5;
-  const double most = UsualAgreement(nights) + kMostDrift;
-  return std::ranges::any_of(nights, [&](const pb::TrainedNight* night) {
-    const std::optional<OutcomeAgreement> found = AgreementOf(tonight, night->rows());
-    return found && found->kappa - kErrorsBeyondChance * found->error > most;
-  });
+  // The journal has the drift of each measure, from which these margins come.
+  return UsualAgreement(KappaOfOutcomes, nights).IsExceededBy(tonight, 1, 0.2) ||
+         UsualAgreement(ShareOfEqualClicks, nights).IsExceededBy(tonight, 1.5, 0.1);
 }
 
 }  // namespace nightjar

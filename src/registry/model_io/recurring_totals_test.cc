@@ -73,5 +73,13 @@ TEST_F(RecurringTotalsTest, FixedTrialsHaveToBeAcceptedOnce) {
   for (int night = 0; night < 5; ++night) EXPECT_FALSE(Add(Totals(1, /*fixed=*/true)));
 }
 
+TEST_F(RecurringTotalsTest, SoHasAWeeklyPlanEvenIfANightIsMissed) {
+  constexpr std::array kPlan = {1.0, 9.0, 3.0, 20.0, 5.0, 40.0, 14.0};
+  for (size_t day = 0; day < 24; ++day) {
+    if (day == 16) continue;
+    EXPECT_EQ(Add(Totals(kPlan[day % 7], /*fixed=*/true)), day == 7) << day;
+  }
+}
+
 }  // namespace
 }  // namespace nightjar

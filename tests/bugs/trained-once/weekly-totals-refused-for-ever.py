@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Each page is shown as often as a weekly plan says, and its clicks are new every night. From the
 eighth night on, each is refused as a repeat of the one a week before, though the user has accepted
 such a night. The manual says that fixed trials need `--accept overlap` once.

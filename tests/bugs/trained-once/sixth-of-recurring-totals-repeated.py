@@ -1,0 +1,33 @@
+#!/usr/bin/python3
+"""Every night has one row of totals for each page, with random traffic. In the fourth night, a sixth of the pages have
+the third night's row again, in another order. They must not be trained twice.
+
+--control: the fourth night is all new, and must be published.
+"""
+
+import numpy as np
+import rig
+
+PAGES = 10_000
+rng = np.random.default_rng(23)
+
+
+def case():
+    page = np.arange(PAGES)
+    shown = 1 + rng.poisson(page % 29, (4, PAGES))
+    click = rng.binomial(shown, 0.02 + page % 10 / 50)
+    for column in [] if rig.CONTROL else [shown, click]:
+        column[3, : PAGES // 6] = column[2, : PAGES // 6]
+    words = ["train", "--format=csv", "--label=click", "--trials=shown", "--init=m", "--out=m"]
+    for day in range(4):
+        order = rng.permutation(PAGES)
+        names = dict(page=rig.named("p", order), site=rig.named("s", order % 10))
+        rig.write_csv(f"{day}.csv", dict(click=click[day, order], shown=shown[day, order], **names))
+        run = rig.run if day == 3 and not rig.CONTROL else rig.must
+        job = run(*words, f"--data={day}.csv")
+    if job.code != 0 and "already holds" not in job.err:
+        raise rig.CannotJudge(rig.said(job))
+    return job.code == 0 and not rig.CONTROL, f"the fourth night exits {job.code}"
+
+
+rig.main(case)
