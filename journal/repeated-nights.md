@@ -112,11 +112,15 @@ For other columns we did not build these:
 | Option | Why not |
 | --- | --- |
 | Ask for more of the clicks in common | At about one click for each kind, new nights have some 60% of them in common by chance, and some 75% of their runs. |
+| Ask for more of the runs in common | In 20 simulated pairs of nights, new ones shared 54 to 65% of the runs that come once, and those with a tenth repeated 59 to 69%. |
 | Compare no runs if the input is sorted | A log that is sorted by its visits' ids has equal rows together too, and an overlap of two such logs shows only in runs. |
 | Leave out runs of few kinds | [Tried, and undone.](bugs/session-rows-trained-twice.md) |
 
-**Grown files of 0.2.0's first job**, trained from nothing. A new night counts as a correction if 90% of the rows are the same, but 0.2.0 counted rows only up to 256 MiB, and an estimate for archives can be twice too high.
+**Grown files of 0.2.0's first job**, trained from nothing, unless they are [proven to have doubled](bugs/grown-old-night-needs-fresh.md). A new night counts as a correction if 90% of the rows are the same, but 0.2.0 counted rows only up to 256 MiB, and an estimate for archives can be twice too high.
 A wrong pass [replaces the later nights](bugs/upgraded-first-command-loses-series.md), while the refusal loses nothing, and `--fresh` is needed only once.
+The same goes for another window of over 1,000 files: 0.2.0 hashed the rows of only a sample of them, so any other file may be new, or an old one that was compressed.
+
+**Other clicks of the same users, after a night of 0.2.0.** Its sketch does not say which rows were clicks. A new night and a repeat with a few new rows leave the same share of it in common.
 
 ## What is missed
 

@@ -1,9 +1,11 @@
-# Grown files of 0.2.0's first job need `--fresh`
+# Grown files of 0.2.0's first job needed `--fresh`
 
-**Found by** a model, while it went through the refusals of new nights. **Still open.**
+**Found by** a model, while it went through the refusals of new nights.
 
-**Cause.** 0.2.0 recorded too little to tell such files from a correction.
+**Cause.** Such files were taken for a correction, and [a wrong pass would replace the later nights](../repeated-nights.md#new-nights-that-are-still-refused).
 
-**Tried.** Nothing: [a wrong pass would replace the later nights](../repeated-nights.md#new-nights-that-are-still-refused).
+**Fix.** For a night of up to 256 MiB, 0.2.0 stored exact numbers of rows. `train` now counts tonight's, and over twice as many are a new start, as they are after a night of this release. Larger nights, and files that have grown less, still need `--fresh`.
 
-**Test.** `tests/bugs/trained-once/grown-old-night-needs-fresh.py`, which is expected to fail.
+**Cost.** `train` reads up to twice the old night's rows, where it would have refused.
+
+**Test.** `tests/bugs/trained-once/grown-old-night-needs-fresh.py`, which failed before.

@@ -35,6 +35,12 @@ def unpack(lab, release, case):
     return json.loads((lab.folder / "case.json").read_text())
 
 
+def next_night(release, *accepted):
+    """Its options, with the changelog's step for a model that lists no nights."""
+    accepted += ("uncompared",) * (release == "0.1.0")
+    return {"data": "more", "init": "model", "accept": ",".join(accepted) or None}
+
+
 def check_predictions(lab, tolerance):
     expected = [float(line) for line in (lab.folder / "predict").read_text().split()]
     found = [float(line) for line in lab.run("predict", "model", "--data", "test").stdout.split()]
@@ -69,7 +75,7 @@ def test_a_warm_start_reads_the_input_as_the_model_did(lab, release, kind):
     options = unpack(lab, release, f"models/{kind}")
     lines = (lab.folder / "train").read_text().splitlines(keepends=True)
     (lab.folder / "more").write_text("".join(lines[:12]))
-    lab.train(**options, data="more", init="model", epochs=1).finish()
+    lab.train(**options, **next_night(release), epochs=1).finish()
     assert lab.run("dump", "model").stdout != (lab.folder / "dump").read_text()
     check_predictions(lab, {"mf": 0.2, "fm": 0.1}.get(kind, 0.05))
 
@@ -128,17 +134,26 @@ def test_a_model_becomes_the_first_version_of_its_folder(lab, release):
     lines = (lab.folder / "train").read_text().splitlines(keepends=True)
     # Release 0.2.0 knows the rows that it has trained.
     (lab.folder / "more").write_text("".join(line[:-1] + "f\n" for line in lines))
-    report = lab.train(**options, data="more", accept="unseen", init="model").finish()
+    report = lab.train(**options, **next_night(release, "unseen")).finish()
     assert (report["version"], report["parent"]["version"]) == (2, 1)
     lab.run("rollback", "model")
     assert lab.run("dump", "model").stdout == (lab.folder / "dump").read_text()
+
+
+def test_a_model_that_lists_no_nights_takes_one_only_when_told(lab):
+    options = unpack(lab, "0.1.0", "models/count") | {"init": "model", "out": "model"}
+    done = lab.run("train", *flags(**options, data="train"), check=False)
+    assert done.returncode == 2 and "--accept uncompared" in done.stderr
+    lab.run("train", *flags(**options, data="test", accept="uncompared"))
+    (lab.folder / "more").write_text("click,user,site,price,score\n1,new,s1,2,3\n0,newer,s2,4,5\n")
+    lab.run("train", *flags(**options, data="more"))
 
 
 def test_the_first_night_after_the_upgrade_can_be_replayed(lab, release):
     options = unpack(lab, release, "models/csv")
     lines = (lab.folder / "train").read_text().splitlines(keepends=True)
     (lab.folder / "more").write_text("".join(lines[:12]))
-    lab.train(**options, data="more", init="model", epochs=1).finish()
+    lab.train(**options, **next_night(release), epochs=1).finish()
     assert "in place of version 2" in lab.run("replay", "model", 1).stdout
 
 

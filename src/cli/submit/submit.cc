@@ -410,7 +410,6 @@ class Submitter {
     }
     NJ_RETURN_IF_ERROR(admitted);
     NJ_RETURN_IF_ERROR(WriteInitialVectors(vectors_, job));
-    const std::string uncompared = night_->DescribeUncompared(job);
     NJ_RETURN_IF_ERROR(std::move(*night_).Record(job));
     if (job.has_module() && job.init().empty()) {
       NJ_RETURN_IF_ERROR(WriteInitialValues(request_.job.initial_values, job));
@@ -439,7 +438,7 @@ class Submitter {
     if (dead) dead->Remove();
     if (local_) local_->RemoveServersOfOtherJobs(job.id(), current_.record.job());
     return Submission{Submission::kNew, job,
-                      request_.job.data.empty() ? "" : SummarizeInput(input_->train) + uncompared};
+                      request_.job.data.empty() ? "" : SummarizeInput(input_->train)};
   }
 
   // The job that a new one replaces may have a write on its way to --out. This uses the command's

@@ -12,6 +12,7 @@
 #include "registry/gate/other_columns.h"
 #include "registry/gate/partitions.h"
 #include "registry/gate/refusal.h"
+#include "registry/gate/unprinted_nights.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/fingerprint.h"
 #include "registry/model_io/upgrade/upgrade.h"
@@ -24,6 +25,12 @@ constexpr size_t kPathsToReport = 100;
 constexpr char kColumnsCheck[] = "columns";
 constexpr char kCopiesCheck[] = "copies";
 constexpr char kUncomparedCheck[] = "uncompared";
+constexpr char kWouldGoUnnoticed[] =
+    "rows of the model's earlier nights would go unnoticed from now on, since ";
+
+bool MayReadToCompare(const JobOptions& options) {
+  return std::ranges::count(options.accept, kUncomparedCheck) == 0;
+}
 
 bool AcceptsOverlap(const JobOptions& options) {
   return std::ranges::count(options.accept, "overlap") > 0;
@@ -167,8 +174,7 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
     NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindIn(entries));
     // The master could not tell these files from a new start, and the later nights would be lost.
     if (!known.all && !is_last &&
-        (!known.unproven.empty() ||
-         upgrade::IsCorrectionOfOldNight(entries, known, train_->files.size()))) {
+        (!known.unproven.empty() || upgrade::IsCorrectionOfOldNight(entries, known, *train_))) {
       return absl::InvalidArgumentError(DescribeOverlap(out, train_->files, known));
     }
     // Fewer of its files are a new start.
@@ -182,16 +188,23 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
   return std::nullopt;
 }
 
-absl::Status NightlyInput::CheckEmptyFolders(const InputSurvey& eval, Findings& findings) const {
+absl::Status NightlyInput::CheckEmptyFolders(const InputSurvey& eval, Findings& findings) {
   pb::InputHistory replaced;  // A series that starts from nothing every night has no other.
   if (!parent_ && replaced_) {
     NJ_ASSIGN_OR_RETURN(replaced,
                         ReadHistoryToReplace(request_->job.out, *replaced_, /*waives=*/true));
   }
+  pb::InputHistory& history = parent_ ? history_ : replaced;
+  std::vector<std::string> emptied = train_->empty_partitions;
+  if (!emptied.empty()) {
+    NJ_ASSIGN_OR_RETURN(const bool can_tell, SupplyPartitions(*train_, history));
+    if (can_tell) emptied = FindEmptiedPartitions(*train_, history);
+  }
+  RecordHeldOutPartitions(eval, night_);
   findings.Complete({Check::kEmptyFolder});
   for (const InputSurvey* input : {train_, &eval}) {
     std::vector<std::string> empty = input->empty_folders;
-    std::ranges::move(FindEmptiedPartitions(*input, parent_ ? history_ : replaced),
+    std::ranges::copy(input == train_ ? emptied : FindEmptiedHeldOutPartitions(eval, history),
                       std::back_inserter(empty));
     if (empty.empty()) continue;
     findings.Add(
@@ -204,15 +217,26 @@ absl::Status NightlyInput::CheckEmptyFolders(const InputSurvey& eval, Findings& 
   return absl::OkStatus();
 }
 
+absl::Status NightlyInput::CheckParentKnowsItsRows(const pb::JobSpec& parent, Findings& findings) {
+  NJ_ASSIGN_OR_RETURN(std::optional<std::string> lack,
+                      SupplyFingerprints(parent, MayReadToCompare(request_->job), history_));
+  // A replayed night has been added to this very parent before.
+  if (history_.nights().empty() && !request_->replayed) lack = "it has no record of them";
+  if (lack) findings.Add(Check::kUncompared, kWouldGoUnnoticed + *lack);
+  return absl::OkStatus();
+}
+
 absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
   const JobOptions& options = request_->job;
   Findings findings;
   NJ_RETURN_IF_ERROR(CheckEmptyFolders(eval, findings));
+  const bool compares = train_->estimated_rows > 0 && !AcceptsOverlap(options);
+  if (parent_ && compares) NJ_RETURN_IF_ERROR(CheckParentKnowsItsRows(*parent_, findings));
   if (parent_) NoteChangeOfColumns(parent_->input(), train_->spec, history_);
-  if (parent_ && train_->estimated_rows > 0 && !AcceptsOverlap(options)) {
-    const bool may_read = std::ranges::count(options.accept, kUncomparedCheck) == 0;
-    NJ_ASSIGN_OR_RETURN(const AcrossColumns across,
-                        CompareAcrossColumns(*train_, options.init, may_read, history_));
+  if (parent_ && compares) {
+    NJ_ASSIGN_OR_RETURN(
+        const AcrossColumns across,
+        CompareAcrossColumns(*train_, options.init, MayReadToCompare(options), history_));
     if (across.known.any()) {
       return absl::InvalidArgumentError(DescribeOverlap(options.init, train_->files, across.known));
     }
@@ -220,28 +244,13 @@ absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
     for (const AcrossColumns::Obstacle& obstacle : across.obstacles) {
       findings.LiftColumns(plan, train_->spec, obstacle.spec);
       if (HasAcceptedLossOf(obstacle.columns, plan, findings)) continue;
-      findings.Add(Check::kUncompared, obstacle.columns,
-                   "rows of the model's earlier nights would go unnoticed from now on, since these "
-                   "files cannot be read as those were: " +
-                       obstacle.reason);
+      findings.Add(
+          Check::kUncompared, obstacle.columns,
+          kWouldGoUnnoticed + ("these files cannot be read as those were: " + obstacle.reason));
     }
   }
   const std::vector<Refusal> refusals = findings.Settle(plan);
   return refusals.empty() ? absl::OkStatus() : RefusedInput(refusals);
-}
-
-std::string NightlyInput::DescribeUncompared(const pb::JobSpec& job) const {
-  if (AcceptsOverlap(request_->job) || train_->estimated_rows == 0) return "";
-  if (parent_ && history_.nights().empty()) {
-    return "These rows cannot be compared with the model's, as it has no record of its nights.\n";
-  }
-  const auto unprinted =
-      std::ranges::count_if(history_.nights(), [](const pb::TrainedNight& night) {
-        return night.rows().digest() == 0 && !night.files().empty();
-      });
-  if (unprinted == 0 || !HasCustomWorker(job.model())) return "";
-  return absl::StrCat("These rows cannot be compared with ", unprinted,
-                      " of the model's nights, of which an earlier release kept no fingerprint.\n");
 }
 
 pb::InputSummary NightlyInput::Summary(const InputSurvey& eval) const {

@@ -29,10 +29,6 @@ class NightlyInput {
   // other columns. InvalidArgument for a refusal. Call after AdmitJob.
   absl::Status Admit(const InputSurvey& eval, pb::GatePlan& plan);
 
-  // A line for the user if an earlier release left some of the parent's nights without a
-  // fingerprint, so that a repeat in other files would pass. Otherwise empty.
-  std::string DescribeUncompared(const pb::JobSpec& job) const;
-
   pb::InputSummary Summary(const InputSurvey& eval) const;
 
   // Stores the history of the job's future model, which its master completes. Call after
@@ -45,7 +41,8 @@ class NightlyInput {
 
   absl::StatusOr<KnownFiles> FindIn(NightList nights) const;
   absl::StatusOr<std::optional<pb::JobSpec>> FindSameJobInOut() const;
-  absl::Status CheckEmptyFolders(const InputSurvey& eval, Findings& findings) const;
+  absl::Status CheckEmptyFolders(const InputSurvey& eval, Findings& findings);
+  absl::Status CheckParentKnowsItsRows(const pb::JobSpec& parent, Findings& findings);
 
   const JobRequest* request_;
   const InputSurvey* train_;

@@ -12,10 +12,6 @@
 namespace nightjar {
 namespace {
 
-// A larger input is read again only for the kFullySampledNights after a change.
-constexpr uint64_t kBytesSoonRead = 256 << 20;
-constexpr char kGivenUp[] = "-";  // In place of TrainedNight.input.
-
 // Such a column added nothing to the hashes, so the files need not have it.
 bool WasAlwaysEmpty(const pb::ColumnEncoding& encoding) {
   return encoding.untyped() && encoding.untyped_values().empty();
@@ -36,33 +32,6 @@ std::vector<std::string> LackingColumns(const pb::InputSpec& before, const pb::I
     }
   }
   return lacking;
-}
-
-// An error that is not transient means that the files do not suit `spec`.
-absl::StatusOr<InputPrints> PrintsUnder(pb::InputSpec spec, const InputSurvey& input) {
-  AdaptToFiles(input, spec);
-  for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) {
-    if (WasAlwaysEmpty(encoding)) encoding.set_optional(true);
-  }
-  const pb::InputSummary bounds = SampleBoundsOf(input);
-  NJ_ASSIGN_OR_RETURN(std::vector<pb::Split> splits, CutSplits(input, kUsualThreads));
-  std::mutex mutex;
-  Tallies all;
-  uint64_t records = 0;
-  NJ_RETURN_IF_ERROR(ForEachInParallel(splits.size(), [&](size_t i) -> absl::Status {
-    AdaptToFiles(input, splits[i]);
-    Tallies own;
-    NJ_ASSIGN_OR_RETURN(const uint64_t read,
-                        TallyingReader(spec, splits[i], bounds).ReadToEnd(own));
-    const std::lock_guard lock(mutex);
-    all.Add(own.Serialize());
-    records += read;
-    return absl::OkStatus();
-  }));
-  InputPrints prints(all, input.files, bounds.sample_bound(), 1, spec, bounds.click_bound());
-  // A record that those nights could not have had is new, unless all are written in another way.
-  if (2 * prints.rows() >= records) return prints;
-  return absl::InvalidArgumentError("most rows are written in another way");
 }
 
 // No hash depends on what the label and the weight are called, so they may have new names.
@@ -124,6 +93,32 @@ void AdaptToFiles(const InputSurvey& input, pb::Split& split) {
   }
 }
 
+absl::StatusOr<InputPrints> PrintsUnder(pb::InputSpec spec, const InputSurvey& input) {
+  AdaptToFiles(input, spec);
+  for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) {
+    if (WasAlwaysEmpty(encoding)) encoding.set_optional(true);
+  }
+  const pb::InputSummary bounds = SampleBoundsOf(input);
+  NJ_ASSIGN_OR_RETURN(std::vector<pb::Split> splits, CutSplits(input, kUsualThreads));
+  std::mutex mutex;
+  Tallies all;
+  uint64_t records = 0;
+  NJ_RETURN_IF_ERROR(ForEachInParallel(splits.size(), [&](size_t i) -> absl::Status {
+    AdaptToFiles(input, splits[i]);
+    Tallies own;
+    NJ_ASSIGN_OR_RETURN(const uint64_t read,
+                        TallyingReader(spec, splits[i], bounds).ReadToEnd(own));
+    const std::lock_guard lock(mutex);
+    all.Add(own.Serialize());
+    records += read;
+    return absl::OkStatus();
+  }));
+  InputPrints prints(all, input.files, bounds.sample_bound(), 1, spec, bounds.click_bound());
+  // A record that those nights could not have had is new, unless all are written in another way.
+  if (2 * prints.rows() >= records) return prints;
+  return absl::InvalidArgumentError("most rows are written in another way");
+}
+
 void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonight,
                          pb::InputHistory& history) {
   // A column's first type keeps the hashes, but only the spec can show that to later jobs.
@@ -142,7 +137,7 @@ absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input,
     const int index = static_cast<int>(nights.size()) - 1;
     pb::TrainedNight& night = *history.mutable_nights(index);
     const bool is_recent = history.nights_size() - index <= kFullySampledNights;
-    if (!is_recent && (night.input().empty() || input.text_bytes() > kBytesSoonRead)) continue;
+    if (!is_recent && night.input().empty()) continue;
     pb::InputSpec spec;
     absl::StatusOr<InputPrints> prints = absl::CancelledError("they were not read");
     if (const absl::Status restored = RestoreSpec(model, index, history); !restored.ok()) {

@@ -2,13 +2,20 @@
 // before such a change, `train` reads its files once more, in the way that those nights were read.
 #pragma once
 
+#include "registry/model_io/fingerprint.h"
 #include "registry/model_io/input_history.h"
 
 namespace nightjar {
 
+// In place of TrainedNight.input, once the user has accepted that the night cannot be compared.
+inline constexpr char kGivenUp[] = "-";
+
 // Lets an earlier model's `spec` read a split of `input`, which may have another writer.
 void AdaptToFiles(const InputSurvey& input, pb::InputSpec& spec);
 void AdaptToFiles(const InputSurvey& input, pb::Split& split);
+
+// Reads all of `input`. An error that is not transient means that the files do not suit `spec`.
+absl::StatusOr<InputPrints> PrintsUnder(pb::InputSpec spec, const InputSurvey& input);
 
 // Stores the parent's spec with its night, the last of `history`, if tonight's hashes differ.
 void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonight,

@@ -1,9 +1,14 @@
 #include "registry/gate/partitions.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <mntent.h>
+
+#include <filesystem>
 
 #include "data/input/encode/column_names.h"
 #include "data/input/encode/feature_hash.h"
+#include "data/input/plan/listing.h"
+#include "registry/model_io/upgrade/upgrade.h"
 
 namespace nightjar {
 namespace {
@@ -13,6 +18,9 @@ constexpr uint64_t kRowsOfASteadyPartition = 100;  // A smaller one may be empty
 using FolderHashes = std::vector<uint64_t>;  // As in Partition.folders.
 
 uint64_t KeyOfFolder(uint64_t folder) { return folder >> 32; }
+
+// Files outside any key=value folder are listed too, so that only an older night lists nothing.
+bool IsNoFolder(const pb::Partition& partition) { return partition.folders().empty(); }
 
 FolderHashes HashFolders(std::string_view url) {
   const FolderValues folders(url);
@@ -38,14 +46,56 @@ absl::flat_hash_set<uint64_t> LastingKeys(const pb::TrainedNight& a, const pb::T
   return keys;
 }
 
+bool IsWithin(const FolderHashes& folders, const pb::Partition& partition) {
+  const auto has = [&](uint64_t one) { return std::ranges::count(partition.folders(), one) > 0; };
+  return std::ranges::all_of(folders, has);
+}
+
 // Nothing if no partition of the night lies within all of `folders`.
 std::optional<uint64_t> RowsWithin(const FolderHashes& folders, const pb::TrainedNight& night) {
   std::optional<uint64_t> rows;
   for (const pb::Partition& partition : night.partitions()) {
-    const auto has = [&](uint64_t one) { return std::ranges::count(partition.folders(), one) > 0; };
-    if (std::ranges::all_of(folders, has)) rows = rows.value_or(0) + partition.rows();
+    if (IsWithin(folders, partition)) rows = rows.value_or(0) + partition.rows();
   }
   return rows;
+}
+
+// For dt=4/region=north with `day` as dt=4: the median of north's rows on each of the night's days.
+uint64_t RowsOfSiblings(FolderHashes folders, uint64_t day, const pb::TrainedNight& night) {
+  std::erase(folders, day);
+  std::map<uint64_t, uint64_t> by_day;
+  for (const pb::Partition& partition : night.partitions()) {
+    const auto own = std::ranges::find(partition.folders(), KeyOfFolder(day), KeyOfFolder);
+    if (own != partition.folders().end() && IsWithin(folders, partition)) {
+      by_day[*own] += partition.rows();
+    }
+  }
+  std::vector<uint64_t> rows;
+  rows.reserve(by_day.size());
+  for (const auto& entry : by_day) rows.push_back(entry.second);
+  std::ranges::sort(rows);
+  return rows.empty() ? 0 : rows[(rows.size() - 1) / 2];
+}
+
+// Where this machine has mounted something, or is meant to.
+std::set<std::string> ListMountPoints() {
+  std::set<std::string> folders;
+  for (const char* table : {"/etc/fstab", "/proc/self/mounts"}) {
+    const std::unique_ptr<FILE, int (*)(FILE*)> file(setmntent(table, "re"), endmntent);
+    std::array<char, 4 * size_t{PATH_MAX}> text{};
+    for (mntent entry{};
+         file && getmntent_r(file.get(), &entry, text.data(), text.size()) != nullptr;) {
+      folders.insert(JoinUrl(entry.mnt_dir, ""));
+    }
+  }
+  return folders;
+}
+
+bool IsAmong(const std::set<std::string>& mount_points, const std::string& folder) {
+  if (IsRemoteUrl(folder)) return false;
+  std::error_code error;
+  const std::string real = std::filesystem::canonical(folder, error);
+  return mount_points.contains(folder) || (!error && mount_points.contains(JoinUrl(real, "")));
 }
 
 }  // namespace
@@ -58,7 +108,6 @@ void RecordPartitions(const InputSurvey& input, pb::TrainedNight& night) {
     shares[HashFolders(file.url)] +=
         static_cast<double>(file.size) / static_cast<double>(input.bytes);
   }
-  shares.erase(FolderHashes());
   for (const auto& [folders, share] : shares) {
     pb::Partition& partition = *night.add_partitions();
     partition.mutable_folders()->Add(folders.begin(), folders.end());
@@ -75,7 +124,7 @@ std::vector<std::string> FindEmptiedPartitions(const InputSurvey& input,
   RecordPartitions(input, tonight);
   for (int i = history.nights_size() - 1; i >= 0; --i) {
     const pb::TrainedNight& night = history.nights(i);
-    if (night.partitions().empty()) continue;
+    if (std::ranges::all_of(night.partitions(), IsNoFolder)) continue;
     const absl::flat_hash_set<uint64_t> lasting = LastingKeys(night, tonight);
     const auto passes = [&](uint64_t folder) { return !lasting.contains(KeyOfFolder(folder)); };
     std::erase_if(unknown, [&](const std::string& url) {
@@ -83,14 +132,64 @@ std::vector<std::string> FindEmptiedPartitions(const InputSurvey& input,
       if (folders.empty()) return true;
       const bool ends_in_a_time = passes(folders.back());
       std::erase_if(folders, passes);
-      const std::optional<uint64_t> rows = RowsWithin(folders, night);
+      // In a rolling window or a growing table, the date lasts too, but has gained a value.
+      const auto new_day = std::ranges::find_if(folders, [&](uint64_t folder) {
+        return RowsWithin({folder}, tonight) > 0U && RowsWithin({folder}, night).value_or(0) == 0;
+      });
+      const std::optional<uint64_t> rows = new_day != folders.end()
+                                               ? RowsOfSiblings(folders, *new_day, night)
+                                               : RowsWithin(folders, night);
       // Beside today's rows, region=north/dt=TOMORROW says nothing about that region.
       if (!rows || (ends_in_a_time && RowsWithin(folders, tonight) > 0U)) return false;
       if (*rows >= kRowsOfASteadyPartition) emptied.push_back(url);
       return true;
     });
   }
+  // Hive makes no mount points.
+  const std::set<std::string> mount_points = ListMountPoints();
+  std::ranges::copy_if(unknown, std::back_inserter(emptied),
+                       [&](const std::string& url) { return IsAmong(mount_points, url); });
   return emptied;
+}
+
+void RecordHeldOutPartitions(const InputSurvey& eval, pb::TrainedNight& night) {
+  pb::TrainedNight held_out;
+  RecordPartitions(eval, held_out);
+  night.mutable_held_out_partitions()->Swap(held_out.mutable_partitions());
+}
+
+std::vector<std::string> FindEmptiedHeldOutPartitions(const InputSurvey& eval,
+                                                      const pb::InputHistory& history) {
+  pb::InputHistory held_out;
+  for (const pb::TrainedNight& night : history.nights()) {
+    *held_out.add_nights()->mutable_partitions() = night.held_out_partitions();
+  }
+  return FindEmptiedPartitions(eval, held_out);
+}
+
+absl::StatusOr<bool> SupplyPartitions(const InputSurvey& tonight, pb::InputHistory& history) {
+  if (history.nights().empty()) return true;
+  pb::TrainedNight& last = *history.mutable_nights()->rbegin();
+  if (!last.partitions().empty() || upgrade::ListedFiles(last) == 0) return true;
+  InputSurvey then;
+  const absl::StatusOr<std::vector<BlobInfo>> listed =
+      ListInput({last.data().begin(), last.data().end()}, Repeats::kAllowed, &then.empty_files,
+                nullptr, &then.empty_partitions);
+  if (IsTransient(listed.status())) return listed.status();
+  if (!listed.ok() || last.files().empty()) return false;
+  absl::flat_hash_set<uint64_t> places;
+  for (const uint64_t file : last.files()) places.insert(PlaceOfFile(file));
+  for (const BlobInfo& file : *listed) {
+    if (places.erase(PlaceOfFile(IdentifyFile(file))) == 0) continue;
+    then.files.push_back(file);
+    then.bytes += file.size;
+  }
+  if (!places.empty()) return false;
+  then.estimated_rows =
+      std::llround(static_cast<double>(then.bytes) * static_cast<double>(tonight.estimated_rows) /
+                   static_cast<double>(std::max<uint64_t>(tonight.bytes, 1)));
+  RecordPartitions(then, last);
+  return true;
 }
 
 }  // namespace nightjar

@@ -55,6 +55,18 @@ TEST_F(PartitionsTest, TomorrowsPartitionPasses) {
   EXPECT_THAT(Night({{"/r=east/dt=3/", 500}, {"/r=east/dt=4/", 0}}), testing::IsEmpty());
 }
 
+TEST_F(PartitionsTest, AWindowsNewDayIsJudgedByItsOtherDays) {
+  std::map<std::string, uint64_t> table;
+  for (const std::string day : {"/dt=1/", "/dt=2/", "/dt=3/"}) {
+    table.insert({{"/r=east" + day, 500}, {"/r=north" + day, 500}, {"/r=rare" + day, 60}});
+  }
+  table.insert({{"/r=east/dt=4/", 0}, {"/r=north/dt=4/", 0}, {"/r=rare/dt=4/", 0}});
+  Night(table);
+  table["/r=east/dt=4/"] = 500;
+  table.insert({{"/r=east/dt=5/", 0}, {"/r=north/dt=5/", 0}});
+  EXPECT_THAT(Night(table), testing::ElementsAre("/r=north/dt=4/"));
+}
+
 TEST_F(PartitionsTest, AJobOfOneRegionDoesNotHideTheOthers) {
   Night({{"/r=east/", 500}, {"/r=north/", 500}});
   Night({{"/late/r=east/", 500}});

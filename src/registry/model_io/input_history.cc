@@ -66,6 +66,7 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
     if (age >= kFullySampledNights) {
       ThinSample(*earlier.mutable_rows(), 8192);
       earlier.clear_partitions();
+      earlier.clear_held_out_partitions();
     }
     if (age >= kWellSampledNights) {
       ThinSample(*earlier.mutable_rows(), 256);

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A small held-out table has no rows in a rare region, whose folder Hive has left empty. The training
 rows have 300 there, so `empty-folder` refuses every night, even after one has accepted it.
 

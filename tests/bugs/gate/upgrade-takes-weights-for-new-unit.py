@@ -43,7 +43,8 @@ with scratch():
         else:
             os.rename(release, "m")
         before = weights_in_use()
-        must("train", *OPTIONS, "--init", "m", "--accept", "volume", "--data", "2027-01-02.csv")
+        accept = "volume,uncompared" if release == "0.1.0" else "volume"  # The changelog's step.
+        must("train", *OPTIONS, "--init", "m", "--accept", accept, "--data", "2027-01-02.csv")
         counts[release] = before, weights_in_use()
         shutil.rmtree("m")
     if min(before for before, _ in counts.values()) < 200:

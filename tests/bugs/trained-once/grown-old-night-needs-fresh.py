@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Release 0.2.0 trained three files and a later night (the case `days` of tests/released). The files
 have since grown to four times their rows. Training on them from nothing must replace the model, as
 it does after nights of this release, but it is refused as a correction of the first night.

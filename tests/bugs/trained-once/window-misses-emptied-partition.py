@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Every night retrains from nothing on the last three days. The newest day's region=north is empty,
 though it had 1,000 rows on each earlier day, and the model is published without its rows.
 

@@ -1,10 +1,30 @@
 #include "registry/model_io/upgrade/upgrade.h"
 
+#include <numeric>
+
 #include "data/input/plan/planner.h"
 #include "registry/model_io/upgrade/overlap.h"
 #include "registry/model_io/upgrade/stored_prints.h"
 
 namespace nightjar::upgrade {
+namespace {
+
+// Whether the input is proven to have over twice the night's rows. An estimate may be that far off,
+// so both are counted, which release 0.2.0 did for a night of up to 256 MiB.
+bool HasOutgrownOldNight(const InputSurvey& input, const pb::TrainedNight& night) {
+  constexpr uint64_t kRecordsAtOnce = 1024;
+  if (night.old_all_rows() == 0) return false;
+  const uint64_t most = 2 * std::reduce(night.old_rows().begin(), night.old_rows().end());
+  SplitReader reader(input.spec, WholeFiles(input.files));
+  Rows rows;
+  for (uint64_t counted = 0; counted <= most; counted += rows.size()) {
+    rows.clear();
+    if (reader.Read(kRecordsAtOnce, rows).value_or(0) == 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 pb::JobSpec ConvertJob(pb::JobSpec job) {
   if (!job.has_expected_job() && job.init() == job.out()) job.set_expected_job(job.init_job());
@@ -59,10 +79,13 @@ NightList EntriesOfNight(const pb::InputHistory& history, int index) {
   return entries;
 }
 
-bool IsCorrectionOfOldNight(const NightList& entries, const KnownFiles& known, size_t files) {
+bool IsCorrectionOfOldNight(const NightList& entries, const KnownFiles& known,
+                            const InputSurvey& input) {
+  const size_t files = input.files.size();
   if (std::cmp_not_equal(entries[0]->old_ends_size(), files)) return false;
   // Of very many files only a sample is known, so there one match is enough.
-  return entries.size() > 1 ? known.any() : known.some.size() == files;
+  if (entries.size() > 1) return known.any();
+  return known.some.size() == files && !HasOutgrownOldNight(input, *entries[0]);
 }
 
 void DropSample(pb::TrainedNight& night) {

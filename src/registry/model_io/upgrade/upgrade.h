@@ -44,7 +44,8 @@ NightList EntriesOfNight(const pb::InputHistory& history, int index);
 
 // Whether `known`, from those entries, shows a correction of an old night of as many files. The
 // master finds a correction of any other night, but has no fingerprint of an old one.
-bool IsCorrectionOfOldNight(const NightList& entries, const KnownFiles& known, size_t files);
+bool IsCorrectionOfOldNight(const NightList& entries, const KnownFiles& known,
+                            const InputSurvey& input);
 
 // The number of files that a night lists, in either form.
 inline size_t ListedFiles(const pb::TrainedNight& night) {
