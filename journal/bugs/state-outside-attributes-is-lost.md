@@ -12,6 +12,6 @@ The submitter also scores other rows before its trial, so that what a first batc
 
 **Left.** The trial says nothing if `forward` fails on made-up rows, or if the state changes few of them. Only a number in a global or a class is named.
 
-**Cost.** Each look now calls `eval()` and scores 16 rows, even if no attribute has changed. The time was not measured.
+**Cost.** Each look now calls `eval()` and scores 16 rows, even if no attribute has changed. A job whose module holds a dict of 2 million words took 151 s at first, and 77 s without the fix. Once a trial no longer sketched what it only copies, it took 50 s against 56 s. Each is one run on a busy machine.
 
 **Test.** `tests/bugs/modules/state-outside-attributes-is-lost.py`, which failed without the fix.

@@ -29,6 +29,7 @@ _MOST_SKETCHED = 1 << 20  # Of an array's values.
 _COMPARED_ROWS = 256
 _STEPS_BETWEEN_LOOKS = 4  # As a factor.
 _ABSENT = object()
+_UNCHANGING = (int, float, str)
 
 
 def _as_float(number: Any) -> float:
@@ -105,7 +106,7 @@ def _copied(value: Any, kept: set[int], depth: int = 0) -> Any:
         if not _is_loose(value, kept) or math.prod(value.shape) > _MOST_SKETCHED:
             return value
         return value.detach().clone() if isinstance(value, Tensor) else value.copy()
-    if isinstance(value, int | float | str):
+    if isinstance(value, _UNCHANGING):
         return value
     if depth == _DEEPEST or id(value) in kept or hasattr(type(value), "__del__"):
         return value
@@ -113,22 +114,27 @@ def _copied(value: Any, kept: set[int], depth: int = 0) -> Any:
         twin = copy.copy(value)
         members = twin if isinstance(twin, dict | list) else getattr(twin, "__dict__", {})
         if twin is not value and members is not getattr(value, "__dict__", None):
-            for key in range(len(members)) if isinstance(members, list) else list(members):
+            items = enumerate(members) if isinstance(members, list) else members.items()
+            for key in [key for key, item in items if not isinstance(item, _UNCHANGING)]:
                 members[key] = _copied(members[key], kept, depth + 1)
     except Exception:  # It is a lock, a Python module or the like.
         return value
     return twin
 
 
-def _attributes(model: Model) -> Iterator[_Attribute]:
-    kept = _kept(model)
+def _uncollected(model: Model) -> Iterator[_Attribute]:
     for path, part in model.module.named_modules():
         if isinstance(part, torch.jit.ScriptModule) or "_orig_mod" in part._modules:
             continue  # Their attributes are the compiler's.
         for key in sorted(vars(part).keys() - _OF_EVERY_MODULE - {"_compiled_call_impl"}):
-            attribute = _Attribute(part, path, key, vars(part)[key], [], [])
-            attribute.collect(attribute.value, kept)
-            yield attribute
+            yield _Attribute(part, path, key, vars(part)[key], [], [])
+
+
+def _attributes(model: Model) -> Iterator[_Attribute]:
+    kept = _kept(model)
+    for attribute in _uncollected(model):
+        attribute.collect(attribute.value, kept)
+        yield attribute
 
 
 def _scripted_attributes(model: Model) -> Iterator[_Attribute]:
@@ -191,7 +197,7 @@ def on_trial(model: Model, replaced: Sequence[tuple[_Attribute, Any]] = ()) -> I
     own = [(tensor, tensor.data, tensor.requires_grad) for tensor in tensors if tensor.is_leaf]
     kept = _kept(model)
     try:
-        for each, value in [*((each, each.value) for each in _attributes(model)), *replaced]:
+        for each, value in [*((each, each.value) for each in _uncollected(model)), *replaced]:
             vars(each.part)[each.key] = _copied(value, kept)
             if value is _ABSENT:
                 del vars(each.part)[each.key]
