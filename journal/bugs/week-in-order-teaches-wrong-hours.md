@@ -17,6 +17,6 @@ Predicted over true clicks for each three hours of the next day, after a week of
 
 **Cost.** Under drift, `fm` loses up to 0.2%.
 
-**Left.** The sample's 61 places cannot find the days of over about two weeks, which keep file order. A whole weekday can still be some percent off, since a week shows it once.
+**Left.** The sample's 61 places cannot find the days of over about two weeks, which [kept file order at first](long-or-reversed-logs-teach-wrong-hours.md). A whole weekday can still be some percent off, since a week shows it once.
 
 **Test.** `tests/bugs/days/week-in-order-teaches-wrong-hours.py`, which failed without the fix. It allows 10%, and six runs were within 3%.

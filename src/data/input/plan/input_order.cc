@@ -82,7 +82,7 @@ double CountRounds(const InputSurvey& input, std::span<const Rows> places) {
     for (size_t i = 1; i < usual.size(); ++i) {
       passed += (hours.at(usual[i]) - hours.at(usual[i - 1]) + 24 + kLateHours) % 24 - kLateHours;
     }
-    most = std::max(most, passed);
+    most = std::max(most, std::abs(passed));  // The newest rows may come first.
   }
   return most / 24.0;
 }

@@ -227,8 +227,7 @@ absl::StatusOr<TrainingOrder> ChooseOrder(const InputSurvey& train, const pb::Jo
   if (time.rounds == 0 || job.model() == pb::JobSpec::TORCH) return TrainingOrder::kFiles;
   if (job.model() == pb::JobSpec::LR || time.weekdays < 3) return TrainingOrder::kBlurred;
   // Where days are mixed, a model with interactions takes a drift for the weekdays' tastes.
-  const bool sample_shows_days = 4 * time.day_starts.size() < kOrderPlaces;
-  return sample_shows_days ? TrainingOrder::kBlurredByDay : TrainingOrder::kFiles;
+  return TrainingOrder::kBlurredByDay;
 }
 
 // The last rows keep their order, so a history's model still follows a drift. Each of the other
