@@ -15,7 +15,7 @@ The sampler moved a place to the head of its archive or row group where that was
 
 A first version fetched 145 times the size of a remote Parquet file of one row group, against 15 times before, since each place fetched all that preceded it. With the pages peeked at and kept, it was 18 times, in 6,200 requests against 1,100.
 
-**Left.** A place more than 64 MiB of text beyond a restart point or a remote row group's start still moves back to it, or 256 MiB for the survey. That concerns `zstd --long` and very large row groups. The gate's samples prefer many files to true places.
+**Left.** A place more than 64 MiB of text beyond a restart point or a remote row group's start still moves back to it, or 256 MiB for the survey. That concerns very large row groups, and [some samples](bugs/long-zstd-window-hides-later-rows.md) of `zstd --long`. The gate's samples prefer many files to true places.
 
 ## The order of a history
 

@@ -83,6 +83,7 @@ absl::StatusOr<std::unique_ptr<BlobReader>> Restart(const BlobInfo& blob,
   std::unique_ptr<BlobReader> packed;
   if (point.has_state()) {
     NJ_ASSIGN_OR_RETURN(packed, OpenBlob(file, place.begin(), place.end()));
+    if (point.window_bytes() == 0) return MakeZstdReader(std::move(packed), file);  // An excerpt.
   }
   NJ_ASSIGN_OR_RETURN(auto stored, OpenBlob(blob, point.stored_offset(), point.stored_end()));
   auto reader = (point.zstd() ? MakeZstdReader : MakeGzipReader)(std::move(stored), blob);

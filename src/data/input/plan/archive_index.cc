@@ -16,8 +16,41 @@ namespace {
 // A piece's last record ends a little beyond the next point.
 constexpr uint64_t kStoredOverhangBytes = 256 << 10;
 constexpr uint64_t kLargestSharedWindowBytes = 128 << 20;
+constexpr uint64_t kLongWindowBytes = 16 << 20;  // Points are then too far apart for samples.
 
 std::string RestartFolder(const pb::JobSpec& job) { return JoinUrl(job.out(), ".restart-points"); }
+
+// Keeps an excerpt for every `spacing` bytes of the records that it is given.
+class ExcerptKeeper {
+ public:
+  ExcerptKeeper(ArchiveIndex& index, RestartFile& states) : index_(index), states_(states) {}
+
+  absl::Status Add(const Record& record) {
+    if (text_.empty()) {
+      if (record.offset < due_) return absl::OkStatus();
+      due_ = record.offset + index_.spacing;
+      pb::RestartPoint& excerpt = index_.excerpts.emplace_back();
+      excerpt.set_text_offset(record.offset);
+      excerpt.set_record_offset(record.offset);
+      excerpt.set_record_line(record.line);
+    }
+    text_.append(record.text()).push_back('\n');
+    return text_.size() < kExcerptBytes ? absl::OkStatus() : Flush();
+  }
+
+  absl::Status Flush() {
+    if (text_.empty()) return absl::OkStatus();
+    NJ_ASSIGN_OR_RETURN(*index_.excerpts.back().mutable_state(), states_.Append(PackBytes(text_)));
+    text_.clear();
+    return absl::OkStatus();
+  }
+
+ private:
+  ArchiveIndex& index_;
+  RestartFile& states_;
+  uint64_t due_ = kLongWindowBytes;
+  std::string text_;
+};
 
 }  // namespace
 
@@ -45,6 +78,9 @@ absl::Status RestartFile::Commit(std::initializer_list<ArchiveIndexes*> inputs) 
     for (auto& [file, index] : *indexes) {
       for (pb::RestartPoint& point : index.points) {
         if (point.has_state()) states.push_back(point.mutable_state());
+      }
+      for (pb::RestartPoint& excerpt : index.excerpts) {
+        if (is_of_survey_) states.push_back(excerpt.mutable_state());
       }
     }
   }
@@ -104,11 +140,15 @@ absl::StatusOr<ArchiveIndex> IndexArchive(const pb::InputSpec& spec, const BlobI
   std::unique_lock alone(one_at_a_time, std::defer_lock);
   if (decompressor->window_bytes() > kLargestSharedWindowBytes) alone.lock();
   ArchiveIndex index{.spacing = spacing};
+  const bool keeps_excerpts =
+      states.is_of_survey() && decompressor->window_bytes() >= kLongWindowBytes;
+  ExcerptKeeper excerpts(index, states);
   std::array<Record, 512> records{};
   size_t next = 0;  // The first point that no record has reached.
   for (size_t count = 1; count > 0;) {
     NJ_ASSIGN_OR_RETURN(count, scanner->Next(records));
     for (const Record& record : std::span(records).first(count)) {
+      if (keeps_excerpts) NJ_RETURN_IF_ERROR(excerpts.Add(record));
       const size_t before = next;
       while (next < points.size() && points[next].text_offset() <= record.offset) ++next;
       if (next == before) continue;
@@ -117,6 +157,7 @@ absl::StatusOr<ArchiveIndex> IndexArchive(const pb::InputSpec& spec, const BlobI
       point.set_record_line(record.line);
     }
   }
+  NJ_RETURN_IF_ERROR(excerpts.Flush());
   uint64_t stored_end = UINT64_MAX;
   for (auto point = index.points.rbegin(); point != index.points.rend(); ++point) {
     point->set_stored_end(stored_end);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/numbers.h"
 #include "data/input/plan/cut_input.h"
@@ -22,6 +23,13 @@ absl::StatusOr<FileText> KnownText(const InputSurvey& survey, size_t file, uint6
   return MeasureText(survey.files[file]);
 }
 
+const pb::RestartPoint* ExcerptBefore(const InputSurvey& survey, size_t file, uint64_t offset) {
+  if (!survey.indexes.contains(file)) return nullptr;
+  const std::vector<pb::RestartPoint>& all = survey.indexes.at(file).excerpts;
+  const auto after = std::ranges::upper_bound(all, offset, {}, &pb::RestartPoint::record_offset);
+  return after == all.begin() ? nullptr : &*std::prev(after);
+}
+
 // Moves the places in one file that would cost too much to reach.
 absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, Sampling sampling,
                                                     size_t file,
@@ -37,7 +45,16 @@ absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, S
     begin = std::min(begin, text.bytes - std::min(text.bytes, sampling.bytes));
     const pb::RestartPoint* point = PointBefore(survey, file, begin);
     const uint64_t entry = point == nullptr ? 0 : point->record_offset();
-    if (text.storage == FileText::kCompressed && begin - entry > reach) begin = entry;
+    uint64_t bytes = sampling.bytes;
+    if (text.storage == FileText::kCompressed && begin - entry > reach) {
+      const pb::RestartPoint* excerpt = ExcerptBefore(survey, file, std::exchange(begin, entry));
+      if (excerpt != nullptr && sampling.takes_excerpts) {
+        if (excerpt->record_offset() < end) continue;
+        point = excerpt;
+        begin = excerpt->record_offset();
+        bytes = std::min(bytes, kExcerptBytes);
+      }
+    }
     // To get far into a remote row group fetches all that precedes the place. The input's very end
     // is worth that, since rows that are sorted by label show there.
     const bool is_end = file + 1 == survey.files.size() && begin + sampling.bytes >= text.bytes;
@@ -47,7 +64,7 @@ absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, S
     }
     begin = std::max(begin, end);
     if (begin >= text.bytes) break;
-    end = std::min(begin + sampling.bytes, text.bytes);
+    end = std::min(begin + bytes, text.bytes);
     pb::Piece& place = places.emplace_back(text.Cut(survey.files[file], begin, end));
     place.set_text_bytes(end - begin);
     if (point != nullptr) *place.mutable_restart() = *point;

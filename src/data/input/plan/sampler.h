@@ -21,6 +21,8 @@ struct Sampling {
   // that the rows are typical. A sample that must rather meet many files takes the head of such an
   // archive, or of a remote row group.
   bool meets_many_files = false;
+  // A far place takes the archive's excerpt before it instead. Only this process can read that.
+  bool takes_excerpts = false;
 };
 
 // The files in which the places fall, in order.

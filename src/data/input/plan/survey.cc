@@ -21,7 +21,10 @@ constexpr size_t kEnoughRecords = 8 * kSamplePlaces;
 
 // A job's settings follow from the training sample, which is therefore worth long seeks.
 Sampling SamplingOf(const InputSurvey& survey, size_t places, uint64_t bytes) {
-  return {places, bytes, survey.is_cheap ? 1 << 20 : kMaxCutArchiveBytes};
+  return {.places = places,
+          .bytes = bytes,
+          .max_seek_bytes = survey.is_cheap ? 1 << 20 : kMaxCutArchiveBytes,
+          .takes_excerpts = true};
 }
 
 // Samples the text of the values, and settles how it is quoted on the way.
