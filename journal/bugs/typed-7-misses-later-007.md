@@ -10,6 +10,8 @@
 
 **Tried.** Without the filter, a night of `007` took a typed 7 away from what earlier nights had learnt for `7`. Asking the weights instead would refuse new ids whenever a padded form met another value's hashed weight.
 
-**Left.** A new number is taken for an old one as often as the filter is full: 5% with 100 numbers, and nearly always with thousands. It then still scores as unseen when typed. So it does in a series that an earlier release began.
+**Later.** Each whole number under 1,000 got a bit of its own, for 125 more bytes a column. `typed-7-misses-007-among-thousands.py` failed without that.
+
+**Left.** Any other new number is taken for an old one as often as the filter is full: 5% with 100 numbers, and nearly always with thousands. It then still scores as unseen when typed. So it does in a series that an earlier release began.
 
 **Test.** `tests/bugs/spelling/typed-7-misses-later-007.py`, which failed without the fix.

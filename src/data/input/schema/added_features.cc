@@ -89,6 +89,19 @@ void AddText(const ColumnSample& column, Encodings& encodings) {
   encodings.push_back({encodings[0].name + ".text", as_text});
 }
 
+void AddWeekday(const ColumnSample& column, Encodings& encodings) {
+  const std::optional<TimeForm> form = FindTimeForm(column);
+  if (!form ||
+      (form->digits != ColumnEncoding::MONTH_FIRST && form->digits != ColumnEncoding::DAY_FIRST)) {
+    return;
+  }
+  ColumnEncoding weekday = encodings[0].encoding;
+  weekday.set_type(ColumnEncoding::WEEKDAY);
+  weekday.set_digits(form->digits);
+  weekday.set_one_day(true);  // Until the input shows more.
+  encodings.push_back({encodings[0].name + ".weekday", weekday});
+}
+
 }  // namespace
 
 std::string NameOfCuts(const std::string& column, int set) {
@@ -98,6 +111,9 @@ std::string NameOfCuts(const std::string& column, int set) {
 void AddFeatures(const ColumnSample& column, bool declared, Encodings& encodings) {
   const ColumnEncoding& first = encodings[0].encoding;
   if (IsBucketed(first.type())) return AddCuts(column, encodings);
+  if (first.type() == ColumnEncoding::HOUR && encodings.size() == 1) {
+    return AddWeekday(column, encodings);
+  }
   const bool may_merge = first.type() == ColumnEncoding::FLAG ||
                          (first.type() == ColumnEncoding::CATEGORY && first.reads_literals()) ||
                          (first.type() == ColumnEncoding::LIST && RespellsFractions(first));

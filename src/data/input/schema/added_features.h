@@ -22,7 +22,8 @@ inline constexpr int kMostSetsOfCuts = 32;
 // Of a column's second or later set of cuts, such as price.cuts2.
 std::string NameOfCuts(const std::string& column, int set);
 
-// Adds new cuts for a number that has left its earlier ones. For a category or a list that is
+// Adds new cuts for a number that has left its earlier ones, and the weekday for times that
+// first show which of their numbers is the month. For a category or a list that is
 // `declared` tonight, adds COL.text if the model reads two of its texts as one.
 void AddFeatures(const ColumnSample& column, bool declared, Encodings& encodings);
 

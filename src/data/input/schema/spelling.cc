@@ -157,6 +157,13 @@ Respelt FindRespeltDigits(Values values, const ColumnEncoding& encoding) {
                : FindCommon(values, IsFormatted) != nullptr) {
     return {&*std::ranges::find_if(values, IsFormatted), "in plain digits"};
   }
+  // A decimal's new id may look so too, by a collision, but not most rows' ids.
+  const auto is_thousands = [&](const std::string& text) {
+    return LearntThousandsOf(text, encoding).has_value();
+  };
+  if (2 * std::ranges::count_if(values, is_thousands) > std::ssize(values) && Varies(values)) {
+    return {FindCommon(values, is_thousands), "in plain digits"};
+  }
   if (encoding.ignores_zeros() || encoding.padded_digits() > 0) return {};
   if (encoding.spelling() == ColumnEncoding::NEVER_PADDED && encoding.longest_padded() == 0) {
     return {FindCommon(values, IsPadded), "without leading zeros"};

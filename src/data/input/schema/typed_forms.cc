@@ -8,6 +8,7 @@
 #include <map>
 
 #include "data/input/encode/learnt_spelling.h"
+#include "data/input/encode/other_spellings.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/spelling.h"
 
@@ -178,7 +179,6 @@ void Settle(std::span<const std::string> values, ColumnEncoding& encoding) {
   if (texts.empty()) return;
   encoding.set_settled(texts.size() > 1 && !encoding.untyped());
   const std::optional<Form> numbers = SettleNumbers(texts, encoding);
-  constexpr size_t kSeenBytes = 256;
   if (numbers && encoding.seen_numbers().empty())
     encoding.mutable_seen_numbers()->resize(kSeenBytes);
   const std::optional<Form> shapes = FormOfShapes(texts, /*counts_slips=*/false);
@@ -230,8 +230,7 @@ void NoteWrittenNumbers(std::span<const std::string> values, ColumnEncoding& enc
   const ColumnEncoder before("", encoding);
   std::string& seen = *encoding.mutable_seen_numbers();
   for (auto& [typed, texts] : spellings) {
-    const size_t bit = HashText(0, typed) % (8 * seen.size());
-    if ((before.encoding().seen_numbers()[bit / 8] >> bit % 8 & 1) != 0) continue;
+    if (MayHaveSeen(typed, before.encoding())) continue;
     SpellingBuffer buffer;  // NOLINT(*-member-init)
     const auto usual =
         FeatureOf(before, SpellWholeAsLearnt(typed, before.encoding(), buffer).value_or(""));
@@ -245,6 +244,7 @@ void NoteWrittenNumbers(std::span<const std::string> values, ColumnEncoding& enc
       number.set_typed(typed);
       number.set_text(texts.size() == 1 ? texts.begin()->first : "");
     }
+    const size_t bit = BitOfNumber(typed, encoding);
     seen[bit / 8] = static_cast<char>(seen[bit / 8] | 1 << bit % 8);
   }
   auto& listed = *encoding.mutable_written_numbers();

@@ -1,0 +1,13 @@
+# Ids written as 2.000 scored as unseen
+
+**Found by** a model, by reading.
+
+**How it showed.** A model learnt 2000. Files and dicts with 2.000 scored as the unseen 2, with no error.
+
+**Cause.** 2.000 is also how a decimal writes 2, so the check of spellings let it pass.
+
+**Fix.** It counts as respelt if the column's samples have had 2000 and never 2. A file is refused if most of its sample is so. In memory the weights must agree too.
+
+**Cost.** Not measured. A column that an earlier release began has no record of its numbers, and is not checked.
+
+**Test.** `tests/bugs/spelling/whole-thousands-score-as-unseen.py`, which failed without the fix.
