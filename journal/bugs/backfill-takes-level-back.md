@@ -10,6 +10,6 @@
 
 Dates after tomorrow make no backfill. Otherwise one job from a clock that was a year ahead would freeze the level for that year.
 
-**Cost.** None measured. A backfill is known only by dates that have gone on from job to job, so not with weekdays' names alone, nor straight after a job of a week or more.
+**Cost.** None measured. A backfill is known only by dates, so not with weekdays' names alone. [A young series](young-series-misses-backfill.md) needed a further fix.
 
 **Test.** `tests/bugs/days/backfill-takes-level-back.py`, which fails without the fix.

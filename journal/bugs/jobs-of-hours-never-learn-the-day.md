@@ -12,6 +12,6 @@ In one run each, every four hours scored 0.92 to 1.03 after three days of hourly
 
 The weekdays' regression was not reused, since its penalty would give a job's whole difference to one of its hours.
 
-**Cost.** A model's record grows by up to 192 parts. The levels need three days, and a column of times: hours from 0 to 23 get none. Nor does `deep`, whose network learns most of the cycle by itself: 0.92 to 1.07 after five days.
+**Cost.** A model's record grows by up to 192 parts. The levels need three days. Numbered hours and `deep` [got theirs later](other-columns-lose-levels-of-hours.md).
 
 **Test.** `tests/bugs/days/jobs-of-hours-never-learn-the-day.py`, which fails without the fix.

@@ -8,6 +8,6 @@
 
 **Fix.** If a column's strays are the rows of other dates, the job's record lists them, and they are held with its main value. The script now gives 0.99 to 1.01.
 
-**Cost.** None measured. Logs with only the name still learn that noise in their first week, which left two days of the third week 11% low in one run. So does any series' first job, which left one weekday 10% high.
+**Cost.** None measured. Logs with only the name still learn that noise in their first week, which left two days of the third week 11% low in one run. So did [any series' first job](first-job-learns-name-of-late-rows.md), which left one weekday 10% high.
 
 **Test.** `tests/bugs/days/late-rows-unsettle-weekdays-name.py`, which fails without the fix.

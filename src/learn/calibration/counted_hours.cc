@@ -6,6 +6,7 @@
 #include <set>
 
 #include "data/input/encode/column_encoder.h"
+#include "learn/calibration/stretches.h"
 
 namespace nightjar {
 namespace {
@@ -89,7 +90,12 @@ double TrueSpread(std::span<const HourMiss> misses) {
 
 void PlanCountedHours(const Rows& sample, pb::JobSpec& job) {
   job.clear_counted_hours();
-  if (!job.has_level_sample() || job.latest_level() || !job.hours().empty()) return;
+  if (!job.has_level_sample() || job.latest_level()) return;
+  for (const pb::ColumnShares& part : job.hours()) {
+    // Small numbers, such as a banner's position, are listed there too.
+    const int place = PlaceOfColumn(job.input(), part.column());
+    if (job.input().encodings(place).type() == pb::ColumnEncoding::HOUR) return;
+  }
   size_t fewest_runs = sample.size() / 2;  // Rows in no order have nearly one each.
   for (int column = 0; column < job.input().encodings_size() && sample.size() > 0; ++column) {
     if (job.input().encodings(column).type() != pb::ColumnEncoding::HOUR) continue;

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "data/input/encode/column_encoder.h"
+#include "learn/calibration/hour_levels.h"
 #include "learn/calibration/stretches.h"
 
 namespace nightjar {
@@ -42,6 +43,37 @@ std::optional<pb::ColumnShares> FindShares(std::span<const Feature> features, Fe
   return found;
 }
 
+bool SpansAWeek(const pb::ColumnShares& column) {
+  return column.last_date() - column.first_date() + 1 >= kDaysOfWeek;
+}
+
+// A few dates must follow each other. A sample of many passes over some, so those may have gaps.
+void NoteDates(std::span<const Feature> dates, pb::ColumnShares& column) {
+  std::set<Feature> usual;
+  if (const std::optional<pb::ColumnShares> few = FindShares(dates, 0, kDaysOfWeek - 1)) {
+    usual.insert(few->features().begin(), few->features().end());
+    if (*usual.rbegin() - *usual.begin() + 1 != usual.size()) return;
+  } else {
+    std::map<Feature, size_t> counts;
+    size_t most = 0;
+    for (const Feature date : dates) most = std::max(most, ++counts[date]);
+    for (const auto& [date, count] : counts) {
+      if (10 * count >= most) usual.insert(date);
+    }
+    if (usual.size() < kDaysOfWeek) return;
+  }
+  column.set_first_date(*usual.begin());
+  column.set_last_date(*usual.rbegin());
+}
+
+// In a history, gradients compare all weekdays.
+pb::ColumnShares WithOnlyDates(pb::ColumnShares column) {
+  column.clear_features();
+  column.clear_shares();
+  column.set_held(false);
+  return column;
+}
+
 class DayPlanner {
  public:
   DayPlanner(const Rows& sample, pb::JobSpec& job) : sample_(sample), job_(job) {
@@ -52,32 +84,41 @@ class DayPlanner {
 
   void Plan(std::span<const ColumnProfile> profiles) {
     std::optional<int> of_days;  // The column that best tells tonight's days apart.
+    std::vector<pb::ColumnShares> histories;
     for (pb::ColumnShares& column : FindDayColumns(input_, sample_, empties_, kMostDayValues)) {
       const int place = PlaceOfColumn(input_, column.column());
+      if (HasShownHours(job_.averages().parts(), column.column())) continue;
       if (place < std::ssize(profiles)) NoteDates(profiles[place].dates, column);
       const int values = column.features_size();
       const bool is_known =
           HasTakenTurns(column) && (values == 1 || IsWeekday(place) || ComeInRuns(place));
       const bool tells_days = is_known || MayBeOwnDates(column, place);
-      if (!tells_days && values > 2) continue;
+      if (!tells_days && values > 2) {
+        if (IsHistory(column)) histories.push_back(WithOnlyDates(std::move(column)));
+        continue;
+      }
       if (!tells_days) {
         if (IsWeekday(place)) column.set_held(false);
       } else if (values > 1) {
-        column.set_held((values == 2 || (is_known && WasHeld(column))) &&
-                        (IsWeekday(place) || !HasNewValue(column)));
-        if (!of_days || Rank(column) > Rank(found_[*of_days])) of_days = place;
+        column.set_held(IsWeekday(place)
+                            ? values == 2 || (is_known && HoldsWeekdays(column))
+                            : (values == 2 || WasHeld(column)) && !HasNewValue(column));
+        if (!of_days || TellsDaysBetter(column, found_[*of_days])) of_days = place;
       }
       found_[place] = std::move(column);
     }
     job_.clear_days();
     if (of_days) DivideIntoDays(*of_days);
-    job_.clear_later_stretches();
     for (const auto& [place, column] : found_) {
-      if (DatesGoOn(WithTonight(column), column.column())) HoldStraysThatFollow(place);
+      // Many times within a day or two are no campaign's start, even in a series' first job.
+      const bool has_times = column.last_date() > 0 && column.features_size() <= 2 &&
+                             profiles[place].distinct > kMostDayValues;
+      if (has_times || DatesGoOn(WithTonight(column), column.column())) HoldStraysThatFollow(place);
     }
-    NoteBackfill(profiles);
     job_.clear_day_columns();
     for (const auto& [place, column] : found_) *job_.add_day_columns() = column;
+    job_.mutable_day_columns()->Add(histories.begin(), histories.end());
+    job_.set_later_stretches(CountLaterStretches(profiles));
   }
 
  private:
@@ -85,19 +126,20 @@ class DayPlanner {
     return input_.encodings(place).type() == pb::ColumnEncoding::WEEKDAY;
   }
 
-  std::pair<bool, int> Rank(const pb::ColumnShares& column) const {
-    return {HasTakenTurns(column), column.features_size()};
+  // An article's dates end with the rows' own, but begin earlier.
+  bool TellsDaysBetter(const pb::ColumnShares& one, const pb::ColumnShares& other) const {
+    const bool end_together = one.last_date() == other.last_date();
+    const auto rank = [&](const pb::ColumnShares& column) {
+      return std::tuple(HasTakenTurns(column), end_together ? column.first_date() : 0,
+                        column.features_size());
+    };
+    return rank(one) > rank(other);
   }
 
-  // A week or more is a history, in which gradients compare all weekdays.
-  static void NoteDates(std::span<const Feature> dates, pb::ColumnShares& column) {
-    const std::optional<pb::ColumnShares> usual = FindShares(dates, 0, kDaysOfWeek - 1);
-    if (!usual) return;
-    const Feature first = usual->features(0);
-    const Feature last = *usual->features().rbegin();
-    if (std::cmp_not_equal(last - first + 1, usual->features_size())) return;
-    column.set_first_date(first);
-    column.set_last_date(last);
+  // Users' dates of birth look the same. They are dropped once another date proves to be the rows'.
+  bool IsHistory(const pb::ColumnShares& column) const {
+    return SpansAWeek(column) &&
+           (stretches_.empty() || DatesIn(*stretches_.rbegin(), column.column()) != nullptr);
   }
 
   // Whether most stretches had a single value. Nights from noon to noon have two, as do two
@@ -114,7 +156,7 @@ class DayPlanner {
   Stretches WithTonight(const pb::ColumnShares& tonight) const {
     Stretches own;
     for (const pb::Stretch& stretch : stretches_) {
-      const pb::ColumnShares* shares = SharesIn(stretch, tonight.column());
+      const pb::ColumnShares* shares = DatesIn(stretch, tonight.column());
       if (shares != nullptr) *own.Add()->add_columns() = *shares;
     }
     *own.Add()->add_columns() = tonight;
@@ -133,7 +175,7 @@ class DayPlanner {
   }
 
   // Weights that have been held have no sums of squares, and would take a holiday at the full
-  // rate. A series whose jobs have all had several days goes on learning them by gradients.
+  // rate. If all jobs have had several days, their names go on being learnt by gradients.
   bool WasHeld(const pb::ColumnShares& tonight) const {
     return std::ranges::any_of(stretches_, [&](const pb::Stretch& stretch) {
       const pb::ColumnShares* shares = SharesIn(stretch, tonight.column());
@@ -153,12 +195,23 @@ class DayPlanner {
     });
   }
 
+  // Gradients learn the weekdays from a series' first week, unless that comes in nights. Later they
+  // would learn each holiday.
+  bool HoldsWeekdays(const pb::ColumnShares& tonight) const {
+    const auto is_history = [&](const pb::Stretch& stretch) {
+      const pb::ColumnShares* dates = DatesIn(stretch, tonight.column());
+      return dates != nullptr && SpansAWeek(*dates);
+    };
+    return !HasNewValue(tonight) || std::ranges::any_of(stretches_, is_history) ||
+           (WasHeld(tonight) && !SpansAWeek(tonight));
+  }
+
   // For dates that have not taken turns yet.
   bool MayBeOwnDates(const pb::ColumnShares& column, int place) const {
     const bool is_filled = std::reduce(column.shares().begin(), column.shares().end()) > 0.5F;
     if (!IsWeekday(place) || !is_filled) return false;
     if (column.features_size() == 1) return true;
-    if (column.last_date() == 0 || StandsStill(column)) return false;
+    if (column.last_date() == 0 || SpansAWeek(column) || StandsStill(column)) return false;
     return column.features_size() == 2 || ComeInRuns(place);
   }
 
@@ -241,14 +294,30 @@ class DayPlanner {
     }
   }
 
+  // For dates that have not gone on from job to job. They must be new to the series, so that a
+  // campaign's start that steps back for good makes only one backfill.
+  bool MayTellBackfill(const std::string& name) const {
+    const auto tonight = std::ranges::find(job_.day_columns(), name, &pb::ColumnShares::column);
+    if (tonight == job_.day_columns().end() || tonight->last_date() == 0) return false;
+    return std::ranges::none_of(stretches_, [&](const pb::Stretch& stretch) {
+      const pb::ColumnShares* known = DatesIn(stretch, name);
+      return known != nullptr &&
+             (SpansAWeek(*tonight) ? tonight->last_date() >= known->first_date()
+                                   : tonight->last_date() == known->last_date());
+    });
+  }
+
   // All dates that go on must agree, since that of an article may well step back.
-  void NoteBackfill(std::span<const ColumnProfile> profiles) {
+  int CountLaterStretches(std::span<const ColumnProfile> profiles) const {
+    const auto goes_on = [&](const std::string& name) { return DatesGoOn(stretches_, name); };
+    const bool any_goes_on = std::ranges::any_of(input_.columns(), goes_on);
     std::optional<int> fewest;
     for (int place = 0; place < std::ssize(profiles); ++place) {
+      const std::string& name = input_.columns(place);
       const std::vector<Feature>& dates = profiles[place].dates;
-      if (dates.empty() || !DatesGoOn(stretches_, input_.columns(place))) continue;
+      if (dates.empty() || !(any_goes_on ? goes_on(name) : MayTellBackfill(name))) continue;
       const auto is_later = [&](const pb::Stretch& stretch) {
-        const pb::ColumnShares* shares = SharesIn(stretch, input_.columns(place));
+        const pb::ColumnShares* shares = DatesIn(stretch, name);
         const auto is_earlier = [&](Feature date) { return date < shares->last_date(); };
         return shares != nullptr && static_cast<double>(std::ranges::count_if(dates, is_earlier)) >=
                                         kDayRows * static_cast<double>(dates.size());
@@ -257,12 +326,10 @@ class DayPlanner {
           std::find_if_not(stretches_.rbegin(), stretches_.rend(), is_later) - stretches_.rbegin());
       // After a job whose clock was far ahead, all others would be backfills.
       const int64_t tomorrow = absl::ToUnixSeconds(absl::Now()) / 86'400 + 1;
-      if (later > 0 &&
-          SharesIn(*stretches_.rbegin(), input_.columns(place))->last_date() > tomorrow)
-        return;
+      if (later > 0 && DatesIn(*stretches_.rbegin(), name)->last_date() > tomorrow) return 0;
       fewest = std::min(fewest.value_or(later), later);
     }
-    job_.set_later_stretches(fewest.value_or(0));
+    return fewest.value_or(0);
   }
 
   void DivideIntoDays(int place) {
@@ -314,6 +381,7 @@ std::vector<pb::ColumnShares> FindDayColumns(const pb::InputSpec& input, const R
 }
 
 void PlanDays(const Rows& sample, std::span<const ColumnProfile> profiles, pb::JobSpec& job) {
+  PlanHours(sample, job);
   DayPlanner(sample, job).Plan(profiles);
 }
 
@@ -341,7 +409,7 @@ std::vector<std::pair<int, Feature>> HeldDays(const pb::JobSpec& job) {
 std::vector<std::pair<int, Feature>> ValuesOfAllRows(const pb::JobSpec& job) {
   std::vector<std::pair<int, Feature>> values;
   for (const pb::ColumnShares& column : job.day_columns()) {
-    if (column.features_size() > 1 || column.shares(0) < kDayRows) continue;
+    if (column.features_size() != 1 || column.shares(0) < kDayRows) continue;
     values.emplace_back(PlaceOfColumn(job.input(), column.column()), column.features(0));
   }
   return values;

@@ -20,8 +20,8 @@ std::vector<pb::ColumnShares> FindDayColumns(const pb::InputSpec& input, const R
                                              std::span<const Feature> empties,
                                              size_t most_values = 2);
 
-// Sets the day columns and the days of a job that has its parent's averages. `sample` is typical of
-// its rows, and in file order.
+// Sets the day columns, days and hours of a job that has its parent's averages. `sample` is typical
+// of its rows, and in file order.
 void PlanDays(const Rows& sample, std::span<const ColumnProfile> profiles, pb::JobSpec& job);
 
 // The values whose weights tonight must leave alone, each with its column's place. Those weights

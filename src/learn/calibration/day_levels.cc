@@ -67,7 +67,8 @@ void KeepOwnDate(const pb::InputSpec& input, pb::ColumnAverages& averages) {
   std::multimap<double, std::string> dates;
   for (const pb::ColumnShares& column : stretches.rbegin()->columns()) {
     const int place = PlaceOfColumn(input, column.column());
-    if (place == input.columns_size() || input.encodings(place).dropout() ||
+    if (column.features().empty() || place == input.columns_size() ||
+        input.encodings(place).dropout() ||
         input.encodings(place).type() != pb::ColumnEncoding::WEEKDAY) {
       continue;
     }
@@ -261,8 +262,14 @@ double GainOfLatestDay(const pb::JobSpec& job, const pb::ColumnAverages& learnt)
   const auto gain = [&](const auto& columns) {
     return MeanDayLevel(job.input(), learnt, columns) - MeanDayLevel(job.input(), parent, columns);
   };
-  return job.later_stretches() > 0 ? gain(parent.stretches().rbegin()->columns())
-                                   : gain(job.day_columns()) + gain(job.hours());
+  if (job.later_stretches() > 0) return gain(parent.stretches().rbegin()->columns());
+  pb::Stretch tonight;
+  *tonight.mutable_columns() = job.day_columns();
+  // A weekday's number is among the hours too, until it has levels.
+  for (const pb::ColumnShares& hours : job.hours()) {
+    if (SharesIn(tonight, hours.column()) == nullptr) *tonight.add_columns() = hours;
+  }
+  return gain(tonight.columns());
 }
 
 void LearnDayLevels(const pb::InputSpec& input, const pb::Stretch& night,

@@ -4,11 +4,12 @@
 #include <cmath>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
 #include "data/input/encode/column_encoder.h"
-#include "learn/calibration/stretches.h"
+#include "data/input/plan/input_order.h"
 
 namespace nightjar {
 namespace {
@@ -16,6 +17,10 @@ namespace {
 constexpr int kMostHoursOfPart = 18;
 constexpr size_t kMostVotes = 7;  // A week's.
 constexpr int kMostKeptParts = 24 * (kMostVotes + 1);
+
+bool IsTime(const pb::InputSpec& input, int column) {
+  return input.encodings(column).type() == pb::ColumnEncoding::HOUR;
+}
 
 // Leaves out the hours that only late rows have.
 pb::ColumnShares FindHours(const pb::InputSpec& input, const Rows& sample, int column) {
@@ -34,6 +39,38 @@ pb::ColumnShares FindHours(const pb::InputSpec& input, const Rows& sample, int c
   return hours;
 }
 
+// The share of the rows of `hours` that lie in the `other` hours too.
+double SharedRows(const pb::ColumnShares& hours, const pb::ColumnShares& other) {
+  double shared = 0;
+  for (const Feature hour : other.features()) shared += ShareOf(hours, hour);
+  return shared;
+}
+
+// Small numbers that do not move on, such as a banner's position, are kept only in the last part.
+// They would otherwise fill the model's record, and keep the jobs of one hour from joining.
+void AppendPart(const pb::InputSpec& input, const pb::Stretch& tonight, Stretches& parts) {
+  std::set<std::string> standing;
+  for (const pb::ColumnShares& hours : tonight.columns()) {
+    if (IsTime(input, PlaceOfColumn(input, hours.column()))) continue;
+    const auto had_others = [&](const pb::Stretch& part) {
+      const pb::ColumnShares* earlier = SharesIn(part, hours.column());
+      return earlier != nullptr && 2 * SharedRows(hours, *earlier) < SharedRows(hours, hours);
+    };
+    if (parts.empty() || std::ranges::any_of(parts, had_others)) continue;
+    standing.insert(hours.column());
+    for (pb::ColumnShares& last : *parts.rbegin()->mutable_columns()) {
+      if (last.column() == hours.column()) last = hours;
+    }
+  }
+  AppendStretch(tonight, parts);
+  const auto stands = [&](const pb::ColumnShares& own) { return standing.contains(own.column()); };
+  for (int i = 0; i + 1 < parts.size(); ++i) {
+    auto& columns = *parts[i].mutable_columns();
+    columns.erase(std::remove_if(columns.begin(), columns.end(), stands), columns.end());
+  }
+  if (parts.size() > kMostKeptParts) parts.erase(parts.begin());
+}
+
 // The mean level of the parts since these hours last came. Nothing if they do not move on from job
 // to job, as where each day's traffic has only office hours.
 std::optional<double> LevelOfDayUpTo(const Stretches& parts, int last,
@@ -44,8 +81,7 @@ std::optional<double> LevelOfDayUpTo(const Stretches& parts, int last,
   for (int i = last; i >= 0; --i) {
     const pb::ColumnShares* earlier = SharesIn(parts[i], hours.column());
     if (earlier == nullptr) break;
-    double shared = 0;
-    for (const Feature hour : earlier->features()) shared += ShareOf(hours, hour);
+    const double shared = SharedRows(hours, *earlier);
     if (have_left && shared > 0.5) return levels / count;
     have_left |= shared < 0.25;
     levels += double{parts[i].level()} * earlier->features_size();
@@ -82,6 +118,18 @@ double MedianOfVotes(std::vector<double> votes) {
   return votes[votes.size() / 2];
 }
 
+// By how much the hours' medians lower the mean square of the votes.
+double ExplainedSpread(const std::map<Feature, Votes>& votes) {
+  double explained = 0;
+  double count = 0;
+  for (const auto& [hour, own] : votes) {
+    const double median = MedianOfVotes(own.levels);
+    for (const double level : own.levels) explained += median * (2 * level - median);
+    count += static_cast<double>(own.levels.size());
+  }
+  return explained / std::max(count, 1.0);
+}
+
 // The levels shrink by the share of their spread that chance explains.
 void SetLevels(const std::map<Feature, Votes>& votes, pb::ColumnAverage& average) {
   constexpr double kVarianceOfMedian = 1.5;  // Over that of a mean.
@@ -99,14 +147,40 @@ void SetLevels(const std::map<Feature, Votes>& votes, pb::ColumnAverage& average
   }
 }
 
+bool AreNumberedHours(const ColumnEncoder& encoder, const pb::ColumnShares& values) {
+  const absl::flat_hash_map<Feature, int> hours = HoursByFeature(encoder);
+  return std::ranges::all_of(values.features(),
+                             [&](Feature value) { return hours.contains(value); });
+}
+
+// As a weekday's number has.
+bool HasLevelsOfDays(const pb::JobSpec& job, int column) {
+  return column < job.averages().columns_size() &&
+         !job.averages().columns(column).day_levels().empty() &&
+         !HasShownHours(job.averages().parts(), job.input().columns(column));
+}
+
 }  // namespace
+
+bool HasShownHours(const Stretches& parts, const std::string& column) {
+  std::set<Feature> seen;
+  for (const pb::Stretch& part : parts) {
+    const pb::ColumnShares* hours = SharesIn(part, column);
+    if (hours != nullptr) seen.insert(hours->features().begin(), hours->features().end());
+  }
+  return seen.size() >= 24;
+}
 
 void PlanHours(const Rows& sample, pb::JobSpec& job) {
   job.clear_hours();
+  const std::vector<ColumnEncoder> encoders = MakeEncoders(job.input());
   for (int column = 0; column < job.input().encodings_size() && sample.size() > 0; ++column) {
-    if (job.input().encodings(column).type() != pb::ColumnEncoding::HOUR) continue;
+    const ColumnEncoder& encoder = encoders[column];
+    const bool is_time = IsTime(job.input(), column);
+    if (!is_time && encoder.type() != pb::ColumnEncoding::CATEGORY) continue;
     const pb::ColumnShares hours = FindHours(job.input(), sample, column);
-    if (!hours.features().empty() && hours.features_size() <= kMostHoursOfPart) {
+    if (hours.features().empty() || hours.features_size() > kMostHoursOfPart) continue;
+    if (is_time || (AreNumberedHours(encoder, hours) && !HasLevelsOfDays(job, column))) {
       *job.add_hours() = hours;
     }
   }
@@ -116,16 +190,23 @@ void LearnHourLevels(const pb::InputSpec& input, const pb::Stretch& part,
                      pb::ColumnAverages& averages) {
   if (part.columns().empty()) return;
   Stretches& parts = *averages.mutable_parts();
-  AppendStretch(part, parts);
-  if (parts.size() > kMostKeptParts) parts.erase(parts.begin());
-  // Two columns of times would each take the whole difference.
-  bool is_fitted = false;
+  AppendPart(input, part, parts);
+  // Two columns of times would each take the whole difference, so only the best gets levels.
+  constexpr double kClearlyBetter = 1.05;
+  std::optional<int> best;
+  double most = 0;
   for (int column = 0; column < averages.columns_size(); ++column) {
-    const std::map<Feature, Votes> votes = CollectVotes(parts, input.columns(column));
+    const std::string& name = input.columns(column);
+    if (!IsTime(input, column) && !HasShownHours(parts, name)) continue;
+    const std::map<Feature, Votes> votes = CollectVotes(parts, name);
     if (votes.empty()) continue;
     averages.mutable_columns(column)->clear_day_levels();
-    if (!std::exchange(is_fitted, true)) SetLevels(votes, *averages.mutable_columns(column));
+    if (const double explained = ExplainedSpread(votes); explained > kClearlyBetter * most) {
+      best = column;
+      most = explained;
+    }
   }
+  if (best) SetLevels(CollectVotes(parts, input.columns(*best)), *averages.mutable_columns(*best));
 }
 
 }  // namespace nightjar

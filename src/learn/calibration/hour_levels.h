@@ -7,12 +7,16 @@
 #pragma once
 
 #include "job/job.pb.h"
+#include "learn/calibration/stretches.h"
 #include "nightjar/rows.h"
 
 namespace nightjar {
 
 // Sets the hours of a job that covers only a part of the day.
 void PlanHours(const Rows& sample, pb::JobSpec& job);
+
+// Whether the column has had all 24 hours. Until then, small numbers may be anything else.
+bool HasShownHours(const Stretches& parts, const std::string& column);
 
 // Adds `part`, whose level leaves out its weekday's, and fits the hours' levels again.
 void LearnHourLevels(const pb::InputSpec& input, const pb::Stretch& part,

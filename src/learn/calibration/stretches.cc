@@ -10,9 +10,14 @@ int PlaceOfColumn(const pb::InputSpec& input, const std::string& name) {
   return static_cast<int>(std::ranges::find(input.columns(), name) - input.columns().begin());
 }
 
-const pb::ColumnShares* SharesIn(const pb::Stretch& stretch, const std::string& column) {
+const pb::ColumnShares* DatesIn(const pb::Stretch& stretch, const std::string& column) {
   const auto found = std::ranges::find(stretch.columns(), column, &pb::ColumnShares::column);
   return found == stretch.columns().end() ? nullptr : &*found;
+}
+
+const pb::ColumnShares* SharesIn(const pb::Stretch& stretch, const std::string& column) {
+  const pb::ColumnShares* found = DatesIn(stretch, column);
+  return found == nullptr || found->features().empty() ? nullptr : found;
 }
 
 double ShareOf(const pb::ColumnShares& column, Feature feature) {
@@ -66,7 +71,7 @@ bool DatesGoOn(const Stretches& stretches, const std::string& column) {
   int votes = 0;
   uint32_t last = 0;
   for (const pb::Stretch& stretch : stretches) {
-    const pb::ColumnShares* now = SharesIn(stretch, column);
+    const pb::ColumnShares* now = DatesIn(stretch, column);
     if (now == nullptr || now->last_date() == 0 || now->last_date() == last) continue;
     if (last != 0) votes += now->first_date() == last || now->first_date() == last + 1 ? 1 : -1;
     last = now->last_date();

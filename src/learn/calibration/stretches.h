@@ -14,6 +14,8 @@ using Stretches = google::protobuf::RepeatedPtrField<pb::Stretch>;
 int PlaceOfColumn(const pb::InputSpec& input, const std::string& name);
 // Null if it is no day column there.
 const pb::ColumnShares* SharesIn(const pb::Stretch& stretch, const std::string& column);
+// Also finds the column of a *history*: a job of a week or more, of which only the dates are kept.
+const pb::ColumnShares* DatesIn(const pb::Stretch& stretch, const std::string& column);
 double ShareOf(const pb::ColumnShares& column, Feature feature);
 
 // Jobs in a row with the same values join, so that a day's level is that of all its hours.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Jobs of six hours do not learn the daily cycle if the hours are only numbers, or if an article's
 time comes before the rows' own. `deep` learns only half of it.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A series of weekly jobs repeats a holiday a week later.
 
 Wednesdays are like other days, except in the fourth week, when clicks are 0.4 lower in log odds.
@@ -20,9 +19,11 @@ def level(hours):
     return 0.3 * (days % 7 >= 5) - (0 if CONTROL else 0.4) * (days == 23)
 
 
-series = TimedSeries("m", "lr", 20_000, level)
-for week in range(4):
-    series.train(week * WEEK, (week + 1) * WEEK)
-days = series.calibration(4 * WEEK, 5 * WEEK, 24)
-# The last job's level includes its holiday.
-end(*judge_calibration({"days over their mean": days / days.mean()}, 0.14))
+ratios = {}
+for model in ("lr", "deep"):
+    series = TimedSeries(model, model, 20_000, level)
+    for week in range(4):
+        series.train(week * WEEK, (week + 1) * WEEK)
+    days = series.calibration(4 * WEEK, 5 * WEEK, 24)
+    ratios[model] = days / days.mean()  # The last job's level includes its holiday.
+end(*judge_calibration(ratios, 0.14))

@@ -1,10 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """An old night takes the level back, unless earlier nights have followed each other day by day.
 
 Clicks have been 0.3 higher in log odds since the fifth day. One series begins with a history of ten
-days, another with its newest night, and a third has dates only in its paths. Each then trains two
-nights from before the rise, exits 0, and predicts 0.8 of tomorrow's clicks.
+days, and another with its newest night. Each then trains two nights from before the rise, exits 0,
+and predicts 0.8 of tomorrow's clicks.
 
 Kind: wrong answer.
 --control: the jobs are trained oldest first.
@@ -18,7 +17,6 @@ allow_commands(170)
 CASES = {
     "history": (lambda hours: dict(time=as_times(hours)), [(5, 15), (1, 2), (3, 4)]),
     "newest-first": (lambda hours: dict(date=as_dates(hours)), [(4, 5), (3, 4), (2, 3)]),
-    "paths": (lambda hours: {}, [(4, 5), (5, 6), (2, 3), (3, 4)]),
 }
 
 

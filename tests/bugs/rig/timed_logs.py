@@ -40,7 +40,9 @@ class TimedSeries:
     def train(self, first, end, arrange=np.sort):
         path = f"logs/{self.name}/{as_dates(np.array(first))}/{first % 24}.csv"
         self.write(path, first, end, self.daily_rows * (end - first) // 24, arrange)
-        options = "--format csv --label click --accept click-rate,volume,hours --model".split()
+        options = (
+            "--format csv --label click --accept click-rate,volume,hours,unseen --model".split()
+        )
         must("train", *options, self.model, "--init", self.name, "--out", self.name, "--data", path)
 
     def calibration(self, first, end, step):

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "learn/calibration/day_levels.h"
+#include "learn/calibration/hour_levels.h"
 #include "learn/calibration/late_change.h"
 #include "learn/calibration/level.h"
 
@@ -72,6 +73,12 @@ pb::Calibration CalibrateNetwork(const pb::JobSpec& job, const pb::EvalSums& sam
   night.set_level(static_cast<float>(level));
   night.set_information(static_cast<float>(impressions * rate * (1 - rate)));
   LearnDayLevels(job, sample, night, averages);
+  pb::Stretch part;
+  if (job.later_stretches() == 0) *part.mutable_columns() = job.hours();
+  part.set_level(static_cast<float>(level - trained_with +
+                                    MeanDayLevel(job.input(), job.averages(), job.hours())));
+  part.set_information(night.information());
+  LearnHourLevels(job.input(), part, averages);
 
   const double to_night = BiasShift(sample, totals);
   const pb::Level published =

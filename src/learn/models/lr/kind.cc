@@ -7,7 +7,6 @@
 #include "data/input/read/level_sample.h"
 #include "learn/calibration/day_columns.h"
 #include "learn/calibration/day_levels.h"
-#include "learn/calibration/hour_levels.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/feature_matrices.h"
 #include "learn/models/lr/alike_columns.h"
@@ -45,7 +44,6 @@ class Logistic : public ModelKind {
                                           DefaultWeights(request, job.replicas()), job));
     InheritAverages(request.previous, job);
     PlanDays(request.input.sample, request.input.columns, job);
-    PlanHours(request.input.sample, job);
     const float features = FeaturesInRow(request.input.sample, job.input());
     const std::vector<float> crowding = MeasureCrowding(request.input.sample, features);
     job.mutable_crowding()->Assign(crowding.begin(), crowding.end());
