@@ -19,7 +19,9 @@ namespace nightjar {
 namespace {
 
 constexpr size_t kNowhere = std::string_view::npos;
-constexpr char kParamLine[] = "param";  // Starts an exported line that is no URL.
+constexpr std::string_view kMark = "://";
+constexpr std::string_view kEscapedMark = R"(:\/\/)";  // As some writers of JSON have it.
+constexpr char kParamLine[] = "param";                 // Starts an exported line that is no URL.
 
 struct UrlParts {
   std::string scheme;  // With "://", and whatever text came before the URL.
@@ -37,10 +39,10 @@ bool LooksLikeHost(std::string_view text) {
          text.find_first_not_of("0123456789", colon + 1) == kNowhere;
 }
 
-UrlParts SplitUrl(std::string_view text) {
-  const size_t mark = text.find("://");
-  if (mark == kNowhere) return {.path = std::string(text)};
-  UrlParts url{.scheme = std::string(text.substr(0, mark + 3))};
+UrlParts SplitUrl(std::string_view text, std::string_view mark = kMark) {
+  const size_t colon = text.find(mark);
+  if (colon == kNowhere) return {.path = std::string(text)};
+  UrlParts url{.scheme = std::string(text.substr(0, colon + mark.size()))};
   text.remove_prefix(url.scheme.size());
   const std::string_view authority = text.substr(0, text.find_first_of("/?#"));
   size_t at = authority.rfind('@');
@@ -64,12 +66,21 @@ std::string EscapeLogin(const std::string& login) {
   return escaped + '@';
 }
 
+// Keeps the list of `open` quotes. One that closes also ends those within it, such as apostrophes.
+void FollowQuotes(std::string_view text, std::string& open) {
+  for (size_t at = 0; at < text.size(); at += text[at] == '\\' ? 2 : 1) {
+    if (text[at] != '"' && text[at] != '\'') continue;
+    const size_t opened = open.find(text[at]);
+    open = opened == kNowhere ? open + text[at] : open.substr(0, opened);
+  }
+}
+
 // A password may hold almost anything unescaped, so only a line's end ends a URL, or a quote that
-// closes one in the text `before` it.
-size_t EndOfUrl(std::string_view before, std::string_view text) {
+// closes an open one.
+size_t EndOfUrl(std::string_view open_quotes, std::string_view text) {
   for (size_t at = 1; at + 1 < text.size(); ++at) {
     const bool closes = (text[at] == '"' || text[at] == '\'') && text[at - 1] != '\\' &&
-                        before.find(text[at]) != kNowhere &&
+                        open_quotes.find(text[at]) != kNowhere &&
                         absl::StrContains(" ,]}", text[at + 1]);
     if (text[at] == '\n' || closes) return at;
   }
@@ -86,18 +97,26 @@ bool MayBeOtherText(std::string_view login) {
 
 // Lets `change` edit each URL in `text`. The next URL also ends one.
 std::string ChangeUrls(std::string_view text, const std::function<void(UrlParts&)>& change) {
+  const auto next_mark = [&](size_t from) {
+    return std::min(text.find(kMark, from), text.find(kEscapedMark, from));
+  };
   const auto next_url = [&](size_t from) {
-    size_t at = text.find("://", from);
+    size_t at = next_mark(from);
     while (at != kNowhere && at > from && absl::ascii_isalnum(text[at - 1])) --at;
     return std::min(at, text.size());
   };
   size_t begin = next_url(0);
   std::string changed(text.substr(0, begin));
+  std::string open_quotes;
+  FollowQuotes(changed, open_quotes);
   while (begin < text.size()) {
-    const size_t end = next_url(text.find("://", begin) + 3);
+    const size_t colon = next_mark(begin);
+    const std::string_view mark = text.substr(colon).starts_with(kMark) ? kMark : kEscapedMark;
+    const size_t end = next_url(colon + mark.size());
     const std::string_view stretch = text.substr(begin, end - begin);
-    const std::string_view line = stretch.substr(0, EndOfUrl(text.substr(0, begin), stretch));
-    UrlParts url = SplitUrl(line);
+    const std::string_view line = stretch.substr(0, EndOfUrl(open_quotes, stretch));
+    UrlParts url = SplitUrl(line, mark);
+    FollowQuotes(stretch.substr(url.scheme.size() + url.login.size()), open_quotes);
     change(url);
     absl::StrAppend(&changed, url.scheme, url.login, url.host, url.path);
     changed += stretch.substr(line.size());
@@ -198,7 +217,7 @@ std::string ExportLogins(std::string_view secret,
     absl::StrAppend(&lines, url.scheme, url.login, url.host, url.path, "\n");
   }
   for (const auto& [key, value] : params) {
-    if (!absl::StrContains(value, "://")) continue;
+    if (!absl::StrContains(value, "://") && HideLogins(value) == value) continue;
     absl::StrAppend(&lines, kParamLine, " ", absl::Base64Escape(key), " ",
                     absl::Base64Escape(value), "\n");
   }

@@ -15,6 +15,21 @@ TEST(LoginsTest, APasswordWithSeparatorsIsHiddenAndMayBeRotated) {
   EXPECT_EQ(HideLogins(R"({"db": "redis://:a\",b@db"})"), R"({"db": "redis://db"})");
 }
 
+TEST(LoginsTest, OnlyAQuoteThatIsStillOpenEndsAUrl) {
+  EXPECT_EQ(HideLogins("redis://:a',b@x,redis://:a',b@y"), "redis://x,redis://y");
+  EXPECT_EQ(HideLogins("echo 'hi'; load redis://:a',b@x"), "echo 'hi'; load redis://x");
+  EXPECT_EQ(HideLogins(R"(["it's", "redis://:a',b@x"])"), R"(["it's", "redis://x"])");
+}
+
+TEST(LoginsTest, EscapedSlashesHideNoPassword) {
+  const std::string param = R"({"db":"postgres:\/\/ads:a\/b@db:5432\/clicks","by":"ads@mail"})";
+  const std::string hidden = R"({"db":"postgres:\/\/db:5432\/clicks","by":"ads@mail"})";
+  EXPECT_EQ(HideLogins(param), hidden);
+  EXPECT_EQ(WithoutCredentials(param), hidden);
+  ImportLogins("secret", ExportLogins("secret", {{"escaped", param}}));
+  EXPECT_EQ(WholeParam("escaped", hidden), param);
+}
+
 TEST(LoginsTest, TheTextBeforeAMailAddressIsNoPassword) {
   for (const char* text :
        {R"({"to":"http://tracker","rate":2,"by":"ads@mail"})",

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """report.json shows two params' passwords. One has a quote and a comma, and any earlier quote in the
 param passes for the one that it closes. The other is in JSON whose writer escapes slashes, as pandas
 and PHP do. Nothing connects to the URLs.
