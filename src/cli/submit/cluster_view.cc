@@ -4,6 +4,7 @@
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
+#include <future>
 #include <thread>
 
 #include "cli/submit/ask.h"
@@ -22,6 +23,7 @@ namespace nightjar {
 namespace {
 
 constexpr Duration kAnswerPatience = 3s;
+constexpr Duration kNotePatience = 15s;
 
 }  // namespace
 
@@ -132,7 +134,6 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
   pb::Control question;
   question.mutable_cancel()->set_job(job);
   const Time deadline = Time::clock::now() + patience;
-  bool ended_it = false;
   for (bool is_unanswered = false;;) {
     NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, Current());
     const pb::CurrentJob* record = FindJobRecord(current, job);
@@ -154,16 +155,15 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
     }
     // Not the master's answer, but this: only now can the job be resumed or replaced.
     if (record->ended()) {
-      if (ended_it && record->abandoned() == kCancelledWithoutMaster) {
-        if (const absl::Status noted = NoteCancelledInOut(*record); !noted.ok()) {
-          spdlog::warn("only the store knows that the job is cancelled: {}",
-                       std::string(noted.message()));
-        }
+      NJ_ASSIGN_OR_RETURN(pb::JobStatus outcome, Outcome(*record));
+      if (outcome.state() != pb::JobStatus::CANCELLED) return outcome;
+      if (const absl::Status noted = NoteCancelledInOut(*record); !noted.ok()) {
+        spdlog::warn("restoring an older store could undo this cancellation: {}",
+                     std::string(noted.message()));
       }
-      return Outcome(*record);
+      return outcome;
     }
     if (is_masterless) {
-      ended_it = true;
       NJ_RETURN_IF_ERROR(store_.Cancel(job));
       continue;
     }
@@ -174,12 +174,19 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
   }
 }
 
-// No master saves this cancellation, so a restored store could undo it unnoticed.
+// Only the servers' agents notice a restored store, and none may have heard of the cancellation.
 absl::Status ClusterView::NoteCancelledInOut(const pb::CurrentJob& record) const {
   NJ_ASSIGN_OR_RETURN(const pb::JobRecord job, store_.ReadJob(record.job()));
   ImportLogins(store_.secret(), record.logins());
-  NJ_RETURN_IF_ERROR(CheckOutKnowsJob(job.spec()));  // This machine may see another folder.
-  return WriteBlob(WithdrawalUrl(job.spec(), record.run()), "");
+  std::packaged_task<absl::Status()> write(
+      [spec = job.spec(), run = LastRunWithoutCommand(record)] {
+        const absl::Status known = CheckOutKnowsJob(spec);  // This machine may see another folder.
+        return known.ok() ? WriteBlob(WithdrawalUrl(spec, run), "") : known;
+      });
+  std::future<absl::Status> written = write.get_future();
+  std::thread(std::move(write)).detach();  // Storage that hangs may be why the job was cancelled.
+  if (written.wait_for(kNotePatience) == std::future_status::ready) return written.get();
+  return absl::UnavailableError(PublicUrl(record.out()) + " does not answer");
 }
 
 absl::Status ClusterView::StopPublishing(const pb::CurrentJob& record) const {

@@ -64,8 +64,13 @@ pb::CurrentJob Succeed(pb::CurrentJob current, pb::CurrentJob next) {
   return next;
 }
 
+uint32_t LastRunWithoutCommand(const pb::CurrentJob& job) {
+  constexpr uint32_t kRunsOfACommand = 10'000;
+  return (job.run() / kRunsOfACommand + 1) * kRunsOfACommand - 1;
+}
+
 pb::CurrentJob NextRun(pb::CurrentJob job) {
-  job.set_run(job.run() + 1);
+  job.set_run((job.ended() ? LastRunWithoutCommand(job) : job.run()) + 1);
   // Only a master that has ended the job itself is known to have stopped publishing.
   if (job.ended() && job.abandoned().empty()) job.clear_publishing();
   job.clear_ended();

@@ -24,6 +24,10 @@ pb::CurrentJob Succeed(pb::CurrentJob current, pb::CurrentJob next);
 // The record with which an earlier job starts again.
 pb::CurrentJob NextRun(pb::CurrentJob job);
 
+// The runs up to this one are left for resuming after suspensions. Once the job has ended, its
+// command starts beyond them, so a cancellation can bar them all from publishing.
+uint32_t LastRunWithoutCommand(const pb::CurrentJob& job);
+
 // Ends the master's claim, so that the job's agents elect another at once.
 void ReleaseMaster(pb::CurrentJob& job);
 // Takes a running job's agents and master away.

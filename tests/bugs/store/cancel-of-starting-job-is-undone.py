@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """etcd's snapshot is taken as a job starts, and the job is cancelled before it has servers. After a
 restore it runs and publishes.
 
