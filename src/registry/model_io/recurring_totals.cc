@@ -16,6 +16,8 @@ namespace {
 struct OutcomeAgreement {
   double value;
   double error;  // About its standard error, or more.
+
+  double BeyondChance() const { return value - 5 * error; }
 };
 using AgreementMeasure = std::optional<OutcomeAgreement> (*)(const pb::Fingerprint&,
                                                              const pb::Fingerprint&);
@@ -30,6 +32,12 @@ absl::flat_hash_map<uint64_t, uint64_t> OutcomesOfSingleKeys(const pb::Fingerpri
     outcomes[key(i)] = print.keys(i) & kOutcomeBits;
   }
   return outcomes;
+}
+
+std::optional<OutcomeAgreement> KappaOf(double equal, double by_chance, double keys) {
+  if (by_chance >= keys) return std::nullopt;
+  return OutcomeAgreement{(equal - by_chance) / (keys - by_chance),
+                          std::sqrt(keys) / 2 / (keys - by_chance)};
 }
 
 // Cohen's kappa. Unlike the plain share of equal rows, it barely moves when traffic falls.
@@ -54,9 +62,33 @@ std::optional<OutcomeAgreement> KappaOfOutcomes(const pb::Fingerprint& a,
   if (2 * shared <= static_cast<double>(std::min(first.size(), second.size()))) return std::nullopt;
   const double by_chance =
       std::inner_product(in_first.begin(), in_first.end(), in_second.begin(), 0.0) / shared;
-  if (by_chance >= shared) return std::nullopt;
-  return OutcomeAgreement{(equal - by_chance) / (shared - by_chance),
-                          std::sqrt(shared) / 2 / (shared - by_chance)};
+  return KappaOf(equal, by_chance, shared);
+}
+
+// Likewise for the keys that come twice `tonight`, and agree if either row does. Where old rows lie
+// beside new ones, all do. For two new rows, it is at most about twice the kappa of single keys.
+std::optional<OutcomeAgreement> KappaOfDoubledKeys(const pb::Fingerprint& tonight,
+                                                   const pb::Fingerprint& earlier) {
+  if (!KappaOfOutcomes(tonight, earlier)) return std::nullopt;
+  const auto before =
+      OutcomesOfSingleKeys(earlier, std::min(tonight.key_bound(), earlier.key_bound()));
+  std::vector<double> shares(kOutcomeBits + 1);
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> outcomes;
+  for (const uint64_t key : tonight.keys()) {
+    shares[key & kOutcomeBits] += 1.0 / tonight.keys_size();
+    if (before.contains(key & ~kOutcomeBits))
+      outcomes[key & ~kOutcomeBits].push_back(key & kOutcomeBits);
+  }
+  double doubled = 0;
+  double equal = 0;
+  double by_chance = 0;
+  for (const auto& [key, now] : outcomes) {
+    if (now.size() != 2) continue;
+    ++doubled;
+    equal += std::ranges::count(now, before.at(key)) > 0 ? 1 : 0;
+    by_chance += 1 - std::pow(1 - shares[before.at(key)], 2);
+  }
+  return KappaOf(equal, by_chance, doubled);
 }
 
 uint64_t BoundOfClicks(const pb::Fingerprint& print) {
@@ -98,14 +130,15 @@ class UsualAgreement {
       : measure_(measure), nights_(nights) {}
 
   // Whether `tonight` agrees with some night by more than `factor` times the usual, and `margin`.
-  bool IsExceededBy(const pb::Fingerprint& tonight, double factor, double margin) const {
-    constexpr double kErrorsBeyondChance = 5;
+  // `test` measures that.
+  bool IsExceededBy(const pb::Fingerprint& tonight, AgreementMeasure test, double factor,
+                    double margin) const {
     const double usual = WithClosestNight();
     for (size_t lag = 1; lag <= nights_.size(); ++lag) {
       const pb::TrainedNight* night = nights_[nights_.size() - lag];
-      const auto found = measure_(tonight, night->rows());
+      const auto found = test(tonight, night->rows());
       if (!found) continue;
-      const double excess = found->value - kErrorsBeyondChance * found->error - margin;
+      const double excess = found->BeyondChance() - margin;
       if (excess <= factor * usual || excess <= factor * AtLag(lag)) continue;
       // Under a weekly plan, each weekday has a level of its own.
       const bool has_plan = usual > AtLag(1) + margin;
@@ -164,8 +197,11 @@ class UsualAgreement {
 bool RepeatsRecurringTotals(const pb::Fingerprint& tonight,
                             std::span<const pb::TrainedNight* const> nights) {
   // The journal has the drift of each measure, from which these margins come.
-  return UsualAgreement(KappaOfOutcomes, nights).IsExceededBy(tonight, 1, 0.2) ||
-         UsualAgreement(ShareOfEqualClicks, nights).IsExceededBy(tonight, 1.5, 0.1);
+  const UsualAgreement kappa(KappaOfOutcomes, nights);
+  const UsualAgreement clicks(ShareOfEqualClicks, nights);
+  return kappa.IsExceededBy(tonight, KappaOfOutcomes, 1, 0.2) ||
+         kappa.IsExceededBy(tonight, KappaOfDoubledKeys, 2, 0.4) ||
+         clicks.IsExceededBy(tonight, ShareOfEqualClicks, 1.5, 0.1);
 }
 
 }  // namespace nightjar
