@@ -389,6 +389,9 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
   for (const File& file : files_) listed[file.digest] = false;
   // Of nights with other columns. With the same ones, another folder makes other rows.
   absl::flat_hash_set<uint64_t> listed_bare;
+  // Files that equal an earlier one but for the columns that only some of its night's files had.
+  // Outside key=value folders, those are the columns that its bare digest leaves out.
+  absl::flat_hash_set<uint64_t> stripped;
   std::vector<bool> overlaps(files_.size());
   for (const pb::TrainedNight* night : nights) {
     shared.all |= night->rows().digest() == whole_.digest();
@@ -397,10 +400,12 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
     };
     std::ranges::for_each(night->file_digests(), note);
     note(night->rows().digest());  // Its files may have been joined.
+    for (const uint64_t digest : night->bare_digests()) {
+      if (listed.contains(digest)) stripped.insert(digest);
+    }
     if (night->rows().columns() != whole_.columns()) {
-      const auto& bare =
-          night->bare_digests().empty() ? night->file_digests() : night->bare_digests();
-      listed_bare.insert(bare.begin(), bare.end());
+      listed_bare.insert(night->file_digests().begin(), night->file_digests().end());
+      listed_bare.insert(night->bare_digests().begin(), night->bare_digests().end());
     }
     shared.regrouped |= DifferOnlyInColumns(whole_, night->rows());
     if (night->rows().sample().empty()) continue;
@@ -430,7 +435,8 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
   shared.all |= std::ranges::all_of(files_, [&](const File& file) { return listed[file.digest]; });
   for (size_t i = 0; i < files_.size(); ++i) {
     const File& file = files_[i];
-    const bool is_listed = listed[file.digest] || listed_bare.contains(file.bare_digest);
+    const bool is_listed = listed[file.digest] || stripped.contains(file.digest) ||
+                           listed_bare.contains(file.bare_digest);
     const bool equal = file.digest != 0 && (shared.all || (file.varied && is_listed));
     if (equal || overlaps[i]) shared.files.push_back(i);
     if (!equal && overlaps[i]) shared.partly.push_back(i);

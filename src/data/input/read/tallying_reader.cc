@@ -142,10 +142,14 @@ TallyingReader::BareHashes* TallyingReader::BareHashesFor(std::string_view url) 
   };
   const auto [entry, is_new] = bare_.try_emplace(keys);
   std::optional<BareHashes>& bare = entry->second;
-  if (is_new && !keys.empty() && std::ranges::any_of(spec_.encodings(), is_hashed_key)) {
+  const bool has_keys = is_new && std::ranges::any_of(spec_.encodings(), is_hashed_key);
+  const auto is_left_out = [&](const pb::ColumnEncoding& encoding) {
+    return has_keys ? is_hashed_key(encoding) : IsHashed(encoding) && encoding.optional();
+  };
+  if (is_new && std::ranges::any_of(spec_.encodings(), is_left_out)) {
     pb::InputSpec without = spec_;
     for (pb::ColumnEncoding& encoding : *without.mutable_encodings()) {
-      if (is_hashed_key(encoding)) encoding.set_dropout(true);
+      if (is_left_out(encoding)) encoding.set_dropout(true);
     }
     bare = BareHashes{RowHasher(without)};
   }

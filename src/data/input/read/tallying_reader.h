@@ -21,6 +21,7 @@ static_assert(kUnweighedLines > kKeyedRows);
 
 uint64_t FileKey(std::string_view url);  // For Tally::file.
 // Likewise, for the totals of its rows without the columns that come from key=value folders.
+// For a file that has none, it is without the columns that only some files have.
 inline uint64_t BareFileKey(uint64_t file_key) { return ~file_key; }
 
 // Not thread-safe.

@@ -1,0 +1,13 @@
+# A file that came again without an optional column was trained twice
+
+**Found by** a model acting as an independent tester. One of the first night's two files had a further column. The second night had its rows again without it, and no job needed any `--accept`.
+
+**Cause.** Without the column, every row has another hash. `uncompared` objects only to the loss of a column that all files had.
+
+**Fix.** Where only some files have a column, each file also gets a digest without such columns. It takes the place of the one without a folder's keys, which a file outside `key=value` folders does not need. A later file with that digest is refused.
+
+**Still open.** This finds no part of a file, no file that keeps another such column, and none that lay in a `key=value` folder. Parts would need a sample for each set of columns that a file may lack. A refusal would meet every series in which one host logs fewer columns.
+
+**Cost.** Such nights hash their rows twice. Not measured.
+
+**Test.** `tests/bugs/trained-once/optional-column-hides-repeat.py`, which failed before. `optional-column-hides-partial-repeat.py` is expected to fail.
