@@ -17,7 +17,7 @@ bool Backup::OnMessage(ConnectionId connection, const pb::Replication& message) 
       }
       storage_.KeepThrough(message.keep_through(), message.log_is_complete());
       stream_->phase = message.wants_checkpoint() ? Phase::kOwesCheckpoint : Phase::kStreaming;
-      if (!storage_.ready()) Drop();
+      storage_.ready() ? storage_.ClaimSyncNote() : Drop();
       return true;
     case pb::Replication::kSnapshot:
       if (phase != Phase::kSentHistory && phase != Phase::kReceivingSnapshot) break;

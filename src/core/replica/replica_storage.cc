@@ -140,6 +140,11 @@ std::optional<pb::LogPosition> ReplicaStorage::SyncedPosition() const {
   return state_ ? std::optional(PositionInLog(state_->log, synced_)) : std::nullopt;
 }
 
+void ReplicaStorage::ClaimSyncNote() {
+  if (sync_note_.Read().attempt() == context_.setup.attempt) return;
+  sync_note_.Write(context_.setup.attempt, *SyncedPosition());
+}
+
 Duration ReplicaStorage::DiskWait() const { return failed_ ? Duration{} : lanes_.Wait(); }
 
 uint64_t ReplicaStorage::LargestWriteBytes() const {

@@ -44,6 +44,9 @@ class ReplicaStorage {
   // The same with its term, also after a failure. Nothing while it does not know what it holds.
   std::optional<pb::LogPosition> SyncedPosition() const;
   const pb::LastSync& predecessor() const { return predecessor_; }
+  // Call before acknowledging anything, as this attempt may get in sync without a write. Until then
+  // the predecessor's note may still be needed.
+  void ClaimSyncNote();
   bool files_damaged() const { return damaged_through_.has_value(); }
   bool damage_recurs() const { return damage_recurs_; }
   LogIndex lost_through() const { return lost_through_; }  // As in LogFiles.
@@ -77,7 +80,10 @@ class ReplicaStorage {
   // The log on disk holds every entry after this one, and perhaps some before it.
   LogIndex dropped_through() const { return dropped_through_; }
   // Keeps the entries after `index` on the disk, even once a checkpoint covers them.
-  void Pin(std::optional<LogIndex> index) { pin_ = index; }
+  void Pin(std::optional<LogIndex> index) {
+    if (pin_ && !index) dropped_at_ = {};
+    pin_ = index;
+  }
   // About how many bytes the log holds after `index`.
   uint64_t LogBytesAfter(LogIndex index) const;
 

@@ -196,6 +196,18 @@ TEST_F(ServerTest, OnlyTheFirstHelloAfterACommittedFenceNeedsNoCommit) {
   EXPECT_EQ(early.last.welcome().steps(), 2);
 }
 
+TEST_F(ServerTest, ASuccessorTakesOverTheSyncNoteOnceItFollowsAPrimary) {
+  Push(Join(0), {0, 1, 0}, 5);
+  const SyncNote& note = sync_notes_[{2, 0}];
+  const pb::LastSync before = note.Read();
+  processes_[2]->Kill();
+  Start(2);
+  EXPECT_EQ(note.Read().attempt(), 1);
+  Place(0, {0, 1}, {2});
+  EXPECT_EQ(note.Read().attempt(), 2);
+  EXPECT_EQ(note.Read().position().index(), before.position().index());
+}
+
 TEST_F(ServerTest, ReportsWhichDiskCommitsWaitFor) {
   Puppet& worker = Join(0);
   processes_[1]->extra_work_delay = 3s;

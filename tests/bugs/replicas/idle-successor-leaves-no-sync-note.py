@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A server is killed while the worker is in a long step, and its successor is in sync at once. Then
 the other server's machine is lost, and the successor is killed too. Its agent still runs and its disk
 has every step, yet the job waits for the lost disk until it fails.
