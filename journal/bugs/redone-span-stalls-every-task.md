@@ -4,11 +4,12 @@
 
 **Cause.** `Pacer` bounded a step to 4 s, but a span had up to 32 steps.
 
-**Fix.** `SpanPacer` gives a span the rows that have lately taken 4 s to compute, or 4 s to travel, and at least one step. A new attempt's spans have four steps at most until it has timed one.
+**Fix.** `SpanPacer` gives a span the rows that have lately taken 2 s to compute, or 4 s to travel, and at least one step. A new attempt's spans have four steps at most until it has timed one.
 Skipping the relearning would lose those rows' gradients on some shards.
 
-**Cost.** Large networks on few cores push their rare values more often. A stored span keeps its end, so a successor that is seven times slower than its predecessor can still break the promise.
+**Cost.** Large networks on few cores push their rare values more often. A stored span keeps its end, so a successor that is 13 times slower than its predecessor can still break the promise.
 
 **Tests.** `tests/bugs/waits/redone-span-stalls-every-task.py`, and `SpanPacer.ASpanTakesAFewSecondsToComputeAndToTravel`.
 
-**Still open in some runs.** Two runs of the script gave 11 and 13 s. A third, at a load of 350, gave 30 s, and the successor was replaced as hung. The script also strikes without having seen a slow step if spans are very short, so a pass does not prove that a half-saved span was redone.
+**The script once proved nothing.** It slowed a server's link, so the master moved that server's lead, and six of six strikes left no slow step half saved. It now strikes until the successor's log shows one.
+With spans of 4 s, a successor on a quarter of a core then relearnt for 5 to 15 s, and an earlier run at a load of 350 stood still for 30 s. So computing now gets 2 s.

@@ -9,7 +9,7 @@
 - A custom worker's pushes were never summed, so one step of each worker took 32 s of the link.
 - Commits began to wait for a joiner that had 256 KiB to go.
 
-**Fix.** A backup says when a frame arrives at under 2 MB/s for half a second. Its primary then yields from the first byte, sums what it can, and counts the joiner only once it is level. If steps are summed, it sends a new checkpoint in place of a log that is twice as long.
+**Fix.** A backup says when a frame arrives at under 0.5 MB/s for half a second. Its primary then yields from the first byte, sums what it can, and counts the joiner only once it is level. If steps are summed, it sends a new checkpoint in place of a log that is twice as long.
 Such a server takes no lead back, and is not called silent for up to 8 s while its packets arrive. Without those two rules it was replaced, as were workers.
 
 **Cost.** The job runs at that link's pace, where it ran faster with two replicas. A link that cannot carry one round of steps in 12 s, even summed, still leaves its shards short. Speed on quick links was not measured.

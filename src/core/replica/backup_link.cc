@@ -21,6 +21,9 @@ constexpr Duration kForwardingPatience = 300ms;
 constexpr Duration kDirectFor = 5s;
 // What has been sent cannot be called back, so a copy runs only so far ahead of its link.
 constexpr Duration kCopyLead = 2s;
+constexpr uint64_t kCrawlingBytes = 1'000'000;  // In that time.
+// A joiner's share of its link grows as its other shards catch up.
+constexpr Duration kLongestOutrun = 1min;
 
 }  // namespace
 
@@ -57,21 +60,29 @@ uint64_t BackupLink::ShortLog() const {
 // Unless steps are summed, a backup that got level only that way would then stop the job.
 bool BackupLink::LogIsTooLong(LogIndex after) const {
   const ReplicaState& state = storage_.state();
-  if (!link_is_slow_ || !steps_are_summed_ || after >= state.applied() ||
-      !storage_.can_checkpoint())
+  if (!Crawls() || !steps_are_summed_ || after >= state.applied() || !storage_.can_checkpoint())
     return false;
   const uint64_t entry_bytes = storage_.LogBytesAfter(after) / (state.last() - after);
   return (state.applied() - after) * entry_bytes >
          std::max<uint64_t>(2 * state.weights->SnapshotBytes(), kNearBytes);
 }
 
-bool BackupLink::ShouldStartOver() const {
-  if (phase_ == Phase::kStreaming && LogIsTooLong(sent_ - unsynced_sizes_.size())) return true;
+// Its link is slow, and not only for the moment.
+bool BackupLink::Crawls() const { return link_is_slow_ && TimelyBytes() < kCrawlingBytes; }
+
+// The steps that were under way may outrun any joiner, so only later losses of ground count.
+void BackupLink::WatchBacklog() {
+  const uint64_t behind = throttle_.OutrunBy();
+  if (behind == 0) kept_up_at_ = context_.now;
+  const bool loses_ground = behind > most_behind_ &&
+                            context_.now - kept_up_at_ >= (Crawls() ? kLogKeptFor : kLongestOutrun);
+  most_behind_ = behind == 0 ? 0 : std::max(most_behind_, behind);
   // It is further behind than an empty replica, and the disk has no room for more of its log.
-  return (phase_ == Phase::kStreaming || InSnapshot()) && sent_ < storage_.state().applied() &&
-         context_.now - kept_up_at_ >= kLogKeptFor &&
-         BytesLeft() > storage_.state().weights->SnapshotBytes() &&
-         storage_.LogBytesAfter(sent_) > storage_.checkpointer().budget().History();
+  is_given_up_ |= loses_ground &&
+                  (phase_ == Phase::kStreaming || phase_ == Phase::kSendingSnapshot) &&
+                  sent_ < storage_.state().applied() &&
+                  BytesLeft() > storage_.state().weights->SnapshotBytes() &&
+                  storage_.LogBytesAfter(sent_) > storage_.checkpointer().budget().History();
 }
 
 template <typename Handler>
@@ -89,6 +100,7 @@ std::optional<LogIndex> BackupLink::NeedsAfter() const {
   // Training does not yield to a backup that is loading its disk, so log kept for it would have no
   // bound. It counts as missing until it says what it has.
   if (phase_ == Phase::kProbing && !follows_checkpoints_) return std::nullopt;
+  if (is_given_up_) return std::nullopt;
   const bool hung =
       context_.now - progressed_at_ >= log_kept_for_ && sent_ < storage_.state().applied();
   return phase_ == Phase::kDisconnected || hung ? std::nullopt : std::optional(sent_);
@@ -195,7 +207,7 @@ void BackupLink::Disconnect() {
 }
 
 void BackupLink::EndStream() {
-  reading_ = reached_commit_index_ = follows_checkpoints_ = false;
+  reading_ = reached_commit_index_ = follows_checkpoints_ = is_given_up_ = false;
   forwarded_at_.reset();
   storage_.Close(std::exchange(source_, nullptr));
   snapshot_written_ = snapshot_sent_;
@@ -340,16 +352,18 @@ void BackupLink::Poll(bool held) {
       snapshot_written_ < snapshot_sent_ || (phase_ == Phase::kStreaming && unsynced_bytes_ > 0);
   if ((InSnapshot() || phase_ == Phase::kStreaming) && (!held || in_flight)) copied_for_ += passed;
   if (in_flight) busy_for_ += passed;
-  if (!throttle_.IsOutrun()) kept_up_at_ = context_.now;
-  const bool starts_over = !held && ShouldStartOver();
+  WatchBacklog();
+  const bool starts_over =
+      !held && (is_given_up_ ||
+                (phase_ == Phase::kStreaming && LogIsTooLong(sent_ - unsynced_sizes_.size())));
   held |= starts_over;
   // The answer to a probe must not wait behind the old stream, or the backup would seem silent.
   if (starts_over && !in_flight && !reading_) {
     spdlog::info("shard {}: server {} has fallen too far behind, and starts over", storage_.shard(),
                  backup_.server());
-    EndStream();
     // A short copy gains nothing if training then runs ahead again.
-    if (storage_.LogBytesAfter(sent_) > storage_.checkpointer().budget().History()) StartJoining();
+    if (is_given_up_) StartJoining();
+    EndStream();
     Probe();
   }
   if (context_.now - sample_began_ > kNearTime) {

@@ -59,7 +59,8 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   size_t BytesToRead() const;
   uint64_t ShortLog() const;
   bool LogIsTooLong(LogIndex after) const;
-  bool ShouldStartOver() const;
+  bool Crawls() const;
+  void WatchBacklog();
   void SetAllowance();
   bool InSnapshot() const {
     return phase_ == Phase::kSendingSnapshot || snapshot_written_ < snapshot_sent_;
@@ -113,7 +114,9 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   Duration copied_for_{};  // The time that it has had for what throttle_ has seen it write.
   Duration busy_for_{};    // The part of it in which something was on its way.
   Time progressed_at_;
-  Time kept_up_at_;  // When the log had last not outrun it.
+  Time kept_up_at_;           // When the log had last not outrun it.
+  uint64_t most_behind_ = 0;  // Since then.
+  bool is_given_up_ = false;  // It starts over once nothing is on its way.
   Time receiving_at_;
   Time starved_at_;            // It last had nothing to write, and waited for the primary's disk.
   Time sample_began_;          // Its speed is sampled over short spans.

@@ -5,6 +5,7 @@
 // after it has written at most 4/3 * (B + allowance).
 #pragma once
 
+#include <algorithm>
 #include <limits>
 #include <optional>
 
@@ -36,7 +37,7 @@ class CatchUpThrottle {
     return Active(now) ? static_cast<int64_t>(allowance_ + written_ / 4 - grown_) : kNoLimit;
   }
   // A yield is bounded in time, so the log can outrun a joiner all the same.
-  bool IsOutrun() const { return grown_ > allowance_ + written_; }
+  uint64_t OutrunBy() const { return grown_ - std::min(grown_, allowance_ + written_); }
   uint64_t written() const { return written_; }
 
  private:

@@ -29,7 +29,7 @@ class LinkShare {
 
  private:
   static constexpr Duration kSlowFrame = 500ms;
-  static constexpr size_t kSlowBytes = 1'000'000;  // In that time.
+  static constexpr size_t kSlowBytes = 250'000;    // In that time.
   static constexpr Duration kSlownessLasts = 15s;  // It outlasts a yield to a joiner.
   static constexpr Duration kRemembered = 2s;
 
