@@ -2,7 +2,7 @@
 
 **Found by** a model, while it fixed [the same for later jobs](late-rows-unsettle-weekdays-name.md).
 
-**How it showed.** With 4% of rows from a holiday before, later days scored 0.87 to 1.20.
+**How it showed.** With 4% of rows from a holiday before, later days scored 0.87 to 1.20. Without the name, the time's own weekday learnt it, and one day scored 1.42.
 
 **Cause.** Strays were held only once the dates had gone on, which takes two jobs.
 

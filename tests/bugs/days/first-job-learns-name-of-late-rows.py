@@ -4,7 +4,7 @@
 Monday's log has 4% of rows from Sunday, which was a holiday. A week later, Sunday scores high.
 
 Kind: wrong answer.
---control: the logs have no column of names.
+--control: no row is late.
 """
 
 import numpy as np
@@ -14,8 +14,7 @@ NAMES = np.array("Mon Tue Wed Thu Fri Sat Sun".split())
 
 
 def columns(hours):
-    names = {} if CONTROL else dict(name=NAMES[(hours // 24).astype(int) % 7])
-    return dict(time=as_times(hours)) | names
+    return dict(time=as_times(hours), name=NAMES[(hours // 24).astype(int) % 7])
 
 
 def with_late_rows(hours):
@@ -24,5 +23,5 @@ def with_late_rows(hours):
 
 series = TimedSeries("m", "lr", 60_000, lambda hours: 0.5 * (hours < 0), columns)
 for first in (0, 24, 48):
-    series.train(first, first + 24, with_late_rows)
+    series.train(first, first + 24, np.sort if CONTROL else with_late_rows)
 end(*judge_calibration({"days": series.calibration(7 * 24, 14 * 24, 24)}, 0.07))
