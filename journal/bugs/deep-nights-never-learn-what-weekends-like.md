@@ -15,19 +15,19 @@
 
 So the embedding learns the tastes, but also takes a level that the fit of the days does not know of. That harms logs which are sound today, and it was not kept.
 
-**Fix.** The embedding learns, and its level is measured and cancelled. An eighth of the level sample is scored under each weekday, and under a value without an embedding. What each level has gained since the last job comes off that weekday's day level. The fit of the days never sees it, and scorers need no change.
+**Fix.** The embedding learns, and its level is measured and cancelled. Up to 1,024 rows are scored under each weekday, and under a value without an embedding, [by the parent too](odd-traffic-shifts-other-weekdays.md). What each level has gained comes off that weekday's day level. The fit of the days never sees it, and scorers need no change.
 
-A job that finds no earlier measurement only measures, so old series go on as they were. What a long history has taught the embeddings is kept. A job of several days, or with undated rows, still holds them: there gradients would put true differences of level into them.
+What a long history has taught the embeddings is kept. A job with undated rows still holds them: there gradients would put a true difference of level into them.
 
 Four weeks of 20,000 rows a day, with 300 campaigns and 20,000 users. Each cell is for the last week, in one run:
 
 | | Predicted over true clicks | Mean loss over the least possible |
 | --- | --- | --: |
 | Before, where sites differ at weekends | 0.97 to 1.01 | 2.43% |
-| After | 0.96 to 1.00 | 1.85% |
+| After | 0.97 to 1.01 | 1.93% |
 | Before, where they do not | 0.96 to 1.02 | 1.73% |
-| After | 0.97 to 1.02 | 1.73% |
+| After | 0.96 to 1.02 | 1.72% |
 
-**Cost.** Such a job scores twice as many sampled rows at its end.
+**Cost.** Such a job scores up to 16,384 more rows at its end.
 
-**Test.** `tests/bugs/days/deep-nights-never-learn-what-weekends-like.py`. Its series now ends 0.1% below one job. `weekday_embeddings_test.cc` checks the levels.
+**Test.** `tests/bugs/days/deep-nights-never-learn-what-weekends-like.py`. Its series now ends level with one job. `weekday_embeddings_test.cc` checks the levels.

@@ -34,8 +34,8 @@ std::vector<pb::Stretch> DaysOfNight(const pb::JobSpec& job, const pb::EvalSums&
     if (!(rate > 0 && rate < 1 && own[kDaySlope] > 0 && own[kDaySquares] > 0)) return {night};
     const double miss = (log_odds(rate) - log_odds(predicted)) * own[kDayPredicted] *
                         (1 - predicted) / own[kDaySlope];
-    day.set_level(
-        static_cast<float>(miss + MeanDayLevel(job.input(), job.averages(), day.columns())));
+    day.set_level(static_cast<float>(day.level() + miss +
+                                     MeanDayLevel(job.input(), job.averages(), day.columns())));
     const auto sampled = static_cast<float>(own[kDaySlope] * own[kDaySlope] / own[kDaySquares]);
     day.set_information(std::min(sampled, night.information()));
     weight += own[kDayWeight];

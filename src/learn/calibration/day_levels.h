@@ -32,6 +32,7 @@ double GainOfLatestDay(const pb::JobSpec& job, const pb::ColumnAverages& learnt)
 void LearnDayLevels(const pb::InputSpec& input, const pb::Stretch& night,
                     pb::ColumnAverages& averages, int later_stretches = 0);
 // The same for a job, each of whose days gets a stretch. `sample` has the sums of AddDaySums.
+// A day's own `level` is what training has already added to its rows.
 void LearnDayLevels(const pb::JobSpec& job, const pb::EvalSums& sample, const pb::Stretch& night,
                     pb::ColumnAverages& averages);
 

@@ -8,6 +8,8 @@
 #include "data/input/read/split_reader.h"
 #include "io/blob/kept_heads.h"
 #include "io/blob/parallel.h"
+#include "learn/calibration/day_levels.h"
+#include "learn/models/deep/weekday_embeddings.h"
 #include "learn/models/model_kind.h"
 #include "learn/train/earlier_weights.h"
 #include "learn/train/paired_losses.h"
@@ -104,7 +106,9 @@ absl::Status NoteComparedKeys(const pb::Baseline& baseline, EarlierWeights& weig
 }
 
 // Tonight's rows with the parent's columns. One that is gone has a feature that no model has seen.
-Rows WithColumnsOf(const pb::InputSpec& parent, const pb::InputSpec& tonight, Rows rows) {
+Rows WithColumnsOfParent(const pb::JobSpec& job, Rows rows) {
+  const pb::InputSpec& parent = job.parent_sample().model().job().input();
+  const pb::InputSpec& tonight = job.input();
   const std::vector<std::vector<Feature>> columns = std::exchange(rows.columns, {});
   for (const std::string& name : parent.columns()) {
     const size_t place = std::ranges::find(tonight.columns(), name) - tonight.columns().begin();
@@ -126,7 +130,13 @@ absl::StatusOr<Rows> ReadParentSample(const pb::JobSpec& job) {
   NJ_RETURN_IF_ERROR(ForEachInParallel(rows.size(), [&](size_t i) {
     return ReadPlace(job.input(), places[static_cast<int>(i)], Labels::kRequired, rows[i]);
   }));
-  return WithColumnsOf(job.parent_sample().model().job().input(), job.input(), JoinRows(rows));
+  return JoinRows(rows);
+}
+
+void NoteParentKeys(const pb::JobSpec& job, const Rows& sample, EarlierWeights& parent) {
+  parent.NoteKeys(WithColumnsOfParent(job, sample));
+  for (const Rows& rows : UnderEachWeekday(job, sample))
+    parent.NoteKeys(WithColumnsOfParent(job, rows));
 }
 
 }  // namespace
@@ -140,7 +150,7 @@ absl::Status WriteExtracts(const pb::JobSpec& job, const BatchMaker& make_batch,
   if (has_share(job.parent_sample())) {  // It is needed first.
     EarlierWeights parent(job, EarlierWeights::kParent, make_batch, task);
     NJ_ASSIGN_OR_RETURN(const Rows rows, ReadParentSample(job));
-    parent.NoteKeys(rows);
+    NoteParentKeys(job, rows, parent);
     NJ_RETURN_IF_ERROR(parent.WriteExtracts(stop));
   }
   if (!has_share(job.baseline())) return absl::OkStatus();
@@ -149,17 +159,18 @@ absl::Status WriteExtracts(const pb::JobSpec& job, const BatchMaker& make_batch,
   return baseline.WriteExtracts(stop);
 }
 
-absl::StatusOr<pb::ParentFit> FitParent(const pb::JobSpec& job, const BatchMaker& make_batch) {
+absl::StatusOr<pb::EvalSums> FitParent(const pb::JobSpec& job, const BatchMaker& make_batch,
+                                       const RowScorer& score) {
   EarlierWeights parent(job, EarlierWeights::kParent, make_batch);
   NJ_ASSIGN_OR_RETURN(const Rows rows, ReadParentSample(job));
-  pb::ParentFit fit;
+  pb::EvalSums fit;
   if (rows.size() == 0) return fit;
-  parent.NoteKeys(rows);
+  NoteParentKeys(job, rows, parent);
   NJ_RETURN_IF_ERROR(parent.Load());
   double weight = 0;
   double rate = 0;
   double slope = 0;
-  for (size_t row = 0; const float margin : parent.Score(rows)) {
+  for (size_t row = 0; const float margin : parent.Score(WithColumnsOfParent(job, rows))) {
     const double own = rows.weights.empty() ? 1 : rows.weights[row++];
     const double chance = 1 / (1 + std::exp(-double{margin}));
     weight += own;
@@ -167,8 +178,18 @@ absl::StatusOr<pb::ParentFit> FitParent(const pb::JobSpec& job, const BatchMaker
     slope += own * chance * (1 - chance);
   }
   if (weight == 0) return fit;
-  fit.set_rate(rate / weight);
-  fit.set_slope(slope / weight);
+  fit.mutable_parent_fit()->set_rate(rate / weight);
+  fit.mutable_parent_fit()->set_slope(slope / weight);
+  const auto of_parent = [&](const Rows& some) {
+    return parent.Score(WithColumnsOfParent(job, some));
+  };
+  const auto of_network = [&](const Rows& some) {
+    const std::span<const float> scores = score(some);
+    std::vector margins(scores.begin(), scores.end());
+    AddDayLevels(job.averages(), some, margins);
+    return margins;
+  };
+  FindWeekdayGains(UnderEachWeekday(job, rows), of_parent, of_network, fit);
   return fit;
 }
 

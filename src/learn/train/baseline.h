@@ -34,7 +34,9 @@ absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job,
                                                    const BatchMaker& make_batch,
                                                    const ScoringLots& lots, const RowScorer& score);
 
-// What the parent predicts for its sample of tonight's rows.
-absl::StatusOr<pb::ParentFit> FitParent(const pb::JobSpec& job, const BatchMaker& make_batch);
+// What the parent predicts for its sample of tonight's rows, and what each weekday has gained
+// since. Here `score` leaves out the day levels.
+absl::StatusOr<pb::EvalSums> FitParent(const pb::JobSpec& job, const BatchMaker& make_batch,
+                                       const RowScorer& score);
 
 }  // namespace nightjar

@@ -19,7 +19,6 @@
 #include "learn/client/label_sums.h"
 #include "learn/client/scoring_lots.h"
 #include "learn/models/column_averages.h"
-#include "learn/models/deep/weekday_embeddings.h"
 #include "learn/models/model_kind.h"
 #include "learn/train/baseline.h"
 #include "learn/train/lot_room.h"
@@ -129,10 +128,13 @@ class Trainer {
     if (purpose == pb::Split::COMPARISON) {
       *sums.mutable_comparison() = Compare();
     } else {
-      const absl::StatusOr<pb::ParentFit> fit = FitParent(job_, make_batch_);
+      const absl::StatusOr<pb::EvalSums> fit = FitParent(job_, make_batch_, [&](const Rows& rows) {
+        PullFor(rows);
+        return now_.batch->Score();
+      });
       if (IsTransient(fit.status())) throw Error(fit.status().ToString());
       if (!fit.ok()) task_.Fail(std::string(fit.status().message()));
-      *sums.mutable_parent_fit() = *fit;
+      sums = *fit;
     }
     return sums.SerializeAsString();
   }
@@ -188,11 +190,6 @@ class Trainer {
       AddCourseSums(job_, rows, scores_, sums);
       AddDaySums(job_, rows, scores_, sums);
       AddHourSums(job_, rows, scores_, sums);
-      const auto margins_of = [this](const Rows& some) {
-        PullFor(some);
-        return now_.batch->Score();
-      };
-      AddWeekdaySums(job_, rows, margins_of, sums);
     } else if (has_found) {
       ApplyAverages(job_.input(), found, *now_.batch, rows, scores_);
     }

@@ -254,7 +254,7 @@ class Deep : public ModelKind {
   pb::Calibration Calibrate(const pb::JobSpec& job, const pb::EvalSums& sample,
                             const pb::TrainedTotals& totals) const override {
     if (job.has_level_sample()) {
-      pb::Calibration found = CalibrateNetwork(WithFittedDayLevels(job), sample, totals);
+      pb::Calibration found = CalibrateNetwork(WithFittedDayLevels(job, sample), sample, totals);
       CancelEmbeddedLevels(job, sample, *found.mutable_averages());
       return found;
     }

@@ -12,9 +12,6 @@ namespace {
 
 constexpr int kDaysOfWeek = 7;
 
-// EvalSums.weekdays has these for a value without an embedding, and then for each weekday.
-enum WeekdaySum : int { kWeekdayWeight, kWeekdayClicks, kWeekdaySlope, kWeekdaySums };
-
 // Day -1 is a value that no row has.
 Feature FeatureOfWeekday(const pb::InputSpec& input, int column, int day) {
   const uint64_t seed = SeedOfValues(input.columns(column), input.encodings(column));
@@ -22,12 +19,13 @@ Feature FeatureOfWeekday(const pb::InputSpec& input, int column, int day) {
 }
 
 // The same rows are scored under each weekday, so a few of them tell the differences.
-Rows EveryEighthRow(const Rows& rows) {
+Rows SpacedRows(const Rows& rows) {
+  constexpr size_t kMostRows = 1024;
   Rows some;
   some.columns.resize(rows.columns.size());
-  for (size_t row = 0; row < rows.size(); row += 8) {
+  for (size_t row = 0; row < rows.size(); row += rows.size() / kMostRows + 1) {
     some.labels.push_back(rows.labels[row]);
-    some.weights.push_back(rows.weights[row]);
+    some.weights.push_back(rows.weights.empty() ? 1 : rows.weights[row]);
     for (size_t i = 0; i < rows.columns.size(); ++i)
       some.columns[i].push_back(rows.columns[i][row]);
     if (rows.row_ends.empty()) continue;
@@ -40,17 +38,32 @@ Rows EveryEighthRow(const Rows& rows) {
   return some;
 }
 
-// The shift of all margins that predicts as many clicks as the day's embedding does.
-float LevelOfEmbedding(const pb::EvalSums& sample, int day) {
-  const double* none = sample.weekdays().data();
-  const double* own = &sample.weekdays()[(1 + day) * kWeekdaySums];
-  const auto odds = [](const double* sums) {
-    return sums[kWeekdayClicks] / (sums[kWeekdayWeight] - sums[kWeekdayClicks]);
-  };
-  const auto slope = [&](const double* sums) {
-    return sums[kWeekdaySlope] * (1 + odds(sums)) / sums[kWeekdayClicks];
-  };
-  return static_cast<float>(2 * std::log(odds(own) / odds(none)) / (slope(own) + slope(none)));
+// The one shift of the margins `before` that predicts about as many clicks as those `after`.
+double ShiftBetween(std::span<const float> before, std::span<const float> after,
+                    std::span<const float> weights) {
+  double changes = 0;
+  double slopes = 0;
+  for (size_t row = 0; row < weights.size(); ++row) {
+    const double chance = 1 / (1 + std::exp(-(double{before[row]} + after[row]) / 2));
+    const double slope = weights[row] * chance * (1 - chance);
+    changes += slope * (after[row] - before[row]);
+    slopes += slope;
+  }
+  return slopes > 0 ? changes / slopes : 0;
+}
+
+// What the embeddings have added to the mean margin of rows with these day columns.
+float GainOfRows(const pb::JobSpec& job, const pb::EvalSums& sample,
+                 const google::protobuf::RepeatedPtrField<pb::ColumnShares>& columns) {
+  const auto column = static_cast<int>(job.weekday_embeddings().column());
+  double gain = 0;
+  for (const pb::ColumnShares& shares : columns) {
+    if (shares.column() != job.input().columns(column)) continue;
+    for (int day = 0; day < sample.weekdays_size(); ++day) {
+      gain += sample.weekdays(day) * ShareOf(shares, FeatureOfWeekday(job.input(), column, day));
+    }
+  }
+  return static_cast<float>(gain);
 }
 
 void AddCancelled(float times, const pb::InputSpec& input, pb::ColumnAverages& averages) {
@@ -75,6 +88,8 @@ void PlanWeekdayEmbeddings(const Rows& sample, pb::JobSpec& job) {
   for (const pb::ColumnShares& column : job.day_columns()) {
     const int place = PlaceOfColumn(job.input(), column.column());
     const pb::ColumnEncoding& encoding = job.input().encodings(place);
+    // What a history of many days teaches its weekdays is true, and stays.
+    if (column.has_held() && !column.held()) continue;
     if (encoding.type() == pb::ColumnEncoding::WEEKDAY && !encoding.dropout() &&
         (!job.averages().columns(place).embedded().empty() ||
          DatesGoOn(job.averages().stretches(), column.column()))) {
@@ -86,10 +101,8 @@ void PlanWeekdayEmbeddings(const Rows& sample, pb::JobSpec& job) {
   if (places.empty()) return;
   const int place = std::ranges::max(places, {}, measured);
   job.mutable_weekday_embeddings()->set_column(place);
-  // Gradients find the true differences between several days, or from rows without a date. Those
-  // must not go into the embeddings, where they would be cancelled.
+  // How rows without a date truly differ must not go into the embeddings, only to be cancelled.
   job.mutable_weekday_embeddings()->set_learn(
-      measured(place) > 0 && job.days().empty() &&
       std::ranges::count(sample.columns[place], EmptyFeatureOf(job.input(), place)) == 0);
 }
 
@@ -98,53 +111,42 @@ std::optional<int> LearningWeekdays(const pb::JobSpec& job) {
   return job.weekday_embeddings().column();
 }
 
-void AddWeekdaySums(const pb::JobSpec& job, const Rows& rows,
-                    absl::FunctionRef<std::span<const float>(const Rows&)> score,
-                    pb::EvalSums& sums) {
-  if (!job.has_weekday_embeddings()) return;
+std::vector<Rows> UnderEachWeekday(const pb::JobSpec& job, const Rows& rows) {
+  if (!job.has_weekday_embeddings() || rows.size() == 0) return {};
   const auto column = static_cast<int>(job.weekday_embeddings().column());
-  Rows some = EveryEighthRow(rows);
-  std::vector<float> levels(some.size());
-  AddDayLevels(job.averages(), some, levels);
-  sums.mutable_weekdays()->Resize((1 + kDaysOfWeek) * kWeekdaySums, 0);
-  double* own = sums.mutable_weekdays()->mutable_data();
-  for (int day = -1; day < kDaysOfWeek; ++day, own += kWeekdaySums) {
-    std::ranges::fill(some.columns[column], FeatureOfWeekday(job.input(), column, day));
-    const std::span<const float> margins = score(some);
-    for (size_t row = 0; row < some.size(); ++row) {
-      const double chance = 1 / (1 + std::exp(-double{margins[row] + levels[row]}));
-      own[kWeekdayWeight] += some.weights[row];
-      own[kWeekdayClicks] += some.weights[row] * chance;
-      own[kWeekdaySlope] += some.weights[row] * chance * (1 - chance);
-    }
+  std::vector variants(1 + kDaysOfWeek, SpacedRows(rows));
+  for (int day = -1; Rows & variant : variants) {
+    std::ranges::fill(variant.columns[column], FeatureOfWeekday(job.input(), column, day++));
   }
+  return variants;
 }
 
-pb::JobSpec WithFittedDayLevels(pb::JobSpec job) {
+void FindWeekdayGains(std::span<const Rows> variants, MarginFinder of_parent,
+                      MarginFinder of_network, pb::EvalSums& sums) {
+  if (variants.empty()) return;
+  const auto shift = [&](const Rows& rows) {
+    return ShiftBetween(of_parent(rows), of_network(rows), rows.weights);
+  };
+  const double of_all_days = shift(variants[0]);
+  for (const Rows& rows : variants.subspan(1)) sums.add_weekdays(shift(rows) - of_all_days);
+}
+
+pb::JobSpec WithFittedDayLevels(pb::JobSpec job, const pb::EvalSums& sample) {
   AddCancelled(1, job.input(), *job.mutable_averages());
+  for (pb::Stretch& day : *job.mutable_days())
+    day.set_level(GainOfRows(job, sample, day.columns()));
   return job;
 }
 
 void CancelEmbeddedLevels(const pb::JobSpec& job, const pb::EvalSums& sample,
                           pb::ColumnAverages& averages) {
-  if (job.has_weekday_embeddings() && sample.weekdays_size() == (1 + kDaysOfWeek) * kWeekdaySums) {
-    const auto column = static_cast<int>(job.weekday_embeddings().column());
-    const pb::ColumnShares& tonight = *std::ranges::find(
-        job.day_columns(), job.input().columns(column), &pb::ColumnShares::column);
+  const auto column = static_cast<int>(job.weekday_embeddings().column());
+  for (int day = 0; day < sample.weekdays_size(); ++day) {
     auto& all = *averages.mutable_columns(column)->mutable_embedded();
-    // What a history of many days has taught them is true, and stays.
-    const bool cancels = !all.empty() && (!tonight.has_held() || tonight.held());
-    for (int day = 0; day < kDaysOfWeek; ++day) {
-      pb::EmbeddedLevel& embedded = day < all.size() ? all[day] : *all.Add();
-      const float gain = LevelOfEmbedding(sample, day) - embedded.level();
-      if (!std::isfinite(gain)) continue;
-      embedded.set_level(embedded.level() + gain);
-      if (!cancels) continue;
-      embedded.set_cancelled(embedded.cancelled() + gain);
-      const double share = ShareOf(tonight, FeatureOfWeekday(job.input(), column, day));
-      averages.set_bias(static_cast<float>(averages.bias() + share * gain));
-    }
+    pb::EmbeddedLevel& embedded = day < all.size() ? all[day] : *all.Add();
+    embedded.set_cancelled(static_cast<float>(embedded.cancelled() + sample.weekdays(day)));
   }
+  averages.set_bias(averages.bias() + GainOfRows(job, sample, job.day_columns()));
   AddCancelled(-1, job.input(), averages);
 }
 

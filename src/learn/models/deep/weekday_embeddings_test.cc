@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <utility>
 
 #include "data/input/encode/column_encoder.h"
 #include "learn/calibration/day_levels.h"
@@ -34,13 +35,14 @@ class WeekdayEmbeddingsTest : public testing::Test {
   }
 
   void Train(float monday, float saturday) {
-    network_ = {{FeatureOf(kMonday), monday}, {FeatureOf(kSaturday), saturday}};
-    const auto score = [&](const Rows& rows) {
-      return std::span<const float>(&network_[rows.columns[0][0]], 1);
-    };
+    auto parent =
+        std::exchange(network_, {{FeatureOf(kMonday), monday}, {FeatureOf(kSaturday), saturday}});
     pb::EvalSums sums;
-    AddWeekdaySums(job_, RowOf(kMonday), score, sums);
-    pb::ColumnAverages found = WithFittedDayLevels(job_).averages();
+    FindWeekdayGains(
+        UnderEachWeekday(job_, RowOf(kMonday)),
+        [&](const Rows& rows) { return std::vector{parent[rows.columns[0][0]]}; },
+        [&](const Rows& rows) { return std::vector{network_[rows.columns[0][0]]}; }, sums);
+    pb::ColumnAverages found = WithFittedDayLevels(job_, sums).averages();
     CancelEmbeddedLevels(job_, sums, found);
     *job_.mutable_averages() = found;
   }
@@ -60,22 +62,13 @@ class WeekdayEmbeddingsTest : public testing::Test {
 };
 
 TEST_F(WeekdayEmbeddingsTest, AllDaysFollowTheLevelThatTonightsEmbeddingHasTaken) {
-  Train(0, 0.1F);
+  network_[FeatureOf(kSaturday)] = 0.1F;  // A history has taught this, and it stays.
   for (const float monday : {0.2F, -0.1F}) {
     Train(monday, 0.15F);
     EXPECT_NEAR(MarginOn(kMonday), monday, 1e-5);
     EXPECT_NEAR(MarginOn(kSaturday), monday + 0.4, 1e-5);
     EXPECT_NEAR(MarginOn(""), monday, 1e-5);
   }
-}
-
-TEST_F(WeekdayEmbeddingsTest, WhatAHistoryHasTaughtStays) {
-  Train(0, 0);
-  job_.mutable_day_columns(0)->set_held(false);
-  Train(0, 0.2F);
-  job_.mutable_day_columns(0)->set_held(true);
-  Train(0, 0.2F);
-  EXPECT_NEAR(MarginOn(kSaturday), 0.5, 1e-5);
 }
 
 }  // namespace
