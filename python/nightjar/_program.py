@@ -88,7 +88,7 @@ def _package_digests(texts: list[bytes], installed: dict[str, list[Any]]) -> dic
 
 def _imports(text: bytes, name: bytes) -> bool:
     """By a statement, or in quotes as for import_module."""
-    pattern = rb"""(?:from +|import +(?:[\w. ]+, *)*|["'])%b\b""" % re.escape(name)
+    pattern = rb"""(?:from +|import (?:[\w. ]+,)* *|["'])%b\b""" % re.escape(name)
     return name in text and re.search(pattern, text) is not None
 
 
