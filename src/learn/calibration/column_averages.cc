@@ -277,6 +277,7 @@ pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums&
     NoteLearntEmpty(sums.subspan(column * kColumnSums, kColumnSums), rows, averages.usual_rows(),
                     *averages.mutable_columns(column));
   }
+  if (columns == averages.columns_size()) ListZeros(sample, L1Of(job) > 0, averages);
   return averages;
 }
 

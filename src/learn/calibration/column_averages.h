@@ -75,7 +75,7 @@ pb::ColumnAverages AverageColumns(const pb::JobSpec& job, const pb::EvalSums& sa
                                   WarmNight night = {});
 
 // For a night that is too small to move the averages. The empty values that have been trained
-// far enough now score by their own weights.
+// far enough now score by their own weights, and L1's new zeros are listed.
 pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums& sample,
                                      double rows);
 
