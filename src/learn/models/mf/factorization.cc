@@ -1,12 +1,16 @@
 #include "learn/models/mf/factorization.h"
 
 #include <cmath>
+#include <functional>
 #include <numeric>
 
 #include "registry/model_io/features.h"
 
 namespace nightjar {
 namespace {
+
+constexpr float kLeastRestraint = 0.15F;
+constexpr float kHarmlessGain = 3;  // With more, a spare factor fits the noise of small nights.
 
 // A high rate lets every factor grow out of its noise in time, but leaves the rows jittering. So
 // gradients fade through the job's second half, which AdaGrad is too slow to make up for. They keep
@@ -24,16 +28,17 @@ float Restraint(const pb::JobSpec& job) {
   if (job.series().rows() == 0 || job.cooled_at_rows() == 0) return 1;
   const float earlier = static_cast<float>(job.series().rows()) * static_cast<float>(job.epochs());
   const float share = 1 / (1 + earlier / static_cast<float>(job.cooled_at_rows()));
-  return std::max({share * share, 0.65F * std::sqrt(share), 0.15F});
+  return std::max({share * share, 0.65F * std::sqrt(share), kLeastRestraint});
 }
 
-// The factors of some of a step's ratings, end to end.
-std::vector<float> SampleFactors(std::span<const uint32_t> ids, size_t width,
+// The factors of the rows `id_of(at)`, for some `at` below `count`, end to end.
+template <typename IdOf>
+std::vector<float> SampleFactors(size_t count, IdOf id_of, size_t width,
                                  std::span<const float> values) {
-  constexpr size_t kSampledRatings = 1024;
+  constexpr size_t kSampledRows = 1024;
   std::vector<float> factors;
-  for (size_t at = 0; at < ids.size(); at += ids.size() / kSampledRatings + 1) {
-    const std::span row = values.subspan(ids[at] * width, width);
+  for (size_t at = 0; at < count; at += count / kSampledRows + 1) {
+    const std::span row = values.subspan(id_of(at) * width, width);
     factors.insert(factors.end(), row.begin() + 1, row.end());
   }
   return factors;
@@ -65,40 +70,52 @@ std::vector<float> YoungFactorGains(const pb::JobSpec& job, float restraint, siz
 }
 
 // A small first job misses the weak tastes, and now and then a strong one, and fits noise in their
-// place. Under the restraint that takes over ten nights to mend, so a direction that lags is freed
-// from a part of it. Returns what it gains beyond `gains`. See
-// journal/bugs/mf-nights-lose-weak-tastes.md.
+// place. A direction that lags must move far enough to forget that noise, against AdaGrad's sums of
+// all earlier passes. Returns what it gains beyond `gains`. See
+// journal/bugs/mf-series-stays-stuck-on-noise.md.
 float LaggardsGain(const WeakDirections::Direction& weak, float restraint,
                    std::span<const float> gains) {
-  constexpr float kUsualLag = 1.1F;  // Even among spare factors.
-  constexpr float kMostGain = 3;     // With more, a spare factor fits the noise of small nights.
+  constexpr float kUsualLag = 1.3F;  // Even among spare factors.
+  constexpr float kMostScale = 5;
+  const float most = kHarmlessGain * std::pow(restraint / kLeastRestraint, 3.0F);
   const float lag = weak.lag / kUsualLag;
-  float gain = std::min({lag * lag, kMostGain, 1 / restraint});
+  float gain = std::min({lag * lag, most, kMostScale / restraint});
   for (size_t i = 0; const float part : weak.unit) gain -= gains[i++] * part * part;
   return std::max(gain, 0.0F);
 }
 
-// Gives more of `gradients` to what a warm start has yet to learn. `factors` are sampled.
-void FreeUnlearntFactors(const pb::JobSpec& job, float restraint, std::span<const float> factors,
+// With so high a gain a direction would fit fresh noise, unless it also paid more L2.
+float LaggardsL2(const pb::JobSpec& job, float gain) {
+  return 3 * job.factor_l2() * std::max(1 + gain - kHarmlessGain, 0.0F);
+}
+
+// Gives more of `gradients`, which have this `scale`, to what a warm start has yet to learn.
+void FreeUnlearntFactors(const pb::JobSpec& job, float restraint, float scale,
+                         std::span<const uint32_t> ids, std::span<const float> rows,
                          WeakDirections& weak, std::span<float> gradients) {
-  if (factors.empty()) return;
-  weak.Refine(factors);
+  if (rows.empty() || weak.directions().empty()) return;
   const size_t rank = weak.directions()[0].unit.size();
-  const std::vector<float> gains = YoungFactorGains(job, restraint, rank, factors);
+  // Each row counts once here, or a few popular ones would decide what lags.
+  weak.Refine(SampleFactors(rows.size() / (1 + rank), std::identity(), 1 + rank, rows));
+  const auto id_of_rating = [ids](size_t rating) { return ids[rating]; };
+  const std::vector<float> gains = YoungFactorGains(
+      job, restraint, rank, SampleFactors(ids.size(), id_of_rating, 1 + rank, rows));
   struct Laggard {
     const float* unit;
     float gain;
+    float l2;
     float added = 0;  // To the row at hand.
   };
   std::vector<Laggard> laggards;
   for (const WeakDirections::Direction& direction : weak.directions()) {
     const float gain = LaggardsGain(direction, restraint, gains);
-    if (gain > 0) laggards.push_back({direction.unit.data(), gain});
+    if (gain > 0) laggards.push_back({direction.unit.data(), gain, scale * LaggardsL2(job, gain)});
   }
   for (size_t first = 1; first < gradients.size(); first += 1 + rank) {
     const std::span row = gradients.subspan(first, rank);
-    for (auto& [unit, gain, added] : laggards) {
+    for (auto& [unit, gain, l2, added] : laggards) {
       added = gain * std::transform_reduce(row.begin(), row.end(), unit, 0.0F);
+      if (l2 > 0) added += l2 * std::transform_reduce(unit, unit + rank, &rows[first], 0.0F);
     }
     for (size_t i = 0; i < rank; ++i) row[i] *= gains[i];
     for (const Laggard& laggard : laggards) {
@@ -182,11 +199,11 @@ double FactorizationBatch::Learn(const StepContext& step) {
                                          mean_unset ? job_.mean_rating() : mean_row_[0],
                                          job_.factor_l2(), targets_);
   const float restraint = Restraint(job_);
+  const float scale = restraint * Cooling(job_, step.job_rows);
   for (Side& side : sides_) {
-    const std::vector factors =
-        restraint < 1 ? SampleFactors(side.ids, width_, side.values) : std::vector<float>();
-    side.rows.StoreGradients(restraint * Cooling(job_, step.job_rows), side.values);
-    FreeUnlearntFactors(job_, restraint, factors, side.weak, side.values);
+    const std::vector rows = restraint < 1 ? side.values : std::vector<float>();
+    side.rows.StoreGradients(scale, side.values);
+    FreeUnlearntFactors(job_, restraint, scale, side.ids, rows, side.weak, side.values);
     FreeCommonError(restraint, side.ids, targets_.weights, width_, side.values);
   }
   std::ranges::fill(mean_row_, 0);

@@ -88,8 +88,9 @@ TEST(FactorizationBatch, AWarmStartRestrainsAFactorLessUntilItHasGrown) {
 
 // The users' factors are (1, 0.5) times +-2, and across that (-0.5, 1) times +-`weak`. Returns how
 // much of the gradient is pushed in each of those two directions.
-std::array<float, 2> PushedShares(uint64_t earlier_rows, float weak) {
+std::array<float, 2> PushedShares(uint64_t earlier_rows, float weak, float l2 = 0) {
   pb::JobSpec job;
+  job.set_factor_l2(l2);
   for (int i = 0; i < 2; ++i) job.add_matrices()->set_width(3);
   job.set_epochs(1);
   job.set_cooled_at_rows(1000);
@@ -121,8 +122,20 @@ TEST(FactorizationBatch, AWarmStartRestrainsALaggingDirectionLessThoughNoFactorI
   expect(PushedShares(1'000'000, 0.5F), 0.15F, 0.45F);
   expect(PushedShares(1'000'000, 0), 0.15F, 0.45F);
   expect(PushedShares(1'000'000, 2), 0.15F, 0.15F);
-  expect(PushedShares(1000, 0.5F), 0.65F * std::sqrt(0.5F), 1);
+  expect(PushedShares(1000, 0.5F), 0.65F * std::sqrt(0.5F), 5);
   expect(PushedShares(0, 0.5F), 1, 1);
+}
+
+TEST(FactorizationBatch, ALaggingDirectionPaysMoreL2OnlyUnderAHighGain) {
+  constexpr float kWeak = 0.5F;
+  constexpr float kL2 = 0.01F;
+  const auto paid = [](uint64_t earlier_rows) {
+    const float added =
+        PushedShares(earlier_rows, kWeak, kL2)[1] - PushedShares(earlier_rows, kWeak)[1];
+    return added * (4 + kWeak) / (kL2 * kWeak * 1.25F);  // The direction's length, squared.
+  };
+  EXPECT_NEAR(paid(1'000'000), 0.45, 0.01);
+  EXPECT_NEAR(paid(1000), 5 + 3 * (5 - 3 * 0.65 * std::sqrt(0.5)), 0.01);
 }
 
 }  // namespace
