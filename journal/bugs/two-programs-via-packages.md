@@ -10,7 +10,7 @@
 
 Only loaded packages count that the program's files import, or that those packages do. Counting all would refuse machines for an interpreter's hooks, or for what PyTorch loads if it finds it. NumPy and PyTorch are left out, as the interpreter and a C++ worker's system libraries are.
 
-**Left.** A package whose name comes only from a param or a pickle is not seen. The gate does not take an upgraded package for [a change of a module's code](../../docs/pytorch.md#nights).
+**Left.** A package whose name comes only from a param or a pickle is not seen.
 
 **Cost.** With pandas and pyarrow, the digests took 0.34 s in one run, and 0.03 s before. Machines must have the same build of each package that counts.
 

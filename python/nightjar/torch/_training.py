@@ -97,7 +97,7 @@ def _describe(
     files = program_digests() | early
     description: dict[str, Any] = model.description | {
         "params": stored_params,
-        "program": str(sum(own_files(files).values()) % 2**64),
+        "program": str(sum(files.values()) % 2**64),
         "late_files": {name: str(files[name]) for name in files.keys() - early.keys()},
         "sketches": sketches(model),
         "scalars": scalars(model),
@@ -110,5 +110,9 @@ def _describe(
         initial_values.append(values.numpy().tobytes())
     begin_training(model.module)
     description["scalars"] |= trial_results(recipe, model)
-    lines = [f"{json.dumps(each)}\n" for each in (_upgrade.identity(description), description)]
+    # Release 0.4.0 counted no packages, and its jobs must resume.
+    own = {"program": str(sum(own_files(files).values()) % 2**64)}
+    lines = [
+        f"{json.dumps(each)}\n" for each in (_upgrade.identity(description | own), description)
+    ]
     return b"".join([*map(str.encode, lines), *initial_values])

@@ -200,7 +200,12 @@ void LearnHourLevels(const pb::InputSpec& input, const pb::Stretch& part,
     if (!IsTime(input, column) && !HasShownHours(parts, name)) continue;
     const std::map<Feature, Votes> votes = CollectVotes(parts, name);
     if (votes.empty()) continue;
-    averages.mutable_columns(column)->clear_day_levels();
+    // An hour keeps what a whole day has counted for it, until its votes settle something.
+    const auto is_settled = [&](const pb::DayLevel& hour) {
+      return votes.contains(hour.feature()) && votes.at(hour.feature()).levels.size() > 1;
+    };
+    auto& levels = *averages.mutable_columns(column)->mutable_day_levels();
+    levels.erase(std::remove_if(levels.begin(), levels.end(), is_settled), levels.end());
     if (const double explained = ExplainedSpread(votes); explained > kClearlyBetter * most) {
       best = column;
       most = explained;

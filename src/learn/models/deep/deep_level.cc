@@ -27,7 +27,7 @@ pb::Level PublishedLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
   if (const std::optional<double> change = LateChange(sample);
       change && job.later_stretches() == 0) {
     // Training has followed the change, so only a shift that goes the same way is made.
-    if (*change * level.bias() < 0) level.set_bias(0);
+    if (job.latest_level() || *change * level.bias() < 0) level.set_bias(0);
     level.set_variance(kVarianceOfLastRows);
     return level;
   }
