@@ -1,6 +1,6 @@
 # `deep` can have far more ids than it was admitted for (open)
 
-**Found by** [our own measurements](../deep-quality.md#estimating-the-ids). A job that cannot fit is accepted, and fails when its memory runs out. It resumes on larger machines.
+**Found by** a model, in [measuring the estimate](../deep-quality.md#estimating-the-ids). A job that cannot fit is accepted, and fails when its memory runs out. It resumes on larger machines.
 
 **Cause.** The sample's ids that come twice tell how fast the tail runs out. A few hundred frequent ids dominate that count, so the shape of a separate, even tail is guessed wrongly.
 
