@@ -9,6 +9,7 @@ Kind: hang
 --whole-core: a wider network, and a successor that is as fast as its predecessor. It takes five minutes.
 """
 
+import contextlib
 import os
 import re
 import signal
@@ -82,6 +83,16 @@ def has_committed(task, steps):
     return now["attempt"] == task["attempt"] and now["steps"] > steps + 1
 
 
+def pin(pid, allowed):
+    """Threads may begin and end meanwhile."""
+    pinned = set()
+    while threads := set(os.listdir(f"/proc/{pid}/task")) - pinned:
+        for thread in threads:
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), allowed)
+        pinned |= threads
+
+
 # A strike that misses the slow step proves nothing, so it is repeated.
 task = status["tasks"][0]
 for _ in range(10):
@@ -101,7 +112,7 @@ for _ in range(10):
     lost = rig.clock()
     task, rivals = rig.until(successor, 20, "the successor", 0.1), []
     if not whole_core:
-        rig.call("taskset", "--all-tasks", "--pid", "--cpu-list", core, task["pid"])
+        pin(task["pid"], {core})
         spin = ["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]
         rivals = [subprocess.Popen(spin) for _ in range(3)]
     rig.wait_for(lambda t=task: relearning(t) or has_committed(t, t["steps"]), 31, 0.3)
@@ -110,7 +121,7 @@ for _ in range(10):
     for rival in rivals:
         rival.kill()
     worker = task["pid"]
-    rig.call("taskset", "--all-tasks", "--pid", "--cpu-list", ",".join(map(str, cores)), worker)
+    pin(worker, cores)
     mend()
     box.boot()
     for _ in range(3):  # A new attempt's first spans are short.
