@@ -175,7 +175,7 @@ class DayPlanner {
   }
 
   // Weights that have been held have no sums of squares, and would take a holiday at the full
-  // rate. If all jobs have had several days, their names go on being learnt by gradients.
+  // rate. A series whose jobs have all had several days goes on learning them by gradients.
   bool WasHeld(const pb::ColumnShares& tonight) const {
     return std::ranges::any_of(stretches_, [&](const pb::Stretch& stretch) {
       const pb::ColumnShares* shares = SharesIn(stretch, tonight.column());
@@ -195,15 +195,10 @@ class DayPlanner {
     });
   }
 
-  // Gradients learn the weekdays from a series' first week, unless that comes in nights. Later they
-  // would learn each holiday.
+  // A history that follows a few nights must still teach its weekdays. So must weekly jobs: to hold
+  // theirs would keep the first week's for long, and hold a sale or the weather with them.
   bool HoldsWeekdays(const pb::ColumnShares& tonight) const {
-    const auto is_history = [&](const pb::Stretch& stretch) {
-      const pb::ColumnShares* dates = DatesIn(stretch, tonight.column());
-      return dates != nullptr && SpansAWeek(*dates);
-    };
-    return !HasNewValue(tonight) || std::ranges::any_of(stretches_, is_history) ||
-           (WasHeld(tonight) && !SpansAWeek(tonight));
+    return WasHeld(tonight) && !(SpansAWeek(tonight) && HasNewValue(tonight));
   }
 
   // For dates that have not taken turns yet.

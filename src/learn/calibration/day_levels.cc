@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "learn/calibration/column_averages.h"
+#include "learn/calibration/hour_levels.h"
 #include "learn/calibration/level.h"
 #include "learn/calibration/stretches.h"
 
@@ -110,6 +111,9 @@ std::vector<int> FittedColumns(const pb::InputSpec& input, const pb::ColumnAvera
       return std::pair(encoding.dropout(), encoding.type() != pb::ColumnEncoding::WEEKDAY);
     });
   }
+  // Numbered hours pass for days until all have come. LearnHourLevels then sets their levels.
+  std::erase_if(places,
+                [&](int place) { return HasShownHours(averages.parts(), input.columns(place)); });
   return places;
 }
 
@@ -122,8 +126,14 @@ void ForgetOldStretches(Stretches& stretches) {
     int kept = 0;
     for (const pb::Stretch& stretch : stretches) kept += stretch.columns_size();
     if (kept > kMostKeptColumns) return true;
+    // A history has only dates, and goes when the stretch after it can.
+    const auto oldest = std::ranges::find_if(stretches, [](const pb::Stretch& stretch) {
+      return std::ranges::any_of(stretch.columns(),
+                                 [](const auto& column) { return !column.features().empty(); });
+    });
+    if (oldest == stretches.end()) return false;
     std::set<int> recurring;
-    for (const pb::ColumnShares& column : stretches[0].columns()) {
+    for (const pb::ColumnShares& column : oldest->columns()) {
       std::map<Feature, int> turns = CountTurns(stretches, column.column());
       for (const Feature feature : column.features()) {
         if (turns[feature] > 1) recurring.insert(turns[feature]);
