@@ -265,9 +265,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     auto workload = std::make_unique<Workload>(job_->scenario, job_->audit, process, id,
                                                stage_.world.random().Next());
     workload->hung = [&process] { return process.hangs > 0; };
-    workload->step_time = [&stage = stage_, usual = job_->scenario.step_time] {
-      return stage.workers_hurry ? 2ms : usual;
-    };
+    workload->hurries = [&stage = stage_] { return stage.workers_hurry; };
     if (stage_.all_workers_read) workload->AlwaysRead();
     workload->SetAgent(child.own_end);
     Session& session = process.Host(std::move(workload)).session();

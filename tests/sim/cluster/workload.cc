@@ -8,6 +8,7 @@ namespace nightjar::sim {
 namespace {
 constexpr uint32_t kMostKeysInARead = 30;
 constexpr uint32_t kFullStepsInASpan = 4;
+constexpr uint32_t kHurriedStepRows = 500;
 constexpr Duration kEmptyStepTime = 200ms;
 constexpr Duration kLongestSeek = 1s;
 
@@ -60,6 +61,12 @@ Time Workload::Poll(Time now) {
   return busy_until_ > now ? std::min(next, *busy_until_) : next;
 }
 
+Duration Workload::StepTime() const { return hurries() ? 2ms : scenario_.step_time; }
+
+uint64_t Workload::StepRows() const {
+  return hurries() ? kHurriedStepRows : scenario_.job.step_rows();
+}
+
 // Reads, computes and commits one step, as far as it can without waiting.
 bool Workload::Advance(Time now) {
   const StepNumber step = session_->next_step();
@@ -80,7 +87,7 @@ bool Workload::Advance(Time now) {
   if (!FinishReads(step)) return false;
   if (!busy_until_) {
     const bool idle = session_->Granted(split) == nullptr || feed_->MustSeek(*session_);
-    const Duration time = idle && spans_.empty() ? kEmptyStepTime : step_time();
+    const Duration time = idle && spans_.empty() ? kEmptyStepTime : StepTime();
     busy_until_ = now + random_.Between(0s, 2 * time);
   }
   if (*busy_until_ > now) return false;
@@ -194,7 +201,7 @@ std::optional<Workload::PlannedStep> Workload::PlanStepOfSpan(Time now) {
   const uint64_t left = rows - std::min(rows, fast_rows_);
   const uint32_t count =
       redo != nullptr ? redo->summary.rows
-                      : std::min<uint64_t>(left, random_.Between(1, scenario_.job.step_rows()));
+                      : std::min<uint64_t>(left, random_.Between(1, StepRows()));
   if (fast_rows_ + count > rows || (count == 0 && left > 0)) {
     session_->Fail("a span has other rows than when it was first read");
     finished_ = true;
@@ -225,7 +232,7 @@ std::optional<Workload::Input> Workload::TakeInput(Time now) {
       audit_.probes.Hit(Probe::kSeekingStep, now < *seek_ends_);
     }
     const uint32_t steps = scenario_.job.has_spans() ? kFullStepsInASpan : 1;
-    feed_->BeginStep(*session_, random_.Between(1, uint64_t{steps} * scenario_.job.step_rows()));
+    feed_->BeginStep(*session_, random_.Between(1, steps * StepRows()));
   }
   absl::Status status;
   while (status.ok()) {
@@ -237,7 +244,7 @@ std::optional<Workload::Input> Workload::TakeInput(Time now) {
     if (order->kind == FeedOrder::kAwaitGrant) return std::nullopt;
     if (order->kind == FeedOrder::kOpen) OpenSplit();
     if (order->kind == FeedOrder::kRead) {
-      status = ReadRecords(std::min<uint64_t>(order->records, scenario_.job.step_rows()));
+      status = ReadRecords(std::min<uint64_t>(order->records, StepRows()));
     }
   }
   session_->Fail(std::string(status.message()));

@@ -16,7 +16,8 @@ class Workload : public Node {
 
   // While this holds, the program stands still and only its session goes on.
   std::function<bool()> hung = [] { return false; };
-  std::function<Duration()> step_time = [this] { return scenario_.step_time; };
+  // While this holds, steps are quick and large.
+  std::function<bool()> hurries = [] { return false; };
 
   void AlwaysRead() { blind_ = false; }
   void SetAgent(ConnectionId link) { session_->SetAgent(link); }
@@ -45,6 +46,8 @@ class Workload : public Node {
     Cursor span;  // In a job with spans. Only its fast steps count rows.
   };
 
+  Duration StepTime() const;
+  uint64_t StepRows() const;
   bool Advance(Time now);
   bool HasEnded() const;
   bool HasTurn(StepNumber step);
