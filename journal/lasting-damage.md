@@ -23,10 +23,11 @@ Testers (models) found eight ways in which a job stands still or fails beside ma
 ## What it does not cover
 
 - Steps first took up to 3 s. A healthy job then needed up to 26 s for each task's first step, and in 1 seed of 300 chance made a healthy worker `slow`. They now take up to 1.2 s. That needless move is not mended.
-- Jobs have small rings, as all new ones do. With the single ring of 0.3.0, 3 seeds of 2,500 stood still for want of room.
+- Once healed, a job ends in steps of up to 500 rows, unless its copies are slow. That cut a seed from 0.38 to 0.24 s of processor time, and changes nothing before the healing.
 - Cuts spare the masters and the store. An arbitrary graph of cuts cannot be searched in 30 s by trials of 9 s.
 - A seed has one kind of damage.
 
-## Left
+## A larger sweep
 
-After the fixes, a cut rack can still cost more than 30 s. Its links must break after its agents have tried them, and several processes must be sent there in turn. A new worker's verdict takes 18 s if its primaries are busy, and starts again when a shard stalls.
+About 1 seed in 2,000 still failed, in four families: [room that takes several moves](bugs/no-single-clearance-makes-room.md), [the wrong end of a cut](bugs/pair-keeps-its-cut-off-server.md), [late verdicts in a cut rack](bugs/cut-rack-keeps-new-workers-waiting.md), and [tries without a pause](bugs/unmounted-machines-are-tried-without-pause.md). Once, a finished task was moved for a spare replica, which no longer happens.
+After their fixes, and with the single ring of 0.3.0 back in one job of seven, none of 30,000 new seeds failed (`--seed 270000`). The slowest recovery took 24.3 s.

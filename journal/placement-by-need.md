@@ -20,6 +20,12 @@ A spare without a place gets one if workers can move into free room. Any other c
 - **Workers before all spares.** They would take the idle machines even where there is room for everything.
 - **Letting the evicted choose a place later.** They could choose the one that they had just left. So a clearance names every machine, and is carried out in one save. If a server must first be withdrawn, nothing moves until it may end.
 
+## The search
+
+A clearance is greedy, and looks two machines deep. If none helps a needed slot, the master searches for any placement that works. It takes the first thing that is wrong, such as a shard on one machine, and tries each way to mend it, with ever more servers allowed to end. Every shard keeps one replica that is in sync where it is.
+
+The plan's servers end one by one, each through the one rule, and nothing is placed until the last has. A refusal, or the loss of a target machine, drops the plan.
+
 ## Left
 
-A clearance is greedy, and looks two machines deep. It withdraws at most one server. In the single large ring of jobs up to 0.3.0, a server can be needed only until another is placed, and such a trade is not found.
+The search stops after half a million looks at a machine or shard, so in a large, tight cluster it can miss a placement that takes many moves. It does not run while a shard is down.

@@ -240,8 +240,8 @@ class AgentShell : public Node, public AgentHost {
   absl::Status TryDisk(uint64_t bytes) override {
     return TryPosixDisk(setup_.folder.root(), bytes);
   }
-  absl::Status TryLink(const std::string& job, const std::string& address) override {
-    return TryLinkToServer(address, DeriveJobKey(setup_.common.secret(), job));
+  pb::LinkSurvey TryLinks(const std::string& job, pb::LinkSurvey servers) override {
+    return TryLinksToServers(std::move(servers), DeriveJobKey(setup_.common.secret(), job));
   }
 
   void RemoveSpentJobs(const pb::CurrentJob& current) override {

@@ -1,5 +1,8 @@
 #include "cli/roles/link_trial.h"
 
+#include <map>
+#include <vector>
+
 #include "core/protocol/control.h"
 #include "io/net/event_loop.h"
 
@@ -8,25 +11,32 @@ namespace {
 
 class LinkTrial : public Node {
  public:
-  void OnFrame(Time, ConnectionId, FrameType, ByteView) override { outcome = absl::OkStatus(); }
-  void OnClosed(Time, ConnectionId) override { outcome = absl::UnavailableError("no answer"); }
+  void OnFrame(Time, ConnectionId link, FrameType, ByteView) override {
+    if (const auto server = awaited.extract(link)) answered.push_back(server.mapped());
+  }
+  void OnClosed(Time, ConnectionId link) override { awaited.erase(link); }
   Time Poll(Time) override { return Time::max(); }
 
-  std::optional<absl::Status> outcome;
+  std::map<ConnectionId, std::string> awaited;
+  std::vector<std::string> answered;
 };
 
 }  // namespace
 
-absl::Status TryLinkToServer(const std::string& address, const std::string& job_key) {
-  constexpr Duration kPatience = 5s;  // The master soon asks again.
+pb::LinkSurvey TryLinksToServers(pb::LinkSurvey servers, const std::string& job_key) {
   LinkTrial trial;
   const auto loop = EventLoop::Create(job_key);
   pb::Control message;
   message.mutable_link_trial();
-  SendControl(*loop, loop->Connect(address), message);
-  const Time deadline = Time::clock::now() + kPatience;
-  while (!trial.outcome && Time::clock::now() < deadline) loop->RunOnce(trial, deadline);
-  return trial.outcome.value_or(absl::DeadlineExceededError("no answer"));
+  for (const std::string& address : servers.addresses()) {
+    const ConnectionId link = loop->Connect(address);
+    trial.awaited[link] = address;
+    SendControl(*loop, link, message);
+  }
+  const Time deadline = Time::clock::now() + 1ms * servers.patience_ms();
+  while (!trial.awaited.empty() && Time::clock::now() < deadline) loop->RunOnce(trial, deadline);
+  servers.mutable_addresses()->Assign(trial.answered.begin(), trial.answered.end());
+  return servers;
 }
 
 }  // namespace nightjar

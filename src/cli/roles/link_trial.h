@@ -1,13 +1,13 @@
-// Shows whether this machine can reach a server again, without staking a worker on it.
+// Shows which servers this machine can reach, without staking a worker on it.
 #pragma once
 
 #include <string>
 
-#include "base/status.h"
+#include "core/protocol/master.pb.h"
 
 namespace nightjar {
 
-// Blocks until the server has answered, or the connection has failed.
-absl::Status TryLinkToServer(const std::string& address, const std::string& job_key);
+// Leaves out those that do not answer. Blocks until all is known, or the survey's patience ends.
+pb::LinkSurvey TryLinksToServers(pb::LinkSurvey servers, const std::string& job_key);
 
 }  // namespace nightjar

@@ -96,6 +96,7 @@ Time Agent::Poll(Time now) {
   if (session_ && !keeping_mark_) KeepStoreMark();
   if (session_ && session_->disk_trial() && !trying_disk_) TryDisk(*session_->disk_trial());
   if (session_ && session_->link_trial() && !trying_link_) TryLink(*session_->link_trial());
+  if (session_ && !surveying_) SurveyLinks();
   if (now >= NextRead()) UseStore(now);
   return std::min({wake, drain_deadline_, NextRead()});
 }
@@ -220,16 +221,31 @@ void Agent::TryDisk(uint64_t bytes) {
 }
 
 void Agent::TryLink(const std::string& address) {
+  constexpr Duration kPatience = 5s;  // The master soon asks again.
   trying_link_ = true;
-  auto status = std::make_shared<absl::Status>();
+  auto trial = std::make_shared<pb::LinkSurvey>();
+  trial->add_addresses(address);
+  trial->set_patience_ms(ToMilliseconds(kPatience));
   background_.Run(
       kLinkLane,
-      [&host = host_, job = job_.job.job(), address, status] {
-        *status = host.TryLink(job, address);
-      },
-      [this, status] {
+      [&host = host_, job = job_.job.job(), trial] { *trial = host.TryLinks(job, *trial); },
+      [this, trial] {
         trying_link_ = false;
-        if (session_) session_->OnLinkTried(status->ok());
+        if (session_) session_->OnLinkTried(!trial->addresses().empty());
+      });
+}
+
+void Agent::SurveyLinks() {
+  std::optional<pb::LinkSurvey> ordered = session_->TakeLinkSurvey();
+  if (!ordered) return;
+  surveying_ = true;
+  auto survey = std::make_shared<pb::LinkSurvey>(*std::move(ordered));
+  background_.Run(
+      kSurveyLane,
+      [&host = host_, job = job_.job.job(), survey] { *survey = host.TryLinks(job, *survey); },
+      [this, survey] {
+        surveying_ = false;
+        if (session_) session_->OnLinksSurveyed(*survey);
       });
 }
 

@@ -55,6 +55,7 @@ class Agent : public Node {
   void KeepStoreMark();
   void TryDisk(uint64_t bytes);
   void TryLink(const std::string& address);
+  void SurveyLinks();
   std::optional<int64_t> TimeForDeadlines(Time now) const;
   void UseStore(Time now, std::optional<CurrentRecord> swap = std::nullopt);
   void OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer);
@@ -119,6 +120,7 @@ class Agent : public Node {
   bool keeping_mark_ = false;
   bool trying_disk_ = false;
   bool trying_link_ = false;
+  bool surveying_ = false;
 };
 
 }  // namespace nightjar

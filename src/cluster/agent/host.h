@@ -84,8 +84,8 @@ class AgentHost {
   virtual absl::StatusOr<pb::AgentReport> OnCheckIn(const CheckIn& check_in) = 0;
   // Writes and syncs so many bytes on the servers' disk.
   virtual absl::Status TryDisk(uint64_t bytes) = 0;
-  // Exchanges a frame with a server of this job.
-  virtual absl::Status TryLink(const std::string& job, const std::string& address) = 0;
+  // Exchanges a frame with each of these servers of the job. Leaves out those that do not answer.
+  virtual pb::LinkSurvey TryLinks(const std::string& job, pb::LinkSurvey servers) = 0;
   virtual void KeepStoreMark(const std::string& job, const pb::StoreMark& mark) = 0;
   virtual void RemoveSpentJobs(const pb::CurrentJob& current) = 0;
   virtual void RemoveServers(const std::string& job) = 0;

@@ -79,6 +79,8 @@ void Hub::OnMessage(Time now, ConnectionId connection, pb::ClusterMessage messag
   if (message.has_logs()) SendCluster(network_, message.logs().asker(), message);
   follower->second.heard = now;
   follower->second.answer_due = Time::max();
+  if (follower->second.echo_due != Time::max() && message.ByteSizeLong() == 0)
+    follower->second.echo_due = Time::max();
   slow_frames_.OnFrame(connection);
   if (message.wants_news()) SendNews(now, connection, follower->second);
   for (pb::StreamFrame& frame : *message.mutable_frames()) {
@@ -156,7 +158,8 @@ void Hub::SetNews(pb::ClusterNews news) {
     news_changed_ = true;
     if (has_loans) reserves_due_ = {};
   }
-  news.set_wants_answer(IsShared(news.current()));
+  news.set_wants_answer(IsShared(news.current()) || !news.first_hand());
+  news.set_deserted(news_.deserted() && !news.first_hand());
   news.mutable_reserves()->Swap(news_.mutable_reserves());
   news.mutable_notice()->Swap(news_.mutable_notice());
   news_ = std::move(news);
@@ -164,6 +167,7 @@ void Hub::SetNews(pb::ClusterNews news) {
 
 Time Hub::Poll(Time now) {
   if (now >= reserves_due_) ChooseReserves(now);
+  if (!news_.first_hand() && now >= count_due_) CountFollowers(now);
   if (std::exchange(news_changed_, false)) HastenNews(now);
   while (!news_queue_.empty() && news_queue_.begin()->first <= now) {
     const ConnectionId connection = news_queue_.begin()->second;
@@ -171,6 +175,15 @@ Time Hub::Poll(Time now) {
   }
   const Time next_news = news_queue_.empty() ? Time::max() : news_queue_.begin()->first;
   return std::min({next_news, reserves_due_, PollTrunk(now)});
+}
+
+void Hub::CountFollowers(Time now) {
+  count_due_ = now + kShortestNewsInterval / 2;
+  const auto present = std::ranges::count_if(
+      followers_, [&](const auto& each) { return now < each.second.echo_due; });
+  const bool deserted = present <= kHarmlessCrowd && 2 * present < news_.delegates().agents();
+  news_changed_ |= deserted && !news_.deserted();
+  news_.set_deserted(deserted);
 }
 
 // Every delegate takes the agents in the same order, so the three together are no faster than one.
@@ -223,6 +236,7 @@ void Hub::SendNews(Time now, ConnectionId connection, Follower& follower) {
   Schedule(connection, follower, now + interval);
   if (news_.wants_answer()) {
     follower.answer_due = std::min(follower.answer_due, now + kNewsAnsweredWithin);
+    follower.echo_due = std::min(follower.echo_due, now + kNewsAnsweredWithin / 2);
   }
   // The repeat after this one serves an agent that is not reading.
   if (network_.UnsentBytes(connection) > kMostUnreadBytes) return;

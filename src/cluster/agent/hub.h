@@ -41,6 +41,7 @@ class Hub {
     Time heard;
     Time news_due;
     Time answer_due = Time::max();
+    Time echo_due = Time::max();  // Of the empty answer, which alone shows that news arrives.
     uint64_t stream = 0;
     std::set<ConnectionId> awaiting_receipts;
   };
@@ -53,6 +54,7 @@ class Hub {
   void CheckNameAgainstElder(std::set<Seniority>::const_iterator follower);
   void PassOnParcel(ConnectionId asker, pb::ClusterMessage message);
   void OnGreeting(Time now, ConnectionId connection, pb::Greeting greeting);
+  void CountFollowers(Time now);
   void HastenNews(Time now);
   void Schedule(ConnectionId connection, Follower& follower, Time due);
   bool IsReserve(const pb::Greeting& greeting) const;
@@ -82,6 +84,7 @@ class Hub {
   pb::ClusterNews news_;
   bool news_changed_ = false;
   Time reserves_due_;
+  Time count_due_;
 
   std::string master_;
   std::string master_address_;

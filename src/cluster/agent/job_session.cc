@@ -66,6 +66,8 @@ void JobSession::OnOrder(Time now, const pb::Control& message) {
     disk_trial_ = std::min<uint64_t>(message.disk_trial().bytes(), kMaxFrameBytes);
   } else if (message.has_link_trial()) {
     link_trial_ = message.link_trial().address();
+  } else if (message.has_link_survey()) {
+    link_survey_ = message.link_survey();
   } else if (message.dismiss().job_ended()) {
     End(now);
   }
@@ -107,6 +109,7 @@ void JobSession::Report(Time now, bool describe) {
     if (recalled_) report.set_draining(true);
     report.set_disk_answered(std::exchange(disk_answered_, false));
     report.set_link_answered(std::exchange(link_answered_, false));
+    if (surveyed_) *report.mutable_surveyed() = *std::exchange(surveyed_, {});
     report.set_written_us(now.time_since_epoch() / 1us);
     if (store_mark_.has_saves()) *message.mutable_kept_mark() = store_mark_;
     launcher_.Describe(report);
@@ -142,6 +145,11 @@ void JobSession::OnDiskTried(bool answered) {
 void JobSession::OnLinkTried(bool answered) {
   if (!std::exchange(link_trial_, std::nullopt) || !answered) return;
   link_answered_ = true;
+  next_description_ = {};
+}
+
+void JobSession::OnLinksSurveyed(pb::LinkSurvey answered) {
+  surveyed_ = std::move(answered);
   next_description_ = {};
 }
 

@@ -44,6 +44,8 @@ class JobSession {
   // Likewise, the address of a server that the master wants reached.
   const std::optional<std::string>& link_trial() const { return link_trial_; }
   void OnLinkTried(bool answered);
+  std::optional<pb::LinkSurvey> TakeLinkSurvey() { return std::exchange(link_survey_, {}); }
+  void OnLinksSurveyed(pb::LinkSurvey answered);
 
   // The mark that should be written to the disk, if there is a new one.
   std::optional<pb::StoreMark> TakeStoreMark();
@@ -81,6 +83,8 @@ class JobSession {
   bool disk_answered_ = false;  // Since the last report.
   std::optional<std::string> link_trial_;
   bool link_answered_ = false;
+  std::optional<pb::LinkSurvey> link_survey_;
+  std::optional<pb::LinkSurvey> surveyed_;
 };
 
 }  // namespace nightjar

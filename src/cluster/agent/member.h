@@ -14,6 +14,7 @@ enum AgentLane : uint32_t {
   kCleanLane,
   kDiskLane,
   kLinkLane,
+  kSurveyLane,
   kLogLane,
   kHandoverLane,
   kParcelLane,

@@ -7,6 +7,9 @@
 
 namespace nightjar {
 
+// Delegates that say that the store is down may be wrong, and so many agents are no load for it.
+inline constexpr uint32_t kHarmlessCrowd = 50;
+
 inline bool SameToAgents(pb::CurrentJob a, pb::CurrentJob b) {
   const auto clear = [](pb::CurrentJob& job) {
     job.clear_beats();

@@ -22,8 +22,6 @@ constexpr Duration kLongestLookupWait = 4s;
 constexpr Duration kLookupGap = 25ms;
 constexpr Duration kLoginGap = 75ms;
 constexpr Duration kOutageLookupGap = 1s;
-// But it may be only the delegates that have lost it, and so many agents are no load for the store.
-constexpr uint32_t kHarmlessCrowd = 50;
 constexpr Duration kTokenLasts = 4min;        // etcd forgets one after five.
 constexpr uint32_t kCrowdBehindSeeds = 1000;  // Until the true number is known.
 
@@ -80,6 +78,7 @@ Time Seating::NextRead(Time now) {
 Duration Seating::LookupDelay(Time now) {
   uint32_t crowd = uplinks_.known().record.agents();
   if (crowd == 0 && uplinks_.relies_on_seeds()) crowd = kCrowdBehindSeeds;
+  if (contact_ == Contact::kDeserted) crowd = std::min(crowd, kHarmlessCrowd);
   if (answered_ == Time() && crowd == 0) return Within(jitter_, kShortestLookupWait / 4);
   const Duration wait =
       std::clamp((now - lost_since_) / 2, kShortestLookupWait, kLongestLookupWait);

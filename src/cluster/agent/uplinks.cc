@@ -66,7 +66,7 @@ std::optional<CurrentRecord> Uplinks::OnNews(Time now, ConnectionId connection,
   }
   if (!SameToAgents(news.delegates(), known_.record)) return std::nullopt;
   if (!news.first_hand()) {
-    link.contact = Contact::kSecondHand;
+    link.contact = news.deserted() ? Contact::kDeserted : Contact::kSecondHand;
     return std::nullopt;
   }
   link.reserves.assign(news.reserves().begin(), news.reserves().end());

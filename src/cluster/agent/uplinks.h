@@ -19,6 +19,7 @@ class Uplinks {
   // The best that any link offers.
   enum class Contact {
     kNone,
+    kDeserted,    // A delegate answers that has lost the store and most other agents.
     kSecondHand,  // A delegate answers, but cannot reach the store either.
     kDialling,    // It is too soon to tell.
     kFirstHand,

@@ -178,6 +178,43 @@ TEST(Placement, ServersLeaveRoomForTheWorkersWhereverThatIsPossible) {
   }
 }
 
+TEST(Placement, TwoServersWithOnePeerEachLeaveAMachineThatATaskNeeds) {
+  FakeCluster cluster({.workers = 1, .servers = 4, .machines = 3, .cores = 8, .replicas = 2});
+  cluster.setup.job.mutable_matrices(0)->set_rows(100'000);
+  cluster.StartMaster();
+  for (const size_t id : {0, 1}) cluster.machines[id].report.set_runs_workers(false);
+  cluster.machines[2].report.set_runs_servers(false);
+  cluster.Run(15s);
+  ASSERT_TRUE(cluster.Whole());
+  const Needs needs(cluster.setup.job);
+  ASSERT_LT(needs.server_memory, needs.worker_memory);
+  cluster.machines[0].report.set_runs_workers(true);
+  cluster.machines[0].report.set_memory_bytes(
+      std::max(needs.worker_memory, 2 * needs.server_memory));
+  cluster.AddMachine().report.set_runs_workers(false);
+  cluster.Freeze(2);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Running(kWorker, 0) == 2 && cluster.Whole(); }),
+            kPromise);
+  cluster.Run(kPromise);
+  EXPECT_EQ(cluster.Replaced(), 3);
+}
+
+// Open, and expected to fail: see tests/sim/cluster/CMakeLists.txt.
+TEST(Placement, DISABLED_MachinesThatWakeOneByOneDoNotHoldUpANewMaster) {
+  RunningCluster cluster({.workers = 60, .servers = 3, .machines = 130});
+  std::deque<size_t> asleep;
+  for (TaskIndex id = 0; id < 60; ++id) asleep.push_back(cluster.Worker(id).machine);
+  cluster.StopMaster();
+  for (const size_t id : asleep) cluster.Freeze(id);
+  cluster.StartMaster();
+  for (Duration passed{}; passed < kPromise; passed += 1s) {
+    cluster.Freeze(asleep.front(), false);
+    asleep.pop_front();
+    cluster.Run(1s);
+  }
+  EXPECT_EQ(cluster.Running(kWorker, 59), 2);
+}
+
 constexpr uint64_t kGigabyte = 1'000'000'000;
 
 // Three servers on three machines of 8 GB. Each holds three shards.

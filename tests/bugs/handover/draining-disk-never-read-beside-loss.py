@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job has two replicas. One machine is lost, and the other is told to drain and its server is killed.
 That agent stays, with a whole disk and the note that proves it. Nothing reads them, so the job stands
 still, and the drain ends by taking the only copy away.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: no server must be replaced for another reason.
 """As new-workers-never-blame-cut-servers.py, in a job of one worker. No server is ever moved.
 
 Kind: hang

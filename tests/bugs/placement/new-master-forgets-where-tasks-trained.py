@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the fourth crash must come before the task is sent to a sound machine.
 """A job loses one machine, which had the master and a worker. Six idle machines lack the input's
 mount. The job fails, though its other two machines could take the task.
 

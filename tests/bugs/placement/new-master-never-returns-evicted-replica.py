@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The machine of the master and the worker reboots, and the job keeps two replicas for good.
 
 While the machine is away, a third replica gives its room to the task. A task moves back only to a

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the master must choose the wrong one of two servers that look equally guilty.
 """A job has two servers and two replicas. One server's machine loses its links to all but the master's.
 
 The master replaces the other, healthy server, so the cut one keeps the only copy. It then restarts

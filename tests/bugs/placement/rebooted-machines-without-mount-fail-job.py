@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Four of five workers' machines reboot, and their agents start before their share is mounted. The
 tasks have trained on the fifth meanwhile, yet the job fails.
 

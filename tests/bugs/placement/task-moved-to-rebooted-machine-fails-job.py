@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The workers' machine reboots, and its agent starts before its share is mounted. The job fails.
 
 While the machine is away, a third replica gives its room to the task, which trains on. The machine

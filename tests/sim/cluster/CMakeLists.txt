@@ -24,9 +24,12 @@ else()
   add_test(NAME simulation_one_loss COMMAND simulate --seeds 1500 --weather one-loss)
   add_test(NAME simulation_lasting COMMAND simulate --seeds 500 --weather lasting --demand-probes)
   # Expected to fail: see docs/known-issues.md.
-  add_test(NAME simulation_stale_delegate_open COMMAND simulation_test --gtest_also_run_disabled_tests
-                                                       --gtest_filter=StaleDelegate.DISABLED_*)
-  set_tests_properties(simulation_stale_delegate_open PROPERTIES PASS_REGULAR_EXPRESSION attempts_replaced)
+  add_test(NAME simulation_slow_repair_open COMMAND simulation_test --gtest_also_run_disabled_tests
+                                                    --gtest_filter=SlowRepair.DISABLED_*)
+  set_tests_properties(simulation_slow_repair_open PROPERTIES PASS_REGULAR_EXPRESSION kPromise)
+  add_test(NAME master_waking_machines_open COMMAND master_test --gtest_also_run_disabled_tests
+                                                    --gtest_filter=Placement.DISABLED_MachinesThatWake*)
+  set_tests_properties(master_waking_machines_open PROPERTIES PASS_REGULAR_EXPRESSION "cluster.Running")
   add_test(NAME simulation_beside_peer COMMAND simulate --seed 6035912 --steps 200)
   add_test(NAME simulation_large COMMAND simulate --seeds 4 --workers 120 --servers 16 --matrices 20
                                          --steps 10 --weather storm)

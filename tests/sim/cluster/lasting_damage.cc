@@ -173,7 +173,6 @@ class Wrecker {
 void SetUpForDamage(Scenario& scenario, Random& random) {
   pb::JobShape& job = scenario.job;
   job.set_report_interval_ms(1000);
-  job.set_small_rings(true);
   scenario.reports_per_second = kOtherReportsPerSecond;
   scenario.step_time = 600ms;
   scenario.job_limit = 1h;

@@ -116,13 +116,17 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   void OnNotice(const pb::Notice&) override {}
   // A simulated hang is the process's, never the disk's.
   absl::Status TryDisk(uint64_t) override { return absl::OkStatus(); }
-  absl::Status TryLink(const std::string&, const std::string& address) override {
+  pb::LinkSurvey TryLinks(const std::string&, pb::LinkSurvey servers) override {
     const World& world = stage_.world;
-    const Process* server = world.Listener(address);
-    const bool answers = server != nullptr && server->alive() && !server->paused() &&
-                         !world.Blocked(machine_.id(), server->machine()) &&
-                         !world.Blocked(server->machine(), machine_.id());
-    return answers ? absl::OkStatus() : absl::UnavailableError("no answer");
+    for (const std::string& address : std::exchange(*servers.mutable_addresses(), {})) {
+      const Process* server = world.Listener(address);
+      if (server != nullptr && server->alive() && !server->paused() &&
+          !world.Blocked(machine_.id(), server->machine()) &&
+          !world.Blocked(server->machine(), machine_.id())) {
+        servers.add_addresses(address);
+      }
+    }
+    return servers;
   }
   // A run ends with its jobs.
   void RemoveSpentJobs(const pb::CurrentJob&) override {}

@@ -120,6 +120,18 @@ TEST_P(SlowStore, AHungWorkerIsReplaced) {
   });
 }
 
+// Open, and expected to fail: see CMakeLists.txt.
+TEST(SlowRepair, DISABLED_EndsWithinThePromise) {
+  StalledJob job({.worker_machines = 4, .master_machines = 5});
+  job.Submit();
+  job.TimeUntilAllSave(20);
+  job.stage.store_load.trouble = {1s, 1s};
+  job.Run(20s);
+  for (const char* name : {"master.", "worker1."})
+    job.machines[job.Victim(name).machine()].LosePower();
+  EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
+}
+
 INSTANTIATE_TEST_SUITE_P(, SlowStore,
                          testing::Values(StoreWeather{"Late", {200ms, 200ms}},
                                          StoreWeather{"Slow", {600ms, 600ms}},

@@ -26,8 +26,7 @@ void ExpectAnAgentToFindTheNewMaster(uint32_t worker_machines) {
 
 TEST(StaleDelegate, CostsNoWorkerInASmallCluster) { ExpectAnAgentToFindTheNewMaster(30); }
 
-// Open, and expected to fail: see CMakeLists.txt.
-TEST(StaleDelegate, DISABLED_CostsNoWorkerInALargeCluster) { ExpectAnAgentToFindTheNewMaster(120); }
+TEST(StaleDelegate, CostsNoWorkerInALargeCluster) { ExpectAnAgentToFindTheNewMaster(120); }
 
 }  // namespace
 }  // namespace nightjar::sim

@@ -64,7 +64,9 @@ Time Workload::Poll(Time now) {
 Duration Workload::StepTime() const { return hurries() ? 2ms : scenario_.step_time; }
 
 uint64_t Workload::StepRows() const {
-  return hurries() ? kHurriedStepRows : scenario_.job.step_rows();
+  // A copy in tiny pieces stays slow after the healing, and would hold large steps back.
+  return hurries() && scenario_.damage != LastingDamage::kSlowCopies ? kHurriedStepRows
+                                                                     : scenario_.job.step_rows();
 }
 
 // Reads, computes and commits one step, as far as it can without waiting.
@@ -199,9 +201,8 @@ std::optional<Workload::PlannedStep> Workload::PlanStepOfSpan(Time now) {
   const Input& span = spans_.front();
   const uint64_t rows = span.records.size();
   const uint64_t left = rows - std::min(rows, fast_rows_);
-  const uint32_t count =
-      redo != nullptr ? redo->summary.rows
-                      : std::min<uint64_t>(left, random_.Between(1, StepRows()));
+  const uint32_t count = redo != nullptr ? redo->summary.rows
+                                         : std::min<uint64_t>(left, random_.Between(1, StepRows()));
   if (fast_rows_ + count > rows || (count == 0 && left > 0)) {
     session_->Fail("a span has other rows than when it was first read");
     finished_ = true;

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kHistoryLasts = kPromise;
 constexpr Duration kHearingWhileBusy = 3 * kTick;
 constexpr size_t kMachinesAgainstServer = 3;
+constexpr uint32_t kMissesOfCutLink = 2;
 
 // A server that has missed a change of primary expects to hear from the wrong peers.
 bool KnowsTermsSharedWith(const Cluster& cluster, ServerId server, ServerId peer) {
@@ -122,26 +123,21 @@ void Links::SurveyLinksTo(ServerId server, Moment missed_since) {
   }
 }
 
-// Two servers that miss only each other look equally guilty, unless one misses a third too.
-void Links::TryEndsOnBystander(ServerId a, ServerId b) {
-  const auto [tried, is_new] = ends_tried_.try_emplace(std::minmax(a, b));
-  if (!is_new && cluster_.clock.Since(tried->second) < kNewLink) return;
-  tried->second = cluster_.clock.now();
-  for (ServerId third = 0; third < cluster_.servers.size(); ++third) {
-    if (third == a || third == b || cluster_.ShareMachine(third, a) ||
-        cluster_.ShareMachine(third, b) || !cluster_.servers[third].whole_since ||
-        !cluster_.servers[third].report.silent_servers().empty() ||
-        !cluster_.Responsive(cluster_.servers[third])) {
-      continue;
-    }
-    for (const ServerId end : {a, b}) doubts_[cluster_.server(end).attempt().machine()] = third;
+void Links::Suspect(Slot a, Slot b, Moment since) {
+  // An end that has stopped reporting is probably lost, and needs no survey.
+  const Moment both_heard = std::min(cluster_.view(a).last_heard, cluster_.view(b).last_heard);
+  if (both_heard - since < (a.is_server() ? kWitnessedLimit : kSurveyInterval) ||
+      cluster_.MachineOf(a) == cluster_.MachineOf(b)) {
     return;
   }
+  for (const Slot end : {a, b}) suspect_ends_.insert(cluster_.attempt(end).machine());
 }
 
 std::vector<Blame> Links::BlameAmongServers() {
   std::map<ServerId, std::set<ServerId>> cut_from;
-  std::map<const MachineView*, std::set<const MachineView*>> machine_cut_from;
+  std::map<MachineId, std::set<MachineId>> machine_cut_from;
+  const Reach& reach = cluster_.observed.reach;
+  const auto site_of = [&](ServerId id) { return cluster_.server(id).attempt().machine(); };
   std::map<ServerId, ServerId> suspects;
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     const ServerView& server = cluster_.servers[id];
@@ -155,10 +151,8 @@ std::vector<Blame> Links::BlameAmongServers() {
       }
       cut_from[id].insert(other);
       cut_from[other].insert(id);
-      machine_cut_from[cluster_.MachineOf(Slot::Server(id))].insert(
-          cluster_.MachineOf(Slot::Server(other)));
-      machine_cut_from[cluster_.MachineOf(Slot::Server(other))].insert(
-          cluster_.MachineOf(Slot::Server(id)));
+      machine_cut_from[site_of(id)].insert(site_of(other));
+      machine_cut_from[site_of(other)].insert(site_of(id));
       // A peer that was merely held up was silent to the master too.
       const ServerView& peer = cluster_.servers[other];
       const bool lenient = silence.first_contact() || !CommitsNeedLink(cluster_, id, other);
@@ -171,8 +165,13 @@ std::vector<Blame> Links::BlameAmongServers() {
       const Moment since = std::max({began, peer.steady_since, server.steady_since,
                                      peer.caught_up_more, server.caught_up_more});
       if (silence.first_contact()) SurveyLinksTo(peer.placed < server.placed ? other : id, since);
-      if (cluster_.job.replicas() == 2 && !lenient) TryEndsOnBystander(id, other);
-      if (Confirm(Slot::Server(id), Slot::Server(other), since, limit)) {
+      Suspect(Slot::Server(id), Slot::Server(other), since);
+      // Of a shard's last two replicas, the one that stays can never be moved. So the wrong choice
+      // would be final, and a survey must come first.
+      const bool is_final =
+          !lenient && std::min(cluster_.ReplicasWithout(id), cluster_.ReplicasWithout(other)) == 1;
+      if (Confirm(Slot::Server(id), Slot::Server(other), since, limit) &&
+          (!is_final || reach.last_ended() >= since + limit)) {
         suspects[id] = other;
         suspects[other] = id;
       }
@@ -186,12 +185,16 @@ std::vector<Blame> Links::BlameAmongServers() {
                        .detail = absl::StrCat("it lost contact with server ", other),
                        .cut_from = other}});
   }
-  // The server goes whose machine has the most broken links, then the one that has the most itself,
-  // and of equals the one that holds the least.
+  // The server goes whose machine has the most broken links, first to those that carry the job.
+  // Then the one goes that has the most itself, and of equals the one that holds the least.
   const auto guilt = [&](const Blame& blame) {
-    const MachineView* machine = cluster_.MachineOf(blame.slot);
-    return std::tuple(machine_cut_from[machine].size() + (machine->MayBeCutOff() ? 1 : 0),
-                      cut_from[blame.slot.id].size(), !cluster_.servers[blame.slot.id].whole_since);
+    const MachineId site = site_of(blame.slot.id);
+    std::set<MachineId> missed = reach.CutFrom(site);
+    missed.insert(machine_cut_from[site].begin(), machine_cut_from[site].end());
+    const auto carries = [&](MachineId other) { return CarriesJob(cluster_, other); };
+    return std::tuple(std::ranges::count_if(missed, carries), missed.size(),
+                      cluster_.machines[site].MayBeCutOff(), cut_from[blame.slot.id].size(),
+                      !cluster_.servers[blame.slot.id].whole_since);
   };
   std::ranges::stable_sort(blames, std::greater(), guilt);
   return blames;
@@ -207,22 +210,30 @@ std::vector<Links::Complaint> Links::Complaints() {
       const ShardView& shard = cluster_.shards[wait.shard()];
       const ServerId server = cluster_.config(wait.shard()).primary().server();
       const ServerView& primary = cluster_.servers[server];
-      if (!shard.calm_since || !cluster_.Responsive(primary)) continue;
-      const Moment began = cluster_.clock.Before(worker.last_heard, Millis(wait.ms()));
+      if (!cluster_.Responsive(primary)) continue;
+      const Slot from = Slot::Worker(task);
+      const Slot to = Slot::Server(server);
+      const Moment began = std::max({cluster_.clock.Before(worker.last_heard, Millis(wait.ms())),
+                                     primary.steady_since, worker.steady_since});
+      if (shard.calm_since || wait.first_contact()) Suspect(from, to, began);
+      // The primary's load cannot explain that it answers other agents, and never this worker's.
+      const bool is_cut =
+          wait.first_contact() &&
+          cluster_.observed.reach.Misses(cluster_.attempt(from).machine(),
+                                         cluster_.attempt(to).machine()) >= kMissesOfCutLink;
+      if (!shard.calm_since && !is_cut) continue;
       // While others are still getting through for the first time, this one's turn may yet come.
       // Other commits can look like a welcome, so some worker must confirm that.
       const Moment confirmed =
           cluster_.observed.last_first_contact + worker.slack + cluster_.clock.patience();
       const Moment queued = wait.first_contact() ? std::min(shard.welcomed, confirmed) : Moment{};
-      const Moment since =
-          std::max({began, queued, *shard.calm_since, primary.steady_since, worker.steady_since});
-      const Duration limit = Limit(Slot::Worker(task), Slot::Server(server), wait.first_contact());
+      const Moment since = is_cut ? began : std::max({began, queued, *shard.calm_since});
+      const Duration limit = Limit(from, to, wait.first_contact());
       // A busy primary may be late for anyone, but not for long. An idle one has no excuse.
-      const Duration excused = cluster_.IsIdle(wait.shard()) ? Duration{} : kOneFault;
+      const Duration excused = is_cut || cluster_.IsIdle(wait.shard()) ? Duration{} : kOneFault;
       if (wait.first_contact()) SurveyLinksTo(server, since);
       complaints.push_back(
-          {task, server, Confirm(Slot::Worker(task), Slot::Server(server), since + excused, limit),
-           wait.first_contact()});
+          {task, server, Confirm(from, to, since + excused, limit), wait.first_contact()});
     }
   }
   return complaints;
@@ -287,6 +298,17 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
     const bool is_new = cut_off.insert_or_assign(task, complaint.server).second;
     const bool is_cornered =
         is_new && NoWorkerCanReach(cluster_, task, missing[task]) && is_in_touch(task);
+    // A worker that reaches no server from any machine leaves only the servers to try. One goes
+    // where nothing has failed yet, and the others follow if that brings the worker in touch.
+    const Slot scout = Slot::Server(complaint.server);
+    if (!is_in_touch(task) && !Isolated(history, complaining[site]) &&
+        NoWorkerCanReach(cluster_, task, missing[task]) &&
+        cluster_.ReplicasWithout(scout.id) + 1 >= cluster_.job.replicas() &&
+        HasBlamelessMachine(cluster_, scout) &&
+        !(scouted_ && cluster_.clock.Since(*scouted_) < kOneFault)) {
+      scouted_ = cluster_.clock.now();
+      return {{scout, {pb::Replacement::UNREACHABLE, "workers could not reach it"}}};
+    }
     if (Isolated(history, complaining[site]) ||
         history.blamed > cluster_.servers[complaint.server].placed || is_cornered) {
       history.machines.clear();

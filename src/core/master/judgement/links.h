@@ -26,6 +26,8 @@ class Links {
   // Machines whose agents should try to reach a server. They can all do that at once, whereas a
   // successor would take seconds for each.
   std::map<MachineId, ServerId> TakeDoubts() { return std::exchange(doubts_, {}); }
+  // The ends of links that seem broken, and are worth a survey.
+  std::set<MachineId> TakeSuspectEnds() { return std::exchange(suspect_ends_, {}); }
 
  private:
   struct Complaint {
@@ -47,7 +49,7 @@ class Links {
   // When a silence between two servers counts from.
   Moment ExcuseCongestion(ServerId a, ServerId b, Moment began, Duration packets_for);
   void SurveyLinksTo(ServerId server, Moment missed_since);
-  void TryEndsOnBystander(ServerId a, ServerId b);
+  void Suspect(Slot a, Slot b, Moment since);
   std::vector<Complaint> Complaints();
   bool Isolated(const History& history, const std::set<MachineId>& complaining) const;
 
@@ -58,7 +60,8 @@ class Links {
   std::map<MachineId, ServerId> doubts_;
   Moment last_hearing_{};
   std::optional<Moment> surveyed_;
-  std::map<std::pair<ServerId, ServerId>, Moment> ends_tried_;
+  std::set<MachineId> suspect_ends_;
+  std::optional<Moment> scouted_;
 };
 
 }  // namespace nightjar

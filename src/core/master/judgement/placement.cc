@@ -17,6 +17,7 @@ constexpr double kShareToStay = 0.7;
 // Reasons not to start a server on a machine, gravest first. The lowest cost wins, and the counts
 // include the new server.
 struct ServerCost {
+  BrokenLinks broken_links;
   bool holds_peers_files;               // The server would keep that peer from returning to them.
   std::optional<Moment> launch_failed;  // The longer ago, the likelier that it has been mended.
   std::optional<Moment> cut_off;        // Its agent has yet to reach a server: its last trouble.
@@ -146,6 +147,18 @@ std::optional<MachineId> ReturnedDisk(const Cluster& cluster, ServerId server) {
   return std::nullopt;
 }
 
+// A silent member is given up only once a disk has been proven, and for that the disk must be read.
+bool NeedsItsDisks(const Cluster& cluster, ShardId shard) {
+  const auto is_long_silent = [&](const pb::Member& member) {
+    return !cluster.IsCurrent(member) ||
+           cluster.Silence(cluster.servers[member.server()]) >= kLastReplicaLimit;
+  };
+  const auto is_current = [&](const pb::Member& member) { return cluster.IsCurrent(member); };
+  const pb::ShardConfig& config = cluster.config(shard);
+  return !config.has_primary() || (std::ranges::all_of(config.in_sync(), is_long_silent) &&
+                                   std::ranges::any_of(config.in_sync(), is_current));
+}
+
 // The machine whose replica of this server's files a shard that cannot commit needs, if that
 // machine is back and the server is free to be there. A shard without a primary comes first, and of
 // two such machines, the one that the server is on.
@@ -153,7 +166,7 @@ std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
   const MachineView* present = cluster.MachineOf(Slot::Server(server));
   std::optional<MachineId> elsewhere;
   for (const ShardId shard : cluster.map.ShardsOf(server)) {
-    if (cluster.config(shard).has_primary() || cluster.shards[shard].yields) continue;
+    if (!NeedsItsDisks(cluster, shard) || cluster.shards[shard].yields) continue;
     for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
       if (disk.server() != server || !IsBack(cluster, disk)) continue;
       if (GivesWayToPeer(cluster, shard, disk)) continue;
@@ -349,7 +362,8 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
     const bool may_share = cluster_.draft.opened() && !machine.report.runs_workers();
     const bool unfit =
         peers.IsWrongKind(id) || (cluster_.map.spread() && after.servers > (may_share ? 2 : 1));
-    return ServerCost{.holds_peers_files = peers.HoldsFiles(id),
+    return ServerCost{.broken_links = CountBrokenLinks(cluster_, slot, id),
+                      .holds_peers_files = peers.HoldsFiles(id),
                       .launch_failed = machine.launch_failed[slot.role],
                       .cut_off = LastTroubleIf(is_cut_off, machine),
                       .in_trouble = in_trouble,
@@ -443,6 +457,7 @@ std::optional<WorkerCost> Placer::CostForWorker(Slot slot, MachineId id) const {
   const bool is_unproven = !machine.trained && !cluster_.observed.unproven_crashes.empty();
   return WorkerCost{.launch_failed = machine.launch_failed[slot.role],
                     .lacks_room = !HasRoom(machine, slot, after, measured_),
+                    .broken_links = CountBrokenLinks(cluster_, slot, id),
                     .cut_off = LastTroubleIf(machine.MayBeCutOff(), machine),
                     .in_trouble = InTrouble(cluster_, machine),
                     .unproven = LastTroubleIf(is_unproven, machine),
@@ -493,7 +508,8 @@ bool HasUntriedMachine(const Cluster& cluster, Slot slot) {
 
 bool IsOnUnprovenMachine(const Cluster& cluster, Slot slot) {
   return !slot.is_server() && !cluster.MachineOf(slot)->trained &&
-         std::ranges::any_of(cluster.machines, &MachineView::trained);
+         (cluster.observed.trained_before_reboot ||
+          std::ranges::any_of(cluster.machines, &MachineView::trained));
 }
 
 bool HasBlamelessMachine(const Cluster& cluster, Slot slot) {

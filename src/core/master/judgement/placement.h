@@ -5,6 +5,7 @@
 #include <queue>
 #include <set>
 
+#include "core/master/judgement/link_survey.h"
 #include "core/master/judgement/machine_speeds.h"
 #include "core/master/sizing.h"
 #include "core/master/state/cluster.h"
@@ -74,7 +75,8 @@ class PeerSites {
 struct WorkerCost {
   std::optional<Moment> launch_failed;  // The longer ago, the likelier that it has been mended.
   bool lacks_room;                      // Beside its servers, at their measured size.
-  std::optional<Moment> cut_off;        // Its agent has yet to reach a server: its last trouble.
+  BrokenLinks broken_links;
+  std::optional<Moment> cut_off;  // Its agent has yet to reach a server: its last trouble.
   bool in_trouble;
   // Set if a task has just crashed on a machine where none had trained, and this is another such:
   // when it was last in trouble.

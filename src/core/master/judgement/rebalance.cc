@@ -33,6 +33,10 @@ double SpeedOfEach(Occupancy occupancy, double measured) {
   return speed * std::min(1.0, occupancy.capacity / occupancy.cores_wanted());
 }
 
+bool HasOnlyFailedWorkers(const MachineView& machine) {
+  return machine.trouble && !machine.trained && machine.report.runs_workers();
+}
+
 // Reasons not to move a crowded server to a machine, gravest first. The lowest cost wins.
 struct ServerMoveCost {
   bool overloaded;
@@ -339,6 +343,7 @@ bool Rebalancer::MayTry(MachineId id) const {
   const MachineView& machine = cluster_.machines[id];
   if (machine.MayBeCutOff()) return false;
   if (!IsInDoubt(id)) return true;
+  if (HasOnlyFailedWorkers(machine) && cluster_.clock.now() < unproven_rest_until_) return false;
   const int failed = FailedTries(id, *machine.trouble);
   return cluster_.clock.Since(*machine.trouble) >= kFirstTrial * (1 << 2 * std::min(failed, 4));
 }
@@ -349,11 +354,18 @@ std::vector<PlannedMove> Rebalancer::Plan() {
     return {};
   }
   planned_ = cluster_.clock.now();
+  // Machines on which no worker has trained may all lack the same thing. One that fails again
+  // speaks for the others, or their tries would follow each other for many minutes.
+  for (const auto& [id, tries] : tries_) {
+    const MachineView& machine = cluster_.machines[id];
+    if (tries.by_worker && HasOnlyFailedWorkers(machine) && IsInDoubt(id))
+      unproven_rest_until_ = std::max(unproven_rest_until_, *machine.trouble + kTroubleLasts);
+  }
   std::vector<PlannedMove> moves = Round(*this).Plan();
   for (const PlannedMove& move : moves) {
     if (!IsInDoubt(move.to)) continue;
     const int failed = FailedTries(move.to, *cluster_.machines[move.to].trouble);
-    tries_[move.to] = {planned_, failed + 1};
+    tries_[move.to] = {planned_, failed + 1, !move.slot.is_server()};
   }
   return moves;
 }

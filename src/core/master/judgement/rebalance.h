@@ -27,6 +27,7 @@ class Rebalancer {
   struct Tries {
     Moment last{};
     int count = 0;
+    bool by_worker = false;
   };
   // It has had trouble, and no healthy work has moved there since.
   bool IsInDoubt(MachineId id) const;
@@ -35,6 +36,7 @@ class Rebalancer {
 
   const Cluster& cluster_;
   Moment planned_{};
+  Moment unproven_rest_until_{};
   std::map<MachineId, Tries> tries_;
 };
 

@@ -51,12 +51,15 @@ class Alike {
   std::set<std::tuple<uint32_t, uint64_t, bool, bool>> seen_;
 };
 
-// A worker that moves for a spare has no room to return to, so it goes only where one has trained.
+// A worker that crashes there takes the spare's room back, so the next try comes much later.
 bool IsFitForHealthyWork(const Cluster& cluster, MachineId id, Slot slot) {
   const MachineView& machine = cluster.machines[id];
-  return IsSteady(cluster, machine) && !machine.trouble && !machine.MayBeCutOff() &&
+  const bool is_forgiven =
+      !machine.trouble ||
+      (!slot.is_server() && cluster.clock.Since(*machine.trouble) >= kSlownessLasts);
+  return IsSteady(cluster, machine) && is_forgiven && !machine.MayBeCutOff() &&
          !machine.launch_failed[slot.role] && !FoundSlow(cluster, machine) &&
-         (slot.is_server() ? !IsOutgrown(cluster, id) : machine.trained);
+         !(slot.is_server() && IsOutgrown(cluster, id));
 }
 
 // Tries to clear one machine. It keeps its own count of what each would run afterwards.
@@ -128,6 +131,7 @@ class Clearing {
     for (TaskIndex task = 0; task < cluster_.workers.size(); ++task) {
       const Slot worker = Slot::Worker(task);
       if (cluster_.MachineOf(worker) != &cluster_.machines[id] ||
+          (is_spare_ && cluster_.task(task).done()) ||
           std::ranges::count(draft_.evictions, worker, &Eviction::slot) > 0) {
         continue;
       }

@@ -44,6 +44,14 @@ bool HasOnlyBadDisks(const Cluster& cluster, Slot slot) {
          !HasBlamelessMachine(cluster, slot);
 }
 
+// The task has crashed, and the best machine with room for it is one that is blamed for that.
+bool HasOnlyBadLodgings(const Cluster& cluster, Slot slot) {
+  if (slot.is_server() || cluster.attempt(slot).crashes() == 0 || MayShedTask(cluster))
+    return false;
+  const std::optional<MachineId> best = Placer(cluster).Choose(slot);
+  return best && InTrouble(cluster, cluster.machines[*best]);
+}
+
 bool HasScorer(const Cluster& cluster) {
   return std::ranges::any_of(cluster.machines, [](const auto& each) { return each.workers > 0; });
 }
@@ -69,12 +77,15 @@ void Attempts::Replace(size_t scorers_wanted) {
     if (decision && !cluster_.task(id).done()) --lodgings;
     if (decision) Apply(Slot::Worker(id), *decision);
   }
+  if (state_.reach().Advance(cluster_.clock.now())) DoubtCutMachines();
   MendLinks();
+  SurveyLinks();
   for (const auto& [machine, server] : links_.TakeDoubts()) state_.DoubtLink(machine, server);
   KeepScorers(scorers_wanted);
   LeaveSlowMachine();
   if (gathering_) return;
   MakeRoom();
+  if (rearranging_) return;
   for (const PlannedMove& move : rebalancer_.Plan()) {
     const bool changes_domain = cluster_.MachineOf(move.slot)->report.domain() !=
                                 cluster_.machines[move.to].report.domain();
@@ -126,7 +137,7 @@ bool Attempts::Apply(Slot slot, const Decision& decision) {
     pending_.erase(slot.id);
   }
   Supersede(slot, decision.verdict);
-  if (decision.move_to) state_.Assign(slot, *decision.move_to);
+  if (decision.move_to && !cluster_.attempt(slot).vacant()) state_.Assign(slot, *decision.move_to);
   return true;
 }
 
@@ -144,6 +155,24 @@ void Attempts::MendLinks() {
   };
   if (std::ranges::any_of(links_.BlameAmongServers(), replace)) return;
   std::ranges::for_each(links_.BlameBetweenWorkersAndServers(), replace);
+}
+
+void Attempts::SurveyLinks() {
+  const std::set<MachineId> ends = links_.TakeSuspectEnds();
+  if (ends.empty() || state_.reach().surveying()) return;
+  SurveyPlan plan = PlanSurvey(cluster_, ends);
+  state_.reach().BeginSurvey(cluster_.clock.now(), std::move(plan.asked), std::move(plan.sites));
+}
+
+// No healthy work then moves there, and their agents keep trying the server that they missed.
+void Attempts::DoubtCutMachines() {
+  for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+    for (const MachineId site : state_.reach().CutFrom(id)) {
+      const std::vector<ServerId>& servers = cluster_.machines[site].servers;
+      if (!servers.empty() && CarriesJob(cluster_, site) && !CarriesJob(cluster_, id))
+        state_.DoubtLink(id, servers[0]);
+    }
+  }
 }
 
 void Attempts::KeepScorers(size_t wanted) {
@@ -193,6 +222,7 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   if (slot.is_server() && verdict.out_of_memory) state_.NoteOutgrown(attempt.machine());
   if (IsOwnFault(cluster_, slot, verdict)) {
     state_.CountCrash(slot);
+    room_sought_ = {};  // Or its successor would be placed first.
     if (CrashedTooOften(cluster_, slot, verdict)) {
       return state_.Fail(absl::StrCat(slot.Name(), " failed ", attempt.crashes(),
                                       " times without progress, last on ", cluster_.HostOf(slot),
@@ -223,6 +253,7 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
 }
 
 void Attempts::Place() {
+  if (rearranging_) return;
   gathering_ = gathering_ && AgentsAreStillArriving(cluster_);
   if (gathering_ && !ServersAgentsHaveArrived(cluster_)) return;
   Placer placer(cluster_);
@@ -266,17 +297,20 @@ void Attempts::MakeRoom() {
   const bool is_due = making_way_ || cluster_.clock.Since(room_sought_) >= kWitnessedLimit;
   if (!cluster_.draft.opened() || !is_due) return;
   if (making_way_) pending_.erase(*std::exchange(making_way_, std::nullopt));
+  if (rearranging_) return Rearrange(*std::exchange(rearranging_, std::nullopt));
   room_sought_ = cluster_.clock.now();
+  bool is_stuck = false;
   for (const Slot slot : HomelessByNeed(cluster_)) {
     const Duration waited = cluster_.clock.Since(cluster_.view(slot).last_heard);
     const bool lacks_room =
         waited >= std::max(kStallLimit, LaunchDelay(cluster_, slot)) && !CanPlace(cluster_, slot);
-    if (!(lacks_room || HasOnlyBadDisks(cluster_, slot)) ||
+    if (!(lacks_room || HasOnlyBadDisks(cluster_, slot) || HasOnlyBadLodgings(cluster_, slot)) ||
         (!slot.is_server() && cluster_.task(slot.id).done() && HasScorer(cluster_))) {
       continue;
     }
     const std::optional<Clearance> plan = PlanClearance(cluster_, slot);
-    if (!plan && !slot.is_server()) return;
+    is_stuck |= !plan && lacks_room && (!slot.is_server() || IsNeeded(cluster_, slot.id));
+    if (!plan && !slot.is_server()) break;
     if (!plan || (!lacks_room && cluster_.machines[plan->machine].trouble)) continue;
     const Verdict verdict{pb::Replacement::MOVED, slot.Name() + " needs its room"};
     for (const auto& [leaver, to] : plan->evictions) {
@@ -288,6 +322,43 @@ void Attempts::MakeRoom() {
       }
     }
     state_.Assign(slot, plan->machine);
+  }
+  if (!is_stuck || cluster_.clock.Since(rearrangement_sought_) < kSurveyInterval) return;
+  rearrangement_sought_ = cluster_.clock.now();
+  if (std::optional<Rearrangement> plan = PlanRearrangement(cluster_)) Rearrange(*std::move(plan));
+}
+
+// A plan is dropped if its grounds change before all its leavers may end.
+void Attempts::Rearrange(Rearrangement plan) {
+  const auto is_open = [&](const auto& arrival) {
+    return Accepts(cluster_, cluster_.machines[arrival.second], Slot::Server(arrival.first));
+  };
+  if (cluster_.clock.Since(rearrangement_sought_) >= kOneFault ||
+      !std::ranges::all_of(plan.arrivals, is_open)) {
+    return;
+  }
+  const Verdict verdict{pb::Replacement::MOVED, "the job needs its room"};
+  for (const pb::Member& leaver : plan.leavers) {
+    if (!cluster_.IsCurrent(leaver)) continue;
+    if (!EachShardHasAnother(cluster_, leaver.server()) ||
+        !Apply(Slot::Server(leaver.server()), {verdict}))
+      return;
+    if (!pending_.contains(leaver.server())) continue;
+    making_way_ = leaver.server();
+    rearranging_ = std::move(plan);
+    return;
+  }
+  for (const auto& [server, machine] : plan.arrivals) state_.Assign(Slot::Server(server), machine);
+  const Needs needs(cluster_.job);
+  for (const auto& [server, id] : plan.arrivals) {
+    const MachineView& machine = cluster_.machines[id];
+    for (TaskIndex task = 0; task < cluster_.workers.size(); ++task) {
+      const Slot worker = Slot::Worker(task);
+      if (cluster_.MachineOf(worker) == &machine &&
+          !HasRoom(machine, worker, Occupancy(cluster_.job, machine), needs)) {
+        Apply(worker, {verdict});
+      }
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "core/master/judgement/links.h"
 #include "core/master/judgement/pace.h"
+#include "core/master/judgement/rearrangement.h"
 #include "core/master/judgement/rebalance.h"
 #include "core/master/judgement/replacement.h"
 #include "core/master/state/state_editor.h"
@@ -32,9 +33,12 @@ class Attempts {
 
   void TrackWholeness(ServerId id);
   void MendLinks();
+  void SurveyLinks();
+  void DoubtCutMachines();
   void FollowUp(TaskIndex id);
   void FreeFinishedTasksRoom();
   void MakeRoom();
+  void Rearrange(Rearrangement plan);
   void KeepScorers(size_t wanted);
   void LeaveSlowMachine();
   bool AllServersAreWhole() const;
@@ -53,6 +57,9 @@ class Attempts {
   bool gathering_ = true;
   Moment room_sought_{};
   std::optional<ServerId> making_way_;  // It has been withdrawn for a clearance.
+  std::optional<Rearrangement>
+      rearranging_;  // It waits for that server. Nothing is placed meanwhile.
+  Moment rearrangement_sought_{};
 };
 
 }  // namespace nightjar

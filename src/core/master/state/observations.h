@@ -9,14 +9,13 @@
 
 #include "base/ids.h"
 #include "core/master/state/listening.h"
+#include "core/master/state/reach.h"
 #include "core/protocol/control.h"
 #include "core/protocol/master_state.pb.h"
 #include "core/protocol/stage_times.h"
 #include "core/protocol/step_times.h"
 
 namespace nightjar {
-
-using MachineId = uint32_t;
 
 // Names a task or a server.
 struct Slot {
@@ -197,6 +196,8 @@ struct Observations {
   // By task, since its last progress: its crashes on machines where no worker had trained.
   std::map<TaskIndex, uint32_t> unproven_crashes;
   std::set<MachineId> unordered_trials;  // Their agents have yet to hear of a doubted link.
+  Reach reach;
+  bool trained_before_reboot = false;  // Some machine had, that has a new agent since.
   std::optional<PaceSetter> pace_setter;
 
   std::vector<Slot> slots;  // Servers, then workers.

@@ -119,6 +119,12 @@ void Outbox::OrderLinkTrial(ConnectionId agent, ServerId server) {
   SendControl(network_, agent, message);
 }
 
+void Outbox::OrderLinkSurvey(ConnectionId agent, const pb::LinkSurvey& survey) {
+  pb::Control message;
+  *message.mutable_link_survey() = survey;
+  SendControl(network_, agent, message);
+}
+
 void Outbox::Discard(ConnectionId agent, ServerId server) {
   pb::Control message;
   message.mutable_discard()->set_server(server);

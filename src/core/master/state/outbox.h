@@ -27,6 +27,7 @@ class Outbox {
   void CallRoll(ConnectionId agent, Moment now);
   void OrderDiskTrial(ConnectionId agent, uint64_t bytes);
   void OrderLinkTrial(ConnectionId agent, ServerId server);
+  void OrderLinkSurvey(ConnectionId agent, const pb::LinkSurvey& survey);
   void Discard(ConnectionId agent, ServerId server);
   void MarkStore(ConnectionId agent, double master_since);
   void DismissAtEnd(ConnectionId agent);

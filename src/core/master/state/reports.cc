@@ -160,6 +160,10 @@ void Reports::SendSchedules() {
   }
   for (const MachineId id : std::exchange(observed_.unordered_trials, {}))
     OrderLinkTrial(observed_.machines[id]);
+  for (const MachineId id : observed_.reach.TakeUnordered()) {
+    const ConnectionId agent = cluster_.machines[id].connection;
+    if (agent != 0) outbox_.OrderLinkSurvey(agent, observed_.reach.order());
+  }
   store_witnesses_.SendMark();
 }
 
@@ -258,6 +262,8 @@ void Reports::NoteMachine(MachineId id, pb::AgentReport report) {
     machine.has_new_agent = true;
     machine.heard = false;
     machine.trouble.reset();
+    // It may have come back without a mount.
+    observed_.trained_before_reboot |= std::exchange(machine.trained, false);
   }
   if (report.draining() != machine.report.draining()) {
     machine.draining_since = cluster_.clock.now();
@@ -270,16 +276,21 @@ void Reports::NoteMachine(MachineId id, pb::AgentReport report) {
   machine.report = std::move(report);
   CheckDisks(machine.report);
   if (machine.report.disk_answered()) NoteDiskAnswered(machine);
-  TryLinks(machine);
+  TryLinks(id);
+  if (machine.report.has_surveyed()) observed_.reach.OnAnswer(id, machine.report.surveyed());
   NoteProcesses(id);
   for (const ServerId server : machine.report.server_disks()) {
     if (IsSpentDisk(cluster_, id, server)) outbox_.Discard(machine.connection, server);
   }
 }
 
-void Reports::TryLinks(MachineView& machine) {
+void Reports::TryLinks(MachineId id) {
+  MachineView& machine = observed_.machines[id];
   if (machine.report.link_answered() && machine.trying) {
     observed_.servers[*machine.trying].untried_by_workers = false;
+    if (const pb::AttemptState& tried = cluster_.server(*machine.trying).attempt();
+        tried.has_machine())
+      observed_.reach.NoteContact(id, tried.machine());
     if (machine.cut_from == machine.trying) machine.cut_from.reset();
     if (machine.doubted_link == machine.trying) machine.doubted_link.reset();
   }
@@ -504,6 +515,8 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
     observed_.machines[cluster_.task(id).attempt().machine()].trained |=
         report.saved_steps() > report.seeking_steps();
   }
+  // A new master may see no step, since all tasks can be waiting for one that was lost.
+  observed_.machines[cluster_.task(id).attempt().machine()].trained |= report.warmed_up();
   if (MadeFirstContact(observed_.workers[id].report, report))
     observed_.last_first_contact = cluster_.clock.now();
   AddStepTimes(observed_.workers[id].report, report, observed_.step_times);

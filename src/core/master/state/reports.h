@@ -43,7 +43,7 @@ class Reports {
   void Attach(MachineId id, ConnectionId connection);
   void SetSchedule(MachineView& machine);
   void NoteMachine(MachineId id, pb::AgentReport report);
-  void TryLinks(MachineView& machine);
+  void TryLinks(MachineId id);
   void OrderLinkTrial(MachineView& machine);
   void NoteProcesses(MachineId id);
   void NoteProcess(MachineId id, const pb::ProcessReport& process);

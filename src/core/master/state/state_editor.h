@@ -82,6 +82,7 @@ class StateEditor {
   // New attempts avoid the machine for a while.
   void AwaitLinkTrial(ServerId id) { observed_.servers[id].untried_by_workers = true; }
   void NoteOutgrown(MachineId id);
+  Reach& reach() { return observed_.reach; }
   void DoubtLink(MachineId id, ServerId server);
   void BlameMachine(MachineId id, const Verdict& verdict);
   void NoteSlowMachine(MachineId id, double share) {
