@@ -8,6 +8,8 @@
 **Fix.** A write takes up to 8 MiB, which alone gave 23 to 36 s. While a replica's writes take a second or more, its primary now also seals entries without waiting, and `LogTurns` has the server's replicas queue in the process. Each write then takes all that has come by its turn.
 A step waits for four writes, or six when the disk first turns slow: 25 s in this script. A disk that overlaps its writes gets no turns.
 
+An entry with large sums is not sealed early. A model acting as a tester showed that this had cut the steps on disks of 2 MB/s to a fifteenth.
+
 **Cost.** A slow disk rests for a sixteenth of each write, and fewer steps are summed for it. Each thread that writes may hold 8 MiB. Not measured on quick disks, which take neither path.
 
 **Tests.** `tests/bugs/recovery/two-slow-disks-and-larger-steps.py`, and `log_turns_test.cc`.

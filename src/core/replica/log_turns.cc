@@ -20,7 +20,7 @@ bool LogTurns::Poll(Time now, ShardId shard, Need need) {
     return false;
   }
   if (!writer.wants_since) writer.wants_since = now;
-  const bool overlaps = queued_ > Duration{} && 4 * queued_ < 7 * alone_;
+  const bool overlaps = queued_ > Duration{} && 4 * queued_ < 7 * longest_alone_;
   if (alone_ >= kSlowWrite && !overlaps && !IsNext(now, writer)) return false;
   writer = {.began = now};
   return true;
@@ -33,8 +33,9 @@ void LogTurns::OnWritten(Time now, Time began) {
     queued_ = std::max(queued_, took);
   } else {
     alone_ = took;
+    longest_alone_ = std::max(longest_alone_, took);
   }
-  if (took < kSlowWrite) alone_ = queued_ = {};
+  if (took < kSlowWrite) alone_ = longest_alone_ = queued_ = {};
 }
 
 bool LogTurns::IsNext(Time now, const Writer& writer) const {

@@ -34,8 +34,9 @@ class LogTurns {
 
   std::map<ShardId, Writer> writers_;
   Time written_at_;
-  Duration alone_{};   // The latest write that waited for no other.
-  Duration queued_{};  // The longest that did, since the disk was last quick.
+  Duration alone_{};          // The latest write that waited for no other.
+  Duration queued_{};         // The longest that did, since the disk was last quick.
+  Duration longest_alone_{};  // In that time.
 };
 
 }  // namespace nightjar

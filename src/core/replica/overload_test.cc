@@ -336,7 +336,7 @@ TEST_F(OverloadTest, SlowReadersFillNoMemoryAndLetAQuickOnePass) {
   };
   EXPECT_TRUE(world_.RunUntil([&] { return has_values(&quick); }, 30s));
   world_.RunFor(70s);
-  EXPECT_LT(master_.most_queued_bytes, kQueueBytes + 2 * kShardBytes);
+  EXPECT_LT(master_.most_queued_bytes, 2 * kQueueBytes + kShardBytes);
   EXPECT_GE(std::ranges::count_if(slow, has_values), 2);
 }
 

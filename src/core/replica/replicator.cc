@@ -132,7 +132,9 @@ bool Replicator::HasSlowLink() const {
 size_t Replicator::MostEntriesAhead() const {
   // A slow disk's next write takes all that it has by then, and the one after is a long way off.
   const auto is_slow = [](const Progress& b) { return b.in_sync && b.link->writes_slowly(); };
-  if (context_.now - opened_at_ >= kLongestGathering &&
+  // But a disk may be slow for its bytes, and sealing early would multiply those of large sums.
+  const bool splits_sums = open_bytes() - open_.size() >= context_.setup.limits.sums_worth_an_entry;
+  if (!splits_sums && context_.now - opened_at_ >= kLongestGathering &&
       (context_.log_turns.WritesSlowly(context_.now) || std::ranges::any_of(backups_, is_slow))) {
     return kMostEntriesForSlowDisk;
   }

@@ -19,8 +19,8 @@ bool ReplyBudget::HasRoom(ConnectionId connection, size_t reply_bytes) {
   if (unsent_bytes_ < limit) return true;
   wanted_ = true;
   if (fresh_bytes_ >= limit) return false;
-  wants_to_pass_ |= passing_bytes_ > limit / 4;
-  return passing_bytes_ <= limit / 4;
+  wants_to_pass_ |= passing_bytes_ >= limit;
+  return passing_bytes_ < limit;
 }
 
 void ReplyBudget::OnSent(ConnectionId connection, size_t reply_bytes) {

@@ -1,7 +1,7 @@
 // Bounds the memory of the replies that one primary has built and its workers have not yet taken.
 //
 // A reply is built only when its connection has little left to send. Large replies must also fit a
-// limit that all connections share. While slow readers fill it, a few more replies may pass them,
+// limit that all connections share. While slow readers fill it, as much again may pass them,
 // so that quick readers go on.
 #pragma once
 
