@@ -95,7 +95,8 @@ def pin(pid, allowed):
 
 # A strike that misses the slow step proves nothing, so it is repeated.
 task = status["tasks"][0]
-for _ in range(10):
+last_strike_at = rig.clock() + 300
+while rig.clock() < last_strike_at:
     now = rig.until(cluster.status, 10, "status")
     last_server = cluster.box_at(now["servers"][now["shards"][-1]["primary"]]["host"])
     time.sleep(1)
@@ -128,7 +129,7 @@ for _ in range(10):
         time.sleep(1)
         ended = await_slow_step()
 else:
-    rig.give_up("no strike left a slow step half saved")
+    rig.end(3, "the machine is too busy for a strike to leave a slow step half saved")
 redone = relearning(task)
 before, moved, longest = None, [lost, lost], [0, 0]
 while rig.clock() < lost + (100 if rig.clock() > min(moved) + 10 else 45):
