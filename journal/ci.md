@@ -278,3 +278,21 @@ These bounds are the tightest that we found. No run crossed one, and they are un
 | `cut-rack-takes-task-machine-by-machine` | 2, and 2 of a copy | 18 to 26 s. In the copy the stall took 16 s, and the steps that it awaits took the rest. | 30 s |
 
 `redone-span-stalls-every-task` gives a worker a quarter of the last core, which two other tests crowd. It now takes their lock. Other work on that core still slows it.
+
+## More repeats
+
+These ran several at a time on two to four cores, of a machine with a load of up to 300.
+
+| Scripts | As marked | Note |
+| --- | --: | --- |
+| At ca09daa0, on two cores: the 20 open ones, and 210 others added since 5fde0656 | 230 of 230 | Once each |
+| `mf-nights-lose-weak-tastes` | 10 of 11 | [A bug of the product](bugs/mf-series-stays-stuck-on-noise.md), since fixed |
+| 59 that were added or changed up to 1d5550ae, on two cores | 58 of 59 | The next row's script failed. |
+| `slowest-joiner-never-catches-up`, at 6acac2de | 17 of 20 | The passes took 10 to 59 s of its 60. It is now marked as open in some runs. |
+| `catch-up-starves-live-shard`, at 6acac2de | 12 of 14 | So is this. |
+| 23 that were added or changed from 1d5550ae to 6acac2de | 23 of 23 | Once each |
+
+`full-disk-counts-as-room` does test its fix: without `HasOnlyBadDisks` it showed its bug in 6 runs of 6.
+
+The spread of `test_clicks_match_sequential_training[correlated]` comes from the delay. In 29 runs its job ended 0.17% above the sequential loss, with a deviation of 0.03%, and at most 0.22%.
+At staleness 0 it is 0.07%, with a deviation of 0.008%. A replay at the greatest delay gives 0.26%, and the bound is 0.3%.
