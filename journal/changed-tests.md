@@ -2,11 +2,12 @@
 
 A wrong test must be replaced by one as strict, and checked by somebody who did not write the change. Each reader here was a model. They judged from diffs, and ran only the restored tests and those whose runs are given.
 
-## From ca09daa0 to 314dca8f
+## From ca09daa0 to 736521f2
 
 | Test | Verdict | Why |
 | --- | --- | --- |
-| `redone-span-stalls-every-task` | Stricter, but **unsteady** | It keeps 30 s, and strikes up to ten times for a half-saved slow step. At a load of 320, one run with the fix held after nine strikes. Two on ca09daa0 could not judge: ten strikes missed, or `taskset` met an ending thread, which the reader mended. So these runs do not show the fix. |
+| `SlowReadersFillNoMemory…` | **Weaker**, since the product promises less | It came with a limit of 16 MiB, which 64295626 raised to 20, along with the manual's bound on a server's memory. `slow-link-piles-up-replies` keeps its limit. |
+| `redone-span-stalls-every-task` | Stricter, but **may skip** | It keeps 30 s, and holds only after a half-saved slow step. If five minutes of strikes leave none, it skips, whatever the cause. While it had ten strikes, at a load of 320, one run with the fix held after nine strikes. Two on ca09daa0 could not judge: ten strikes missed, or `taskset` met an ending thread, which the reader mended. So these runs do not show the fix. |
 | `young-series-misses-backfill` | Split | It lost its mark along with its third case, of dates only in paths. That is `late-night-without-dates-sets-level`, which is open, with the same 8%. |
 | Three warm starts in `test_released.py`, `upgrade-takes-weights-for-new-unit` | **Weaker**, since the product promises less | A model of 0.1.0 needs `--accept uncompared`. A new test demands that refusal. |
 | The replay in `test_doubtful_input.py` | Same assertions | Its 100 torn lines are no longer clicks, for which a night is now refused. |
@@ -14,10 +15,12 @@ A wrong test must be replaced by one as strict, and checked by somebody who did 
 | `AWarmStartRestrainsALaggingDirectionLess…`, `SpanPacer.ASpanTakesAFewSeconds…` | Moved | They follow new rules with exact values: a gain of 5, not 1, and 2 steps of computing, not 4. `mf-nights-lose-weak-tastes` is unchanged. |
 | `late-divergence-in-large-steps-published` | Same limit | It is now open in some runs, so CI takes either verdict. |
 | `scripted-part-loses-plain-tensor` | Same checks | It holds through a refusal that names the tensor, which it always allowed. The tensor is still not published. |
-| The other scripts that lost their marks | As strict | Only marks and descriptions changed. |
+| The other scripts that lost their marks | As strict | Only marks and descriptions changed. `weekly-jobs-repeat-holiday`, `slowest-joiner-never-catches-up` and `catch-up-starves-live-shard` are open again, with the same limits. |
+| The simulator's lasting damage | Mixed | No fault, limit or check changed, and a seventh of the seeds have the single ring again. But after the healing, steps have up to 500 rows, so far fewer run beside the repairs. |
+| `StaleDelegate.CostsNoWorkerInALargeCluster` | Stricter | It must now pass. |
 | `one-ordered-day-misses-hours`, `unseen-value-lacks-average`, `weekly-jobs-repeat-holiday`, `stale-listing-defeats-swap`, `DiskHoldsUnderThreeShardsWhileAJoinerFallsBehind`, `test_unseen_values.py` | Stricter | 3% replaces 5% in the first. The others demand more, or hide more from the program. |
 | `shampoo-halves-rare-clicks` | Stricter | Jobs must reach 0.93. The 0.75 without calibration has moved from real processes to the reference replay. |
-| The simulator's `UnsentBytes` | As strict | It falls as a frame travels, as a real connection's does. |
+| The simulator's `UnsentBytes` and `TryLinks` | As strict | The first falls as a frame travels, as a real connection's does. The second judges each link as before. |
 | `plain_predict.py`, `tests/reference/replay.cc` | As strict | They follow the list of L1's zeros. |
 
 The testers' first scripts are no stricter than those that changed here. Of the unchanged ones, `upgrade-steps-run-night-twice` and `upgraded-job-has-no-command` no longer run an old release's program, and `expiring-mf-keeps-format-3` does only if it is there.

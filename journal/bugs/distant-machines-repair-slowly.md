@@ -7,4 +7,4 @@ A save takes two calls, or four while its slot's key is new: create it, read it,
 
 **Tried.** No fix. Dropping the read would save about 5 s. One call for each save would need the slots made in advance and the check inside the transaction, and would by this count only just reach 30 s.
 
-**Test.** `tests/bugs/waits/distant-machines-repair-slowly.py`, which is expected to fail.
+**Tests.** `tests/bugs/waits/distant-machines-repair-slowly.py`, and `SlowRepair` in `tests/sim/cluster/slow_store_test.cc`, where only the store is slow. Both are expected to fail.
