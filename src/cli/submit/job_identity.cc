@@ -106,6 +106,7 @@ std::string FirstDifference(const pb::CurrentJob& job, const pb::JobRecord& stor
     if (constexpr std::string_view kParam = "param "; name.starts_with(kParam)) {
       // Up to 0.4.0, a param was stored with the logins of all but its first URL.
       const std::string& whole = request.job.params.at(name.substr(kParam.size()));
+      if (before.at(name) == whole) return true;  // Its writer saw no login in it.
       return before.at(name) == (stored.params_signature().empty() ? WithoutLogin(whole) : given);
     }
     // A module follows from the code, which CheckCodeIsSame compares.

@@ -44,7 +44,8 @@ UrlParts SplitUrl(std::string_view text, std::string_view mark = kMark) {
   if (colon == kNowhere) return {.path = std::string(text)};
   UrlParts url{.scheme = std::string(text.substr(0, colon + mark.size()))};
   text.remove_prefix(url.scheme.size());
-  const std::string_view authority = text.substr(0, text.find_first_of("/?#"));
+  std::string_view authority = text.substr(0, text.find_first_of("/?#"));
+  if (mark == kEscapedMark && authority.ends_with('\\')) authority.remove_suffix(1);
   size_t at = authority.rfind('@');
   // A generated password often has a slash that nobody escaped.
   if (at == kNowhere && !LooksLikeHost(authority)) at = text.find('@');
@@ -71,6 +72,10 @@ void FollowQuotes(std::string_view text, std::string& open) {
   for (size_t at = 0; at < text.size(); at += text[at] == '\\' ? 2 : 1) {
     if (text[at] != '"' && text[at] != '\'') continue;
     const size_t opened = open.find(text[at]);
+    const bool is_within_word = at > 0 && at + 1 < text.size() &&
+                                absl::ascii_isalpha(text[at - 1]) &&
+                                absl::ascii_isalpha(text[at + 1]);
+    if (text[at] == '\'' && opened == kNowhere && is_within_word) continue;
     open = opened == kNowhere ? open + text[at] : open.substr(0, opened);
   }
 }
