@@ -10,4 +10,4 @@
 
 **Cost.** Such nights hash their rows twice. Not measured.
 
-**Test.** `tests/bugs/trained-once/optional-column-hides-repeat.py`, which failed before. `optional-column-hides-partial-repeat.py` is expected to fail.
+**Test.** `tests/bugs/trained-once/optional-column-hides-repeat.py`, which failed before. `optional-column-hides-partial-repeat.py` and `optional-column-hides-whole-file.py` are expected to fail.

@@ -6,7 +6,7 @@
 
 **Fix.** Workers tally the lines that have lost their weight, and how many of them show a click. If those are five standard errors beyond chance, the damage is not random, and nothing bounds the loss. The night is then refused until it has `--accept lost-clicks`.
 
-**Still open.** That takes at least six lines. One torn line may have weighed 40,000, and the file has the same bytes as if it had weighed 10. Only a refusal of every such line is safe, which is [the default with weights](torn-lines-hide-lost-clicks.md). Under `--max-damaged`, `one-torn-line-refuses-sorted-night.py` and three more scripts demand that the same line passes.
+**Still open.** That takes at least six lines, and [does not work under `--trials`](random-tears-taken-for-clicks.md). One torn line may have weighed 40,000, and the file has the same bytes as if it had weighed 10. Only a refusal of every such line is safe, which is [the default with weights](torn-lines-hide-lost-clicks.md). Under `--max-damaged`, `one-torn-line-refuses-sorted-night.py` and three more scripts demand that the same line passes.
 
 **Cost.** The refusal comes after training, with exit code 2, and keeps no version to promote. It has to be accepted on each such night.
 

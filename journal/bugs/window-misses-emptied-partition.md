@@ -4,7 +4,7 @@
 
 **Cause.** Both nights shared dates, so [the match](unmounted-partition-drops-rows.md) kept the date, and no earlier partition had the new one.
 
-**Fix.** A value that has rows tonight, and had none then, stands for each of its key's earlier values. The median of those partitions' rows decides.
+**Fix.** A value that has rows tonight, and had none then, stands for each of its key's earlier values. [The smallest](quiet-sunday-refuses-window.md) of those partitions decides.
 
 **Cost.** None measured.
 

@@ -222,12 +222,13 @@ absl::Status CheckNoFileHasGone(const ReplayOptions& options, const pb::TrainedN
   const uint64_t rows = RowsOfNight(candidate);
   // Spark gives the files of a corrected day new names.
   if (original.ok() && rows == RowsOfNight(*original)) return absl::OkStatus();
-  const bool has_shrunk = original.ok() && rows < RowsOfNight(*original);
+  const bool may_have_shrunk = !original.ok() || rows < RowsOfNight(*original);
   std::string change = absl::StrCat(absl::StrJoin(then.data(), " "), " now has ", rows, " rows");
-  if (original.ok()) absl::StrAppend(&change, ", where it had ", RowsOfNight(*original));
+  change += original.ok() ? absl::StrCat(", where it had ", RowsOfNight(*original))
+                          : ", which may be fewer than it had";
   const int gone = CountGoneFiles({then, now});
   // A very old night no longer lists its files.
-  const bool lacks_files = then.files().empty() ? has_shrunk || !original.ok() : gone > 0;
+  const bool lacks_files = then.files().empty() ? may_have_shrunk : gone > 0;
   if (lacks_files && std::ranges::count(options.shortened, then.job()) == 0) {
     return absl::InvalidArgumentError(absl::StrCat(
         change, ", and ", gone > 0 ? absl::StrCat("lacks ", gone) : "may lack some",
@@ -236,7 +237,7 @@ absl::Status CheckNoFileHasGone(const ReplayOptions& options, const pb::TrainedN
         "add --fewer-files ",
         then.job()));
   }
-  if (lacks_files || has_shrunk) absl::FPrintF(stderr, "%s.\n", change);
+  if (lacks_files || may_have_shrunk) absl::FPrintF(stderr, "%s.\n", change);
   return absl::OkStatus();
 }
 

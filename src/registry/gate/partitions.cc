@@ -60,21 +60,23 @@ std::optional<uint64_t> RowsWithin(const FolderHashes& folders, const pb::Traine
   return rows;
 }
 
-// For dt=4/region=north with `day` as dt=4: the median of north's rows on each of the night's days.
+// For dt=4/region=north with `day` as dt=4: north's fewest rows on any of the night's days that had
+// rows at all. A region that is empty on Sundays, or has closed, so has none.
 uint64_t RowsOfSiblings(FolderHashes folders, uint64_t day, const pb::TrainedNight& night) {
   std::erase(folders, day);
   std::map<uint64_t, uint64_t> by_day;
+  absl::flat_hash_set<uint64_t> days_with_rows;
   for (const pb::Partition& partition : night.partitions()) {
     const auto own = std::ranges::find(partition.folders(), KeyOfFolder(day), KeyOfFolder);
-    if (own != partition.folders().end() && IsWithin(folders, partition)) {
-      by_day[*own] += partition.rows();
-    }
+    if (own == partition.folders().end()) continue;
+    if (partition.rows() > 0) days_with_rows.insert(*own);
+    if (IsWithin(folders, partition)) by_day[*own] += partition.rows();
   }
-  std::vector<uint64_t> rows;
-  rows.reserve(by_day.size());
-  for (const auto& entry : by_day) rows.push_back(entry.second);
-  std::ranges::sort(rows);
-  return rows.empty() ? 0 : rows[(rows.size() - 1) / 2];
+  std::optional<uint64_t> fewest;
+  for (const auto& [one, rows] : by_day) {
+    if (days_with_rows.contains(one)) fewest = std::min(rows, fewest.value_or(rows));
+  }
+  return fewest.value_or(0);
 }
 
 // Where this machine has mounted something, or is meant to.

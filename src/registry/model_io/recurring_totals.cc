@@ -126,8 +126,10 @@ std::optional<OutcomeAgreement> ShareOfEqualClicks(const pb::Fingerprint& a,
 // accepted repeat does not move.
 class UsualAgreement {
  public:
-  UsualAgreement(AgreementMeasure measure, std::span<const pb::TrainedNight* const> nights)
-      : measure_(measure), nights_(nights) {}
+  // `at_first` stands in while the series has no pair of nights.
+  UsualAgreement(AgreementMeasure measure, double at_first,
+                 std::span<const pb::TrainedNight* const> nights)
+      : measure_(measure), at_first_(at_first), nights_(nights) {}
 
   // Whether `tonight` agrees with some night by more than `factor` times the usual, and `margin`.
   // `test` measures that.
@@ -168,14 +170,13 @@ class UsualAgreement {
 
   // Under a weekly plan, a night is most like the one a week before, and not like its neighbour.
   double WithClosestNight() const {
-    constexpr double kOfRandomTraffic = 0.15;  // journal/bugs/recurring-totals-partly-repeated.md
     std::vector<double> seen;
     for (size_t end = nights_.size(); end >= 2 && seen.size() < kNights; --end) {
       const pb::TrainedNight& night = *nights_[end - 1];
       const auto neighbour = measure_(nights_[end - 2]->rows(), night.rows());
       if (neighbour) seen.push_back(std::max(neighbour->value, Highest(night, nights_.first(end))));
     }
-    return MedianOr(std::move(seen), kOfRandomTraffic);
+    return MedianOr(std::move(seen), at_first_);
   }
 
   // This knows such a plan as soon as one night of its second week has been accepted.
@@ -189,6 +190,7 @@ class UsualAgreement {
   }
 
   AgreementMeasure measure_;
+  double at_first_;
   std::span<const pb::TrainedNight* const> nights_;
 };
 
@@ -197,8 +199,9 @@ class UsualAgreement {
 bool RepeatsRecurringTotals(const pb::Fingerprint& tonight,
                             std::span<const pb::TrainedNight* const> nights) {
   // The journal has the drift of each measure, from which these margins come.
-  const UsualAgreement kappa(KappaOfOutcomes, nights);
-  const UsualAgreement clicks(ShareOfEqualClicks, nights);
+  const UsualAgreement kappa(KappaOfOutcomes, /*at_first=*/0.15, nights);
+  // Chance may give any share of equal clicks, so only the series itself can say what is usual.
+  const UsualAgreement clicks(ShareOfEqualClicks, /*at_first=*/1, nights);
   return kappa.IsExceededBy(tonight, KappaOfOutcomes, 1, 0.2) ||
          kappa.IsExceededBy(tonight, KappaOfDoubledKeys, 2, 0.4) ||
          clicks.IsExceededBy(tonight, ShareOfEqualClicks, 1.5, 0.1);

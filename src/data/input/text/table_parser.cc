@@ -245,7 +245,8 @@ class TableParser : public Parser {
       if (!ratings_) {
         const RowTarget target = MisshapenTarget(row, fields, layout);
         CountLostClicks(target, rows);
-        unsplit_clicks_ |= RowMask{target.label > 0} << row;
+        // Under --trials, any number that has slid into the label's place would read as clicks.
+        unsplit_clicks_ |= RowMask{target.label > 0 && !layout.trials} << row;
       }
       Reject(row, std::move(fault));
       std::fill_n(table_.row(row), layout.fields + 1, 0);  // Keeps the kernel's loads in bounds.

@@ -1,0 +1,29 @@
+#!/usr/bin/python3
+"""Under --trials and --max-damaged 0.01, 0.2% of the lines, chosen at random, have lost their start. Another number
+then stands in the place of the clicks. The night must pass, since the damage does not single out clicks.
+
+--control: the same lines lose their end.
+"""
+
+import numpy as np
+import rig
+
+rng = np.random.default_rng(1)
+ROWS = 100_000
+
+
+def case():
+    ads, sites = rng.integers(1000, 1050, ROWS), rng.integers(10_000, 90_000, ROWS)
+    shown = rng.integers(1, 20, ROWS)
+    clicks = rng.binomial(shown, 0.005 + (ads - 1000) / 1000)
+    lines = [",".join(map(str, row)) for row in zip(clicks, ads, sites, shown, strict=True)]
+    for n in rng.choice(np.arange(10, ROWS), ROWS // 500, replace=False):
+        cut = rng.integers(2, 12)
+        lines[n] = lines[n][:cut] if rig.CONTROL else lines[n][cut:]
+    rig.write("night.csv", "\n".join(["clicks,ad_id,site_id,shown", *lines, ""]))
+    words = ["--format=csv", "--label=clicks", "--trials=shown", "--categorical=ad_id,site_id"]
+    job = rig.run("train", "--data=night.csv", *words, "--max-damaged=0.01", "--out=m")
+    return job.code != 0, f"exit {job.code}: {rig.last_line(job.err)}"
+
+
+rig.main(case)
