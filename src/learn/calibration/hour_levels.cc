@@ -141,6 +141,7 @@ void SetLevels(const std::map<Feature, Votes>& votes, pb::ColumnAverage& average
   }
   if (squares <= chance) return;
   for (const auto& [hour, own] : votes) {
+    if (own.levels.size() < 2) continue;
     pb::DayLevel& level = *average.add_day_levels();
     level.set_feature(hour);
     level.set_level(static_cast<float>(MedianOfVotes(own.levels) * (1 - chance / squares)));

@@ -69,13 +69,13 @@ float GainOfRows(const pb::JobSpec& job, const pb::EvalSums& sample,
 void AddCancelled(float times, const pb::InputSpec& input, pb::ColumnAverages& averages) {
   for (int column = 0; column < averages.columns_size(); ++column) {
     auto& levels = *averages.mutable_columns(column)->mutable_day_levels();
-    for (int day = 0; const pb::EmbeddedLevel& embedded : averages.columns(column).embedded()) {
+    for (int day = 0; const float embedded : averages.columns(column).embedded()) {
       const Feature feature = FeatureOfWeekday(input, column, day++);
-      if (embedded.cancelled() == 0) continue;
+      if (embedded == 0) continue;
       const auto found = std::ranges::find(levels, feature, &pb::DayLevel::feature);
       pb::DayLevel& level = found == levels.end() ? *levels.Add() : *found;
       level.set_feature(feature);
-      level.set_level(level.level() + times * embedded.cancelled());
+      level.set_level(level.level() + times * embedded);
     }
   }
 }
@@ -143,8 +143,8 @@ void CancelEmbeddedLevels(const pb::JobSpec& job, const pb::EvalSums& sample,
   const auto column = static_cast<int>(job.weekday_embeddings().column());
   for (int day = 0; day < sample.weekdays_size(); ++day) {
     auto& all = *averages.mutable_columns(column)->mutable_embedded();
-    pb::EmbeddedLevel& embedded = day < all.size() ? all[day] : *all.Add();
-    embedded.set_cancelled(static_cast<float>(embedded.cancelled() + sample.weekdays(day)));
+    if (day == all.size()) all.Add(0);
+    all[day] += static_cast<float>(sample.weekdays(day));
   }
   averages.set_bias(averages.bias() + GainOfRows(job, sample, job.day_columns()));
   AddCancelled(-1, job.input(), averages);

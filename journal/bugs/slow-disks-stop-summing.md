@@ -1,0 +1,11 @@
+# Slow disks stopped steps from being summed
+
+**Found by** a model acting as an independent tester. On disks that write 2 MB/s, 24 workers took 328 to 444 steps in 90 s, where they had taken about 5,000. No release had it.
+
+**Cause.** [The fix for slow disks](two-slow-disks-and-larger-steps.md) sealed an entry every 100 ms. Few steps were then summed, which kept the writes slow.
+
+**Fix.** A primary no longer seals early where that would forgo sums. The script then took 6,576 steps.
+
+**Cost.** Not measured.
+
+**Test.** `tests/bugs/recovery/slow-disks-stop-summing.py`.
