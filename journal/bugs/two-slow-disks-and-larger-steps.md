@@ -13,3 +13,5 @@ An entry with large sums is not sealed early. A model acting as a tester showed 
 **Cost.** A slow disk rests for a sixteenth of each write, and fewer steps are summed for it. Each thread that writes may hold 8 MiB. Not measured on quick disks, which take neither path.
 
 **Tests.** `tests/bugs/recovery/two-slow-disks-and-larger-steps.py`, and `log_turns_test.cc`.
+
+**Left.** Three later runs stalled for 26, 29 and 30 s, so the script is open in some runs.

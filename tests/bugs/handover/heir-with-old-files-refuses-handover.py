@@ -23,6 +23,7 @@ def case():
     job = rig.start(*command)
     rig.await_rows(store)
     spare = rig.agents(store, 1, *options, prefix="spare")[0]
+    time.sleep(3)  # The successors must go to the spare, so the job must have taken it in.
     first.kill()
 
     def is_whole():

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Open in some runs: the stall lasts 25 to 30 s, against a limit of 30.
 """Two of four servers' disks take 4 s for each write, for 70 s, and steps are 400 KB for each shard.
 No task may stand still for 30 s, and the servers must stay, since no machine is free.
 
