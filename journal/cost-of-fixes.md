@@ -57,3 +57,16 @@ Together the jobs take 0.98 times as long (17.2 to 20.4 s, against 17.5 to 19.2)
 | `mf` | 2.43 | 2.53 | 5.3 | 5.4 |
 
 An earlier comparison, with 656eb1c6 on a noisier host, gave 1.03 (20.8 to 26.7 s, against 19.7 to 24.5). Lists and `libsvm` were not timed.
+
+## Counted hours, slow disks and surveys of links
+
+ca09daa0 against 0b50cb28, alternately on 32 AMD EPYC cores. Each cell is the median and the range, in seconds. The last pair of the first three rows ran on a busy host.
+
+| Job | Runs | Before | After |
+| --- | --: | --- | --- |
+| `lr` on 8 million generated ads | 4 | 1.79 (1.74-1.90) | 1.85 (1.74-2.54) |
+| `deep` on the same | 4 | 15.2 (15.0-17.4) | 14.8 (14.4-20.4) |
+| `lr` on 24 hourly files of a million rows, whose hours are now counted | 4 | 1.38 (1.35-2.65) | 1.46 (1.34-2.39) |
+| The stall of `bench/two_replicas_lost.py`, with 1.2 GB on each server | 3 | 2.34 (2.32-5.76) | 2.58 (2.31-2.59) |
+
+The three jobs together take the same CPU time, and the two held-out losses agree within 0.0001. Not timed: warm starts, networks large enough to have their spans cut, and the added reading of input by the checks of repeats.

@@ -31,3 +31,7 @@ Testers (models) found eight ways in which a job stands still or fails beside ma
 
 About 1 seed in 2,000 still failed, in four families: [room that takes several moves](bugs/no-single-clearance-makes-room.md), [the wrong end of a cut](bugs/pair-keeps-its-cut-off-server.md), [late verdicts in a cut rack](bugs/cut-rack-keeps-new-workers-waiting.md), and [tries without a pause](bugs/unmounted-machines-are-tried-without-pause.md). Once, a finished task was moved for a spare replica, which no longer happens.
 After their fixes, and with the single ring of 0.3.0 back in one job of seven, none of 30,000 new seeds failed (`--seed 270000`). The slowest recovery took 24.3 s.
+
+## The sweep at ceeae44b
+
+Of the 20,000 seeds from 1000000, seed 1016979 failed: a task stood still for 30 s. Its cause has not been sought. A seed takes about 0.24 CPU-seconds.
