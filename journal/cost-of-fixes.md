@@ -70,3 +70,5 @@ ca09daa0 against 0b50cb28, alternately on 32 AMD EPYC cores. Each cell is the me
 | The stall of `bench/two_replicas_lost.py`, with 1.2 GB on each server | 3 | 2.34 (2.32-5.76) | 2.58 (2.31-2.59) |
 
 The three jobs together take the same CPU time, and the two held-out losses agree within 0.0001. Not timed: warm starts, networks large enough to have their spans cut, and the added reading of input by the checks of repeats.
+
+All fixes of PyTorch modules were timed likewise, from 5fde0656 to 0b50cb28, three times each. `bench/pytorch.py` with 2 million rows and 8 workers took 26.9 s (26.0-28.9) before, and 26.8 s (26.3-27.2) after. Its CPU time went from 72.4 to 69.9 s, and all losses lay between 0.1205 and 0.1207.
