@@ -57,10 +57,14 @@ absl::StatusOr<Stored<Record>> Read(Store& store, const std::string& key) {
   return DecodeRecord<Record>(entry);
 }
 
+absl::Status LacksKey(const std::string& key) {
+  return absl::NotFoundError(absl::StrCat("the store lacks ", key));
+}
+
 template <typename Record>
 absl::StatusOr<Record> ReadExisting(Store& store, const std::string& key) {
   NJ_ASSIGN_OR_RETURN(Stored<Record> stored, Read<Record>(store, key));
-  if (!stored.exists()) return absl::NotFoundError(absl::StrCat("the store lacks ", key));
+  if (!stored.exists()) return LacksKey(key);
   return std::move(stored.record);
 }
 
@@ -197,13 +201,21 @@ absl::Status JobStore::WriteJob(pb::JobRecord record, const pb::InputPlan& plan)
         SwapOnce(*store_, PlanKey(job, chunks++), kAbsent, EncodeRecord(chunk)).status());
   }
   record.set_plan_chunks(chunks);
-  return SwapOnce(*store_, JobKey(job, "spec"), kAbsent, EncodeRecord(std::move(record))).status();
+  std::string value = EncodeRecord(std::move(record));
+  // A warm start's record has each column three times, so thousands of them fit only compressed.
+  if (value.size() > kChunkBytes) value = Compress(value);
+  return SwapOnce(*store_, JobKey(job, "spec"), kAbsent, value).status();
 }
 
 absl::StatusOr<pb::JobRecord> JobStore::ReadJob(const std::string& job) const {
-  NJ_ASSIGN_OR_RETURN(auto record, ReadExisting<pb::JobRecord>(*store_, JobKey(job, "spec")));
-  UpgradeJobRecord(record);
-  return record;
+  NJ_ASSIGN_OR_RETURN(StoreEntry entry, store_->Get(JobKey(job, "spec")));
+  if (entry.version == kAbsent) return LacksKey(JobKey(job, "spec"));
+  NJ_RETURN_IF_ERROR(CheckSigner(entry));
+  // No plain record begins as a zstd frame does.
+  if (std::optional<std::string> plain = Decompress(entry.value)) entry.value = *std::move(plain);
+  NJ_ASSIGN_OR_RETURN(auto stored, DecodeRecord<pb::JobRecord>(entry));
+  UpgradeJobRecord(stored.record);
+  return std::move(stored.record);
 }
 
 absl::StatusOr<pb::InputPlan> JobStore::ReadPlan(const pb::JobRecord& record) const {
