@@ -1,9 +1,11 @@
-# A token with an unescaped slash reaches the report (open)
+# A token with an unescaped slash reached the report
 
 **Found by** a model acting as an independent tester.
 
 **Cause.** `https://TOKEN/REST@host/path` has the form of `https://hub/large@v1/path`, a URL without a login.
 
-**Not built.** Hiding all before the `@` would also hide ordinary paths, and change the stored params by which an unfinished job is known. Write the slash as `%2F`.
+**Fix.** What is stored or shown leaves out all before the `@` if that is base64, which has no dot, and what follows has a dot or a port. Workers still get the param whole. Such a token is signed with the job, so a new one needs `--fresh`, or `%2F` from the start.
 
-**Test.** `tests/bugs/security/token-with-slash-is-published.py`, which is expected to fail.
+**Cost.** A path such as `https://hub/large@v1.2`, on a server without a dot in its name, is shown without its start. A token before a name without a dot or a port is still taken for a path.
+
+**Tests.** `tests/bugs/security/token-with-slash-is-published.py` fails without the fix. `LoginsTest.ATokenWithASlashIsHiddenButAVersionIsNot` has the forms that must stay.

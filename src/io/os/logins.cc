@@ -60,6 +60,18 @@ bool IsUnclear(const UrlParts& url) {
   return absl::StrContains(url.login + url.host, ':') && absl::StrContains(url.path, '@');
 }
 
+// A token in base64 may have a slash but no dot. So "https://a/b@hub.org/c" may lead to hub.org.
+bool MayBeginWithToken(const UrlParts& url) {
+  const size_t at = url.path.find('@');
+  if (at == kNowhere || !url.login.empty() || !url.scheme.starts_with("http")) return false;
+  const auto is_base64 = [](char c) {
+    return absl::ascii_isalnum(c) || absl::StrContains("+/=-_\\", c);
+  };
+  const std::string server = url.path.substr(at, url.path.find_first_of("/?#", at) - at);
+  return std::ranges::all_of(url.host + url.path.substr(0, at), is_base64) &&
+         server.find_first_of(".:") != kNowhere;
+}
+
 std::string EscapeLogin(const std::string& login) {
   const auto escaped =
       absl::StrReplaceAll(login.substr(0, login.size() - 1),
@@ -72,10 +84,8 @@ void FollowQuotes(std::string_view text, std::string& open) {
   for (size_t at = 0; at < text.size(); at += text[at] == '\\' ? 2 : 1) {
     if (text[at] != '"' && text[at] != '\'') continue;
     const size_t opened = open.find(text[at]);
-    const bool is_within_word = at > 0 && at + 1 < text.size() &&
-                                absl::ascii_isalpha(text[at - 1]) &&
-                                absl::ascii_isalpha(text[at + 1]);
-    if (text[at] == '\'' && opened == kNowhere && is_within_word) continue;
+    const bool follows_word = at > 0 && absl::ascii_isalnum(text[at - 1]);
+    if (text[at] == '\'' && opened == kNowhere && follows_word) continue;
     open = opened == kNowhere ? open + text[at] : open.substr(0, opened);
   }
 }
@@ -119,6 +129,9 @@ std::string ChangeUrls(std::string_view text, const std::function<void(UrlParts&
     const std::string_view mark = text.substr(colon).starts_with(kMark) ? kMark : kEscapedMark;
     const size_t end = next_url(colon + mark.size());
     const std::string_view stretch = text.substr(begin, end - begin);
+    // Whatever came earlier, a quote just before a URL opens, as in Python's u'http://'.
+    if (text.substr(0, begin).ends_with('\'') && !absl::StrContains(open_quotes, '\''))
+      open_quotes += '\'';
     const std::string_view line = stretch.substr(0, EndOfUrl(open_quotes, stretch));
     UrlParts url = SplitUrl(line, mark);
     FollowQuotes(stretch.substr(url.scheme.size() + url.login.size()), open_quotes);
@@ -179,8 +192,11 @@ std::string WithLogin(const std::string& url) {
 
 std::string HideLogins(std::string_view text) {
   return ChangeUrls(text, [](UrlParts& url) {
-    if (IsUnclear(url))
+    if (IsUnclear(url)) {
       url = {.scheme = url.scheme, .path = url.path.substr(url.path.rfind('@') + 1)};
+    } else if (MayBeginWithToken(url)) {
+      url = {.scheme = url.scheme, .path = url.path.substr(url.path.find('@') + 1)};
+    }
     url.login.clear();
   });
 }

@@ -15,10 +15,27 @@ TEST(LoginsTest, APasswordWithSeparatorsIsHiddenAndMayBeRotated) {
   EXPECT_EQ(HideLogins(R"({"db": "redis://:a\",b@db"})"), R"({"db": "redis://db"})");
 }
 
+TEST(LoginsTest, ATokenWithASlashIsHiddenButAVersionIsNot) {
+  EXPECT_EQ(HideLogins("https://a+b/c/d==@hub.org/x@v1"), "https://hub.org/x@v1");
+  EXPECT_EQ(HideLogins("--hub=http://ab/c@hub:8080"), "--hub=http://hub:8080");
+  for (const char* url : {"https://hub/large@v1/path", "https://hub.org/large@v1.2/path",
+                          "http://hub/large,by=ads@example.com", "s3://logs/ads@example.com"}) {
+    EXPECT_EQ(HideLogins(url), url);
+  }
+}
+
 TEST(LoginsTest, OnlyAQuoteThatIsStillOpenEndsAUrl) {
   EXPECT_EQ(HideLogins("redis://:a',b@x,redis://:a',b@y"), "redis://x,redis://y");
   EXPECT_EQ(HideLogins("echo 'hi'; load redis://:a',b@x"), "echo 'hi'; load redis://x");
   EXPECT_EQ(HideLogins(R"(["it's", "redis://:a',b@x"])"), R"(["it's", "redis://x"])");
+}
+
+TEST(LoginsTest, NoApostropheHidesTheEndOfAQuotedUrl) {
+  for (const std::string start : {"teams' '", "Q4's '", "the '90s '", "{u'db': u'", "it's '"}) {
+    const std::string param = start + "redis://:pw@db', 'ads@mail'";
+    EXPECT_EQ(HideLogins(param), start + "redis://db', 'ads@mail'");
+    EXPECT_EQ(WithoutCredentials(param), HideLogins(param));
+  }
 }
 
 TEST(LoginsTest, EscapedSlashesHideNoPassword) {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A param's URL has a token with an unescaped slash, and no user. report.json must not show it. Nothing connects to
 the URL.
 
