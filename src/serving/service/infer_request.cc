@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 
 #include "serving/service/json_walk.h"
 
@@ -48,8 +47,6 @@ void AddElement(T value, InputTensor& tensor) {
     tensor.texts.emplace_back(value.data(), value.size());
   } else if constexpr (std::is_integral_v<T>) {
     tensor.words.emplace_back(static_cast<uint64_t>(value));
-  } else if (std::isnan(value)) {
-    tensor.words.emplace_back();
   } else {
     tensor.words.emplace_back(std::bit_cast<uint64_t>(double{value}));
   }

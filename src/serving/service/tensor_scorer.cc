@@ -105,7 +105,7 @@ absl::StatusOr<Misfits> TensorScorer::PredictSparse(const InferRequest& request,
     for (size_t at = values.StartOf(row); at < values.StartOf(row + 1); ++at) {
       const std::optional<uint64_t> index = indices.words[at];
       const std::optional<uint64_t> value = values.words[at];
-      if (!value) continue;
+      if (!value || std::isnan(std::bit_cast<double>(*value))) continue;
       if (!index || (indices.kind == kSigned && static_cast<int64_t>(*index) < 0)) {
         return absl::InvalidArgumentError(
             absl::StrCat("row ", row, ": an index is missing or negative"));

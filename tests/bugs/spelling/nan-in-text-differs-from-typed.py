@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Polars writes a float's NaN to CSV as NaN. Under --categorical that is a value of its own, but
 the frame's NaN is empty, and scores as the column's average.
 

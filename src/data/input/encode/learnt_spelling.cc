@@ -126,7 +126,9 @@ absl::StatusOr<std::string_view> SpellAsLearnt(uint64_t word, FieldType type,
     return SpellWholeAsLearnt(SpellWord(word, type, buffer), encoding, buffer);
   }
   const bool is_real = type.kind == kFloat || type.kind == kDouble;
-  if (is_real && std::isnan(std::bit_cast<double>(word))) return "";
+  if (is_real && std::isnan(std::bit_cast<double>(word))) {
+    return SpellAsListed(kTypedNan, encoding).value_or("");
+  }
   // To a model that compares bytes, 7.0 may or may not be the 7 of the training files.
   if (encoding.verbatim()) {
     return absl::InvalidArgumentError("the column " + Excerpt(encoding.source()) +

@@ -11,6 +11,7 @@ namespace nightjar {
 inline constexpr std::array<std::array<std::string_view, 2>, 3> kTruthWords{
     {{"false", "true"}, {"False", "True"}, {"FALSE", "TRUE"}}};
 inline constexpr double kLargestFloatId = 0x1p24;
+inline constexpr char kTypedNan[] = "nan";  // Its name among an encoding's written numbers.
 
 inline bool IsTruthForm(pb::ColumnEncoding::Form form) {
   return form >= pb::ColumnEncoding::LOWER_TRUTH && form <= pb::ColumnEncoding::UPPER_TRUTH;

@@ -195,6 +195,22 @@ void Settle(std::span<const std::string> values, ColumnEncoding& encoding) {
   if (!numbers && has_truth[0] && has_truth[1]) encoding.set_has_written_numbers(true);
 }
 
+// Polars and NumPy write a float's NaN as a word, which a category may learn apart from its empty
+// value. pandas holds both as NaN, so the commoner of the two decides.
+void SettleNan(std::span<const std::string> values, ColumnEncoding& encoding) {
+  if (encoding.type() != ColumnEncoding::CATEGORY || encoding.seen_numbers().empty()) return;
+  const ColumnEncoder encoder("", encoding);
+  for (const char* word : {"NaN", "nan"}) {
+    const auto rows = static_cast<size_t>(std::ranges::count(values, word));
+    const auto empties = static_cast<size_t>(std::ranges::count(values, ""));
+    if (!Recurs(rows) || rows <= empties || encoder.Encode(word) == encoder.Encode("")) continue;
+    ColumnEncoding::WrittenNumber& nan = *encoding.add_written_numbers();
+    nan.set_typed(kTypedNan);
+    nan.set_text(word);
+    return;
+  }
+}
+
 // A first night of 10001 and 94110 cannot show how 2134 is written. If 02134 comes later, a typed
 // 2134 stands for it, unless the column has plain numbers of four digits too.
 void NoteLengths(std::span<const std::string> values, ColumnEncoding& encoding) {
@@ -287,8 +303,11 @@ void SettleTypedValues(std::span<const std::string> values, pb::ColumnEncoding& 
     encoding.set_settled(true);
     encoding.set_form(ColumnEncoding::INTEGERS);
   }
-  if (!encoding.settled()) Settle(values, encoding);
-  if (!encoding.settled()) return;
+  if (!encoding.settled()) {
+    Settle(values, encoding);
+    if (!encoding.settled()) return;
+    SettleNan(values, encoding);
+  }
   NoteLengths(values, encoding);
   NoteWrittenNumbers(values, encoding);
 }

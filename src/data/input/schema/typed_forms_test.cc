@@ -56,6 +56,10 @@ const std::vector<Case>& Cases() {
   static const std::vector<Case> kCases{
       {{"7", "120", "-3"}, Integer(7), "7"},
       {{"7", "120"}, Double(7), "7"},
+      {{"7.0", "120.0", "NaN"}, Double(NAN), "NaN"},
+      {{"7.0", "120.0", "nan"}, Float(NAN), "nan"},
+      {{"7.0", "120.0", "NaN", ""}, Double(NAN), ""},
+      {{"7.0", "120.0"}, Double(NAN), "", {"NaN"}},
       {{"7.0", "120.0"}, Integer(7), "7"},
       {{"7", "120", "unknown"}, Integer(7), "7"},
       {{"1", "2"}, Integer(1), "1", {"1,000"}},
