@@ -1,16 +1,17 @@
-# A late night sets the level if only its path has a date (open)
+# A late night set the level if only its path had a date
 
-**Found by** a model, by reading. Its script gives 0.81 of tomorrow's clicks. The next night mends that.
+**Found by** a model, by reading. Its script gave 0.81 of tomorrow's clicks, until the next night mended that.
 
-**Cause.** [A backfill](backfill-takes-level-back.md) is known only by the dates in its rows.
+**Cause.** [A backfill](backfill-takes-level-back.md) was known only by the dates in its rows.
 
-**Options.** Neither was built.
+**Fix.** A series records the date in each job's paths. Where rows have no dates, a job is a backfill if its date lies before the last job's, or before the latest that the series has gone on to. Three rules keep a misleading path from holding the level:
 
-| Option | Why not |
-| --- | --- |
-| Compare the path's date with the day that expiry keeps | That day is today's if a path had none. After `history.csv` or `export-2027-01-09/`, every night of a catch-up would be a backfill, and the level would stand still without a word. |
-| Record the paths' dates, and trust them once they have gone on | It needs a new field in the model. A series that then moves under a folder with a fixed date must not freeze. |
+- A date that did not follow an earlier one, as that of `export-2027-01-09/`, counts for one job only.
+- A date that is the same as the last job's makes no backfill. So of a late day in hourly jobs, only the first job is one.
+- A date after tomorrow counts as none.
 
-A job that holds both tonight and an old night has the same effect at half the size, 0.90, even with dates: it is calibrated to all of its rows.
+**Cost.** Two more matches of a pattern for each job. Not timed.
 
-**Test.** `tests/bugs/days/late-night-without-dates-sets-level.py`.
+**Still open.** A job that holds both tonight and an old night takes the level halfway back, even with dates, since it is calibrated to all of its rows. Its days cannot be told apart in the level sample, which has each row's weekday and not its date. No fix was built for that.
+
+**Tests.** In `tests/bugs/days`, `late-night-without-dates-sets-level.py` and `late-nights-in-a-row-set-level.py` fail without the fix. `late-night-beside-tonight-halves-level.py` is open.
