@@ -40,6 +40,16 @@ function(add_messages library)
   set_source_files_properties(${messages} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 endfunction()
 
+# A disabled case of <module>_test that shows a bug of docs/known-issues.md. It must fail, with a
+# message that matches `failure`.
+function(add_open_test module case failure)
+  if(NIGHTJAR_TESTS AND NOT NIGHTJAR_SANITIZE)
+    add_test(NAME ${module}.${case}_open COMMAND ${module}_test --gtest_also_run_disabled_tests
+                                                 --gtest_filter=${case})
+    set_tests_properties(${module}.${case}_open PROPERTIES PASS_REGULAR_EXPRESSION ${failure})
+  endif()
+endfunction()
+
 # Makes the library nightjar_<name> from the sources and messages under this folder, linked to the
 # other arguments, and the test program <name>_test from its *_test.cc files.
 function(nightjar_module name)

@@ -29,3 +29,5 @@ The plan's servers end one by one, each through the one rule, and nothing is pla
 ## Left
 
 The search stops after half a million looks at a machine or shard, so in a large, tight cluster it can miss a placement that takes many moves. It does not run while a shard is down.
+
+[Two cases](bugs/search-for-room-gives-up.md) show what it misses.

@@ -11,3 +11,5 @@
 **Cost.** Not measured.
 
 **Test.** `tests/bugs/days/first-job-learns-name-of-late-rows.py`, which failed without the fix.
+
+`first-job-of-dates-learns-late-rows.py` beside it shows logs that have only dates, and is expected to fail. One day scores 1.41.

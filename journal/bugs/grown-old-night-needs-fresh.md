@@ -9,3 +9,5 @@
 **Cost.** `train` reads up to twice the old night's rows, where it would have refused.
 
 **Test.** `tests/bugs/trained-once/grown-old-night-needs-fresh.py`, which failed before.
+
+What stays is shown by `test_a_first_night_that_has_grown_by_half_replaces_the_series`, which is expected to fail. The script's control passes with the same growth. No stored night of 0.2.0 has over 256 MiB, so that case has no test of its own.

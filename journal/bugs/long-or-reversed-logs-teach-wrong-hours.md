@@ -13,3 +13,5 @@
 **Left.** From one week in order, `deep` learns only part of the weekend: it scored 0.91 to 0.96 at ca09daa0, and 0.87 to 0.91 in reverse, against 0.97 to 1.00 shuffled. Mixing the days [costs loss under drift](blurred-history-leaves-fm-stale.md).
 
 **Test.** `tests/bugs/days/long-or-reversed-logs-teach-wrong-hours.py`, which failed without the fix.
+
+`tests/bugs/days/deep-learns-part-of-ordered-weekend.py` shows the weekend that is left. It scored 0.94 to 0.95 in six runs, against 1.02 shuffled. That is near the script's limit, so it is open in some runs.

@@ -13,3 +13,5 @@
 **Left.** The parent's sample, which workers read, and the gate's still move back. So do places deep in a remote row group, since reaching them fetches all that precedes them. Nothing was tried for those.
 
 **Test.** `tests/bugs/samples/long-zstd-window-hides-later-rows.py`, which failed without the fix.
+
+`long-zstd-window-blinds-gate.py` and `remote-row-group-hides-later-rows.py` beside it show what is left, and are expected to fail. The parent's sample takes the gate's path through the sampler, and has no script of its own.

@@ -9,3 +9,5 @@
 **Cost.** Slow readers can double the memory that a primary's replies take.
 
 **Test.** `tests/bugs/waits/many-slow-readers-block-replies.py`.
+
+`OverloadTest.SlowReadersStayWithinTheBudgetOfReplies` shows the cost, and is expected to fail: 16.8 MB wait, under a budget of 8 MiB.

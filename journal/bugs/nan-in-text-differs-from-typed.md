@@ -13,3 +13,5 @@
 Of 21 kinds of column, two more differed silently between Parquet and Polars' CSV. It writes `1e-7` where a typed value is `1e-07`, which matters under `--categorical`. And it stores `Int128` in Parquet as 16 plain bytes, so a model of that file knows none of the digits.
 
 **Test.** `tests/bugs/spelling/nan-in-text-differs-from-typed.py` fails without the fix.
+
+`short-exponent-differs-from-typed.py` and `int128-differs-between-formats.py` beside it show those two, and are expected to fail. The other way round, a typed 1e-7 is refused by a model of the CSV file.

@@ -11,3 +11,5 @@
 **Cost.** One reading of those nights on the submitting machine, which was not measured. `--accept uncompared` skips it. A series of 0.1.0, or one whose old files have gone, needs that option once.
 
 **Test.** `tests/bugs/trained-once/night-without-fingerprint-trained-twice.py`, and `test_a_model_that_lists_no_nights_takes_one_only_when_told` in `test_released.py`. Both failed before.
+
+What stays is shown by `tests/bugs/trained-once/continued-first-release-trains-twice.py`, which is expected to fail.

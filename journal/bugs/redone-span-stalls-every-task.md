@@ -13,3 +13,5 @@ Skipping the relearning would lose those rows' gradients on some shards.
 
 **The script once proved nothing.** It slowed a server's link, so the master moved that server's lead, and six of six strikes left no slow step half saved. It now strikes until the successor's log shows one.
 With spans of 4 s, a successor on a quarter of a core then relearnt for 5 to 15 s, and an earlier run at a load of 350 stood still for 30 s. So computing now gets 2 s.
+
+**The much slower successor has no failing test.** The simulator has no spans, and this script needs 160 s and two cores to strike one. A variant would take longer still.

@@ -17,3 +17,5 @@ Such a server takes no lead back, and is not called silent for up to 8 s while i
 **Still open in some runs.** It held in 17 of 20 runs on busy cores. TCP can leave one stream standing for over 10 s, and the joiner is then late, or replaced as hung. Resuming all workers together, and yielding through such gaps, held in 12 of 12. That was dropped, since `catch-up-starves-live-shard` then failed in 2 of 4.
 
 **Tests.** `tests/bugs/recovery/slowest-joiner-never-catches-up.py`, and `slowest-joiner-stops-no-training.py` beside it.
+
+In `tests/sim/cluster/open_stalls_test.cc`, `ThinLink.AJoinerCatchesUp` is expected to fail on a link that cannot carry one round of steps.

@@ -15,3 +15,5 @@
 **Left.** Any other new number is taken for an old one as often as the filter is full: 5% with 100 numbers, and nearly always with thousands. It then still scores as unseen when typed. So it does in a series that an earlier release began.
 
 **Test.** `tests/bugs/spelling/typed-7-misses-later-007.py`, which failed without the fix.
+
+`typed-number-misses-later-spelling.py` beside it shows what is left, and is expected to fail: 4.1 scores 0.12, and `4.10` 0.38.

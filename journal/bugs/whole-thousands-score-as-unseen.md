@@ -11,3 +11,5 @@
 **Cost.** Not measured. A column that an earlier release began has no record of its numbers, and is not checked.
 
 **Test.** `tests/bugs/spelling/whole-thousands-score-as-unseen.py`, which failed without the fix.
+
+`old-column-misses-whole-thousands.py` beside it shows the unchecked column, and is expected to fail.

@@ -127,6 +127,14 @@ def test_another_window_of_many_files_replaces_the_series(lab):
     assert not train(lab, "many", init=None, accept="all")[1]
 
 
+@pytest.mark.xfail(strict=True, reason="Files that have less than doubled pass for a correction.")
+def test_a_first_night_that_has_grown_by_half_replaces_the_series(lab):
+    restore(lab, "days")
+    for hour in range(3):
+        save(lab.folder / f"mon/{hour}.csv", rows(("mon", hour), 3750))
+    assert not train(lab, "mon", init=None, accept="all")[1]
+
+
 def test_the_first_command_does_not_replace_the_series(lab):
     restore(lab, "days")
     compress(lab, "mon")

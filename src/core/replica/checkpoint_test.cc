@@ -357,6 +357,21 @@ TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAJoinerFallsBehind) {
   EXPECT_TRUE(world_.RunUntil([&] { return master_.reports[0].caught_up_size() == 1; }, 30s));
 }
 
+// Open, and expected to fail: see CMakeLists.txt. Only the link is quicker than in the case above.
+TEST_F(FullShardTest, DISABLED_DiskHoldsUnderThreeShardsWhileAQuickerJoinerFallsBehind) {
+  LoseBackup();
+  disks_[2].Restore({});
+  Start(2);
+  processes_[2]->SlowLinks(600'000);
+  Place(0, {0, 1}, {2});
+  for (int second = 0; second < 100; ++second) {
+    if (Saved(worker_) == next_step_) SendLargeStep(worker_, next_step_++, kRows, kRows / 4);
+    world_.RunFor(1s);
+    peak_disk_ = std::max(peak_disk_, disks_[0].UsedBytes());
+  }
+  EXPECT_LT(peak_disk_, 3 * kShardBytes);
+}
+
 TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAJoinerLoads) {
   LoseBackup();
   Start(2);

@@ -340,5 +340,16 @@ TEST_F(OverloadTest, SlowReadersFillNoMemoryAndLetAQuickOnePass) {
   EXPECT_GE(std::ranges::count_if(slow, has_values), 2);
 }
 
+// Open, and expected to fail: see CMakeLists.txt.
+TEST_F(OverloadTest, DISABLED_SlowReadersStayWithinTheBudgetOfReplies) {
+  for (int count = 0; count < 16; ++count) {
+    Puppet& reader = Join(1);
+    reader.process->SlowLinks(50'000);
+    AskForEverything(reader);
+  }
+  world_.RunFor(30s);
+  EXPECT_LT(master_.most_queued_bytes, kQueueBytes + kShardBytes);
+}
+
 }  // namespace
 }  // namespace nightjar

@@ -1,0 +1,11 @@
+# The search for room gives up beside a placement that works (open)
+
+**Found by** a model, while it wrote a test for [the search's bound](../placement-by-need.md#left). It was shown on the real master with made-up agents, and not on real processes.
+
+**How it showed.** The workers' machine is lost. Some servers' machines could each take a worker, if their two servers moved to new machines. Up to four such machines are cleared in 7 s. Six, with 24 servers on 18 machines, never are. Nor are two that hold both replicas of a shard.
+
+**Cause,** by reading. The search tries subsets of the servers, and so reaches its bound on work. It also plans only one round of moves, which must house every task and leave each shard a replica in place.
+
+**No fix was tried.**
+
+**Tests.** The two disabled cases of `src/core/master/many_moves_test.cc`, which are expected to fail.

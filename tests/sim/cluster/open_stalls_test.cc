@@ -1,0 +1,102 @@
+// Open bugs, whose disabled cases are expected to fail: see CMakeLists.txt. The case before each
+// leaves its trigger out. Steps and links have a thousandth of their real sizes.
+#include "sim/cluster/stalled_job.h"
+
+namespace nightjar::sim {
+namespace {
+
+// The only delegate is cut from the store, and from all but so many of the 120 workers' machines.
+uint64_t ReplacedBehindStaleDelegate(uint32_t kept_machines) {
+  StalledJob job({.workers = 20, .worker_machines = 120, .master_machines = 2});
+  const MachineId second = job.stage.scenario.machines() - 1;
+  const MachineId first = second - 1;
+  job.Submit(/*absent=*/second);
+  job.TimeUntilAllSave(5);
+  std::set<MachineId> kept = {job.Named("worker0.").at(0)->machine()};
+  for (MachineId id = first - 1; kept.size() < kept_machines; --id) kept.insert(id);
+  job.stage.world.Block(first, kStoreMachine);
+  for (MachineId id = 0; id <= second; ++id) {
+    if (!kept.contains(id) && id != first) job.stage.world.Block(first, id);
+  }
+  job.machines[second].Boot();
+  job.Run(30s);
+  return job.status().attempts_replaced();
+}
+
+TEST(CrowdedDelegate, CostsNoWorkerWithFewAgents) { EXPECT_EQ(ReplacedBehindStaleDelegate(40), 0); }
+
+TEST(CrowdedDelegate, DISABLED_CostsNoWorker) { EXPECT_EQ(ReplacedBehindStaleDelegate(80), 0); }
+
+// The longest that a task saves no step, while every server's syncs take from 2 s up to `most`.
+Duration StallOnUnevenDisks(Duration most) {
+  Duration longest{};
+  for (uint64_t seed = 1; seed <= 5 && longest < kPromise; ++seed) {
+    StalledJob job({.seed = seed});
+    job.Submit();
+    job.TimeUntilAllSave(20);
+    Random random(seed);
+    std::vector saved(3, std::pair(StepNumber{0}, job.stage.world.now()));
+    job.meanwhile = [&] {
+      for (Process* server : job.Named("server")) {
+        job.stage.audit.Struck(server->machine());
+        server->extra_work_delay = 1ms * random.Between(2000, most / 1ms);
+      }
+      for (TaskIndex task = 0; auto& [steps, since] : saved) {
+        const StepNumber now = job.stage.audit.SavedSteps(task++);
+        if (std::exchange(steps, now) != now) since = job.stage.world.now();
+        longest = std::max(longest, job.stage.world.now() - since);
+      }
+    };
+    job.Run(most * 25);
+  }
+  return longest;
+}
+
+TEST(UnevenDisks, KeepThePromiseIfQuicker) { EXPECT_LT(StallOnUnevenDisks(3s), kPromise); }
+
+TEST(UnevenDisks, DISABLED_KeepThePromise) { EXPECT_LT(StallOnUnevenDisks(12s), kPromise); }
+
+// A server is lost, and its successor's link carries a shard in a few seconds.
+bool CatchesUpOnThinLink(uint32_t workers) {
+  StalledJob job({.workers = workers, .steps = 200'000});
+  job.Submit();
+  job.TimeUntilAllSave(5);
+  Process& lost = job.Victim("server0.");
+  job.stage.audit.Struck(lost.machine());
+  lost.Kill();
+  job.meanwhile = [&] {
+    for (Process* server : job.Named("server0.")) server->SlowLinks(500);
+  };
+  job.TimeUntil([&] { return job.status().degraded_shards() > 0; });
+  return job.TimeUntil([&] { return job.status().degraded_shards() == 0; }, 300s) < 300s;
+}
+
+TEST(ThinLink, AJoinerCatchesUpWithFewWorkers) { EXPECT_TRUE(CatchesUpOnThinLink(2)); }
+
+TEST(ThinLink, DISABLED_AJoinerCatchesUp) { EXPECT_TRUE(CatchesUpOnThinLink(36)); }
+
+// All servers' links are alike, so no successor would do better.
+uint64_t ReplacedOnLinksOf(uint64_t bytes_per_second) {
+  uint64_t replaced = 0;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    StalledJob job({.workers = 12, .seed = seed});
+    job.Submit();
+    job.TimeUntilAllSave(5);
+    job.meanwhile = [&] {
+      for (Process* server : job.Named("server")) {
+        job.stage.audit.Struck(server->machine());
+        server->SlowLinks(bytes_per_second);
+      }
+    };
+    job.Run(60s);
+    replaced += job.status().attempts_replaced();
+  }
+  return replaced;
+}
+
+TEST(ThinLink, CostsNoServerIfWider) { EXPECT_EQ(ReplacedOnLinksOf(3000), 0); }
+
+TEST(ThinLink, DISABLED_CostsNoServer) { EXPECT_EQ(ReplacedOnLinksOf(300), 0); }
+
+}  // namespace
+}  // namespace nightjar::sim
