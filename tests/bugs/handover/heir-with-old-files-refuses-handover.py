@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A machine reboots, and is back only after the job was cancelled. The machine that took its server
-is then drained. The job must resume. --control: the first machine returns with an empty disk."""
+is then drained, and must hand its files to the first, the only one without the other copy.
+The job must resume. --control: the first machine returns with an empty disk."""
 
 import shutil
 import signal
@@ -16,14 +17,13 @@ def case():
     store = rig.Etcd().url
     rig.agents(store, 1, "--roles", "master,worker", prefix="head")
     options = ["--roles", "server", "--drain-seconds", 8]
-    first = rig.agents(store, 3, *options)[0]
+    first = rig.agents(store, 2, *options)[0]
     command = ["train", "--data", "g/train", "--format", "criteo", "--model", "count"]
     command += ["--out", "model", "--store", store, "--workers", 2, "--step-rows", 100]
-    command += ["--servers", 3, "--replicas", 2, "--epochs", 5000]
+    command += ["--servers", 2, "--replicas", 2, "--epochs", 5000]
     job = rig.start(*command)
     rig.await_rows(store)
     spare = rig.agents(store, 1, *options, prefix="spare")[0]
-    time.sleep(3)  # The successors must go to the spare, so the job must have taken it in.
     first.kill()
 
     def is_whole():
@@ -38,11 +38,13 @@ def case():
     if CONTROL:
         shutil.rmtree(rig.path("agent0", "servers"))
     rig.agent(store, "agent0", *options)
-    until(lambda: len(rig.ask("agents", store) or []) == 5, 40, "the machine's return", every=0.1)
+    until(lambda: len(rig.ask("agents", store) or []) == 4, 40, "the machine's return", every=0.1)
     time.sleep(1)
     spare.send_signal(signal.SIGTERM)
     if spare.wait() != 0:
         raise CannotJudge("the drain failed: " + spare.last)
+    if "it has other files" in spare.last:  # A twin of the other copy may still save the job.
+        return True, f"the drain left its files behind: {spare.last}"
     shutil.rmtree(rig.path("spare0"))
 
     again = rig.start(*command)
