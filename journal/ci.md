@@ -296,5 +296,6 @@ These ran several at a time on two to four cores, of a machine with a load of up
 
 The spread of `test_clicks_match_sequential_training[correlated]` comes from the delay. In 29 runs its job ended 0.17% above the sequential loss, with a deviation of 0.03%, and at most 0.22%.
 At staleness 0 it is 0.07%, with a deviation of 0.008%. A replay at the greatest delay gives 0.26%, and the bound is 0.3%.
+Another 115 runs on two and four cores gave 0.170%, with a deviation of 0.025%, and at most 0.243%. The bound is five deviations away, and unchanged.
 
-`heir-with-old-files-refuses-handover` could not judge in about 1 run of 40. It killed a machine just as its spare joined, and the successors then went to other machines, which is sound. It now gives the spare 3 s first. Its set-up then succeeded in 180 of 180 runs.
+`heir-with-old-files-refuses-handover` could not judge in about 1 run of 40. It killed a machine just as its spare joined, and the successors then went to other machines, which is sound. The spare is now the only machine that can take the successor.

@@ -9,3 +9,5 @@
 **Cost.** That mark in the state folder. A copy that was delivered and never recorded [is confirmed by the next](unrecorded-handover-blocks-heir.md).
 
 **Test.** `tests/bugs/handover/heir-with-old-files-refuses-handover.py`, which fails without the fix.
+For a time it did not: the drain had another heir, and a twin of the other copy saved the job anyway. It now has two machines for servers, and also judges the drain's last message.
+Without the removal it showed its bug in 8 runs of 8, and with it held in 40 of 40.

@@ -3,13 +3,15 @@
 
 Some sites do better at weekends and others worse. No chance ever changes. After 18 nights, five of the
 former have half of Friday's traffic. Or Friday is usual, and a small file of theirs is trained after it.
-Saturday must still score within 10% of its true clicks.
+Saturday must still score within 10% of its true clicks. After the busy Friday it varies by 2% from series
+to series, so that case takes the median of three.
 
 Kind: wrong answer
 --control: all files have the usual mix.
 """
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import rig
@@ -30,34 +32,40 @@ def log(name, day, rows=20000, sites=range(50)):
     return rig.sigmoid(margins)
 
 
+FIVE = list(AT_WEEKENDS.argsort()[-5:])
 for day in range(18):
     log(f"{day}.csv", day)
-    rig.must(
-        *TRAIN, "--init", "m", "--out", "m", "--accept", "slices,no-signal", "--data", f"{day}.csv"
-    )
-truth = {"friday.csv": log("friday.csv", 25), "saturday.csv": log("saturday.csv", 19)}
+log("usual.csv", 18)
+log("busy.csv", 18, sites=range(50) if rig.CONTROL else [*range(50), *FIVE * 8])
+log("late.csv", 18, 400, range(50) if rig.CONTROL else FIVE)
+truth = log("saturday.csv", 19).sum()
 
 
-def ratios(model):
-    return [
-        round(float(rig.predict(model, name).sum() / own.sum()), 2) for name, own in truth.items()
-    ]
+def train(model, data, *more):
+    rig.must(*TRAIN, "--init", model, "--out", model, "--data", f"{data}.csv", *more)
 
 
-def after(parent, model, rows, sites, *more):
-    log(f"{model}.csv", 18, rows, range(50) if rig.CONTROL else sites)
+def saturday_after(parent, data, *more):
+    model = f"{parent}-{data}"
     shutil.copytree(parent, model, symlinks=True)
-    rig.must(*TRAIN, "--init", model, "--out", model, "--data", f"{model}.csv", *more)
-    return ratios(model)
+    train(model, data, *more)
+    return round(float(rig.predict(model, "saturday.csv").sum() / truth), 2)
 
 
-FIVE = list(AT_WEEKENDS.argsort()[-5:])
-found = {
-    "a usual Friday": after("m", "usual", 20000, range(50)),
-    "a busy one": after("m", "busy", 20000, [*range(50), *FIVE * 8]),
-    "a late file": after("usual", "late", 400, FIVE, "--accept", "volume"),
-}
+def series(model):
+    for day in range(18):
+        train(model, day, "--accept", "slices,no-signal")
+    return (
+        saturday_after(model, "usual"),
+        saturday_after(model, "busy"),
+        saturday_after(f"{model}-usual", "late", "--accept", "volume"),
+    )
+
+
+with ThreadPoolExecutor(3) as pool:
+    usual, busy, late = zip(*pool.map(series, "abc"), strict=True)
 rig.end(
-    max(abs(saturday - 1) for _, saturday in found.values()) > 0.1,
-    f"predicted over true clicks on [Friday, Saturday] after {found}",
+    max(abs(ratio - 1) for ratio in (*usual, np.median(busy), *late)) > 0.1,
+    f"predicted over true clicks on Saturday: {usual} after a usual Friday, {busy} after a busy one, "
+    f"and {late} after a late file",
 )
