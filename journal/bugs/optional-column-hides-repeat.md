@@ -6,8 +6,8 @@
 
 **Fix.** Where only some files have a column, each file also gets a digest without such columns. It takes the place of the one without a folder's keys, which a file outside `key=value` folders does not need. A later file with that digest is refused.
 
-**Still open.** This finds no part of a file, no file that keeps another such column, and none that lay in a `key=value` folder. Parts would need a sample for each set of columns that a file may lack. A refusal would meet every series in which one host logs fewer columns.
+Parts of a file, and files that keep another such column, took [a further fix](optional-column-hides-whole-file.md).
 
 **Cost.** Such nights hash their rows twice. Not measured.
 
-**Test.** `tests/bugs/trained-once/optional-column-hides-repeat.py`, which failed before. `optional-column-hides-partial-repeat.py` and `optional-column-hides-whole-file.py` are expected to fail.
+**Test.** `tests/bugs/trained-once/optional-column-hides-repeat.py`, which failed before.
