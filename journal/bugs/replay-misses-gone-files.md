@@ -11,5 +11,3 @@ A file that is only shorter passes, with both numbers of rows printed. Taking ba
 **Cost.** The refusal comes after that night is trained, since a renamed file is known only by its rows. A correction that deletes a file, or both renames files and changes the number of rows, needs the option.
 
 **Test.** `tests/bugs/replay/replay-misses-gone-files.py`, which failed before.
-
-**Still open.** Once `--keep` has dropped a night's version, its number of rows is unknown, so renamed and corrected files need the option too: `replay-refuses-compacted-night.py`. The history could store that number, which was not tried.

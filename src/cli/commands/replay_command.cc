@@ -210,6 +210,16 @@ uint64_t RowsOfNight(const Manifest& version) {
   return report.value("rows_trained", uint64_t{0}) / std::max(version.job().epochs(), 1U);
 }
 
+// Nothing if an earlier release trained the night, and its version is gone.
+absl::StatusOr<std::optional<uint64_t>> RowsOfEarlierNight(const std::string& model,
+                                                           const pb::TrainedNight& night) {
+  if (night.row_count() != 0) return night.row_count();
+  const absl::StatusOr<Manifest> version = ReadVersionOfJob(model, night.job());
+  if (absl::IsNotFound(version.status())) return std::nullopt;
+  NJ_RETURN_IF_ERROR(version.status());
+  return RowsOfNight(*version);
+}
+
 // A file that was deleted on purpose looks like one that has expired, so the user must say which.
 // `then` is the last job that read the paths which `candidate` has read again.
 absl::Status CheckNoFileHasGone(const ReplayOptions& options, const pb::TrainedNight& then,
@@ -217,15 +227,13 @@ absl::Status CheckNoFileHasGone(const ReplayOptions& options, const pb::TrainedN
   NJ_ASSIGN_OR_RETURN(const auto history, ReadInputHistory(options.model, candidate));
   const pb::TrainedNight& now = *NightsOf(history).back();
   if (now.rows().digest() == then.rows().digest()) return absl::OkStatus();
-  const absl::StatusOr<Manifest> original = ReadVersionOfJob(options.model, then.job());
-  if (!absl::IsNotFound(original.status())) NJ_RETURN_IF_ERROR(original.status());
+  NJ_ASSIGN_OR_RETURN(const std::optional<uint64_t> had, RowsOfEarlierNight(options.model, then));
   const uint64_t rows = RowsOfNight(candidate);
   // Spark gives the files of a corrected day new names.
-  if (original.ok() && rows == RowsOfNight(*original)) return absl::OkStatus();
-  const bool may_have_shrunk = !original.ok() || rows < RowsOfNight(*original);
+  if (rows == had) return absl::OkStatus();
+  const bool may_have_shrunk = !had || rows < *had;
   std::string change = absl::StrCat(absl::StrJoin(then.data(), " "), " now has ", rows, " rows");
-  change += original.ok() ? absl::StrCat(", where it had ", RowsOfNight(*original))
-                          : ", which may be fewer than it had";
+  change += had ? absl::StrCat(", where it had ", *had) : ", which may be fewer than it had";
   const int gone = CountGoneFiles({then, now});
   // A very old night no longer lists its files.
   const bool lacks_files = then.files().empty() ? may_have_shrunk : gone > 0;
@@ -296,8 +304,16 @@ absl::StatusOr<Manifest> FindLastVersion(const std::string& model, const Manifes
   NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(model));
   for (const auto& [number, version] : folder.versions()) {
     if (number < start.number || folder.StateOf(version) != VersionState::kRolledBack) continue;
-    NJ_ASSIGN_OR_RETURN(const pb::InputHistory history, ReadInputHistory(model, version));
-    if (std::ranges::count(history.nights(), start.job().id(), &pb::TrainedNight::job) == 0)
+    const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(model, version);
+    if (absl::IsDataLoss(history.status()) || absl::IsNotFound(history.status())) {
+      // Passing it over would drop its night without a word.
+      return absl::InvalidArgumentError(
+          absl::StrCat(history.status().message(), ", so the nights of version ", number,
+                       " are not known. Restore that file, or train each night after version ",
+                       start.number, " again"));
+    }
+    NJ_RETURN_IF_ERROR(history.status());
+    if (std::ranges::count(history->nights(), start.job().id(), &pb::TrainedNight::job) == 0)
       continue;
     absl::FPrintF(stderr, "Replaying the nights of version %d, which was rolled back.\n", number);
     return version;

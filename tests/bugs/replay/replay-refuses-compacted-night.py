@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A night's labels are corrected by Spark, which names its files anew. It has as many rows as before, so `replay`
 must take it, also when --keep has removed that night's version and kept the one before the chain.
 
