@@ -1,6 +1,7 @@
 #include "registry/gate/partitions.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/time/time.h>
 #include <mntent.h>
 
 #include <filesystem>
@@ -22,11 +23,15 @@ uint64_t KeyOfFolder(uint64_t folder) { return folder >> 32; }
 // Files outside any key=value folder are listed too, so that only an older night lists nothing.
 bool IsNoFolder(const pb::Partition& partition) { return partition.folders().empty(); }
 
+uint64_t HashFolder(std::string_view key, std::string_view value) {
+  return HashText(0, key) << 32 | HashText(0, value) >> 32;
+}
+
 FolderHashes HashFolders(std::string_view url) {
   const FolderValues folders(url);
   FolderHashes hashes;
   for (size_t i = 0; i < folders.keys.size(); ++i) {
-    hashes.push_back(HashText(0, folders.keys[i]) << 32 | HashText(0, folders.values[i]) >> 32);
+    hashes.push_back(HashFolder(folders.keys[i], folders.values[i]));
   }
   return hashes;
 }
@@ -60,9 +65,49 @@ std::optional<uint64_t> RowsWithin(const FolderHashes& folders, const pb::Traine
   return rows;
 }
 
+// For each of the dates before `day`, which is one of the folders of `url`, how many days earlier
+// it is. Empty if that folder names no date.
+std::map<uint64_t, int> AgesOfEarlierDays(std::string_view url, uint64_t day) {
+  constexpr int kMostDays = 400;
+  const FolderValues folders(url);
+  std::map<uint64_t, int> ages;
+  for (size_t i = 0; i < folders.keys.size(); ++i) {
+    if (HashFolder(folders.keys[i], folders.values[i]) != day) continue;
+    std::string text(folders.values[i]);
+    const bool is_bare = text.size() == 8;
+    if (is_bare) text.insert(6, "-").insert(4, "-");
+    absl::CivilDay date;
+    if (!absl::ParseCivilTime(text, &date)) continue;
+    for (int age = 1; age <= kMostDays; ++age) {
+      text = absl::FormatCivilTime(date - age);
+      if (is_bare) std::erase(text, '-');
+      ages[HashFolder(folders.keys[i], text)] = age;
+    }
+  }
+  return ages;
+}
+
+// Drops a partition's only empty day in a week or more, unless that foretells an empty `day`: it
+// was the latest, as when a region has closed, or lies whole weeks or a month back.
+void DropLoneEmptyDay(std::string_view url, uint64_t day, std::map<uint64_t, uint64_t>& by_day) {
+  constexpr int kWeek = 7;
+  const auto is_empty = [](const auto& entry) { return entry.second == 0; };
+  if (by_day.size() < kWeek || std::ranges::count_if(by_day, is_empty) != 1) return;
+  const std::map<uint64_t, int> ages = AgesOfEarlierDays(url, day);
+  const auto gap = std::ranges::find_if(by_day, is_empty);
+  if (!ages.contains(gap->first)) return;
+  const int age = ages.at(gap->first);
+  const bool has_reopened = std::ranges::any_of(by_day, [&](const auto& entry) {
+    return ages.contains(entry.first) && ages.at(entry.first) < age;
+  });
+  const bool is_monthly = age >= 28 && age <= 31;
+  if (has_reopened && age % kWeek != 0 && !is_monthly) by_day.erase(gap);
+}
+
 // For dt=4/region=north with `day` as dt=4: north's fewest rows on any of the night's days that had
 // rows at all. A region that is empty on Sundays, or has closed, so has none.
-uint64_t RowsOfSiblings(FolderHashes folders, uint64_t day, const pb::TrainedNight& night) {
+uint64_t RowsOfSiblings(std::string_view url, FolderHashes folders, uint64_t day,
+                        const pb::TrainedNight& night) {
   std::erase(folders, day);
   std::map<uint64_t, uint64_t> by_day;
   absl::flat_hash_set<uint64_t> days_with_rows;
@@ -72,10 +117,10 @@ uint64_t RowsOfSiblings(FolderHashes folders, uint64_t day, const pb::TrainedNig
     if (partition.rows() > 0) days_with_rows.insert(*own);
     if (IsWithin(folders, partition)) by_day[*own] += partition.rows();
   }
+  std::erase_if(by_day, [&](const auto& entry) { return !days_with_rows.contains(entry.first); });
+  DropLoneEmptyDay(url, day, by_day);
   std::optional<uint64_t> fewest;
-  for (const auto& [one, rows] : by_day) {
-    if (days_with_rows.contains(one)) fewest = std::min(rows, fewest.value_or(rows));
-  }
+  for (const auto& [one, rows] : by_day) fewest = std::min(rows, fewest.value_or(rows));
   return fewest.value_or(0);
 }
 
@@ -139,7 +184,7 @@ std::vector<std::string> FindEmptiedPartitions(const InputSurvey& input,
         return RowsWithin({folder}, tonight) > 0U && RowsWithin({folder}, night).value_or(0) == 0;
       });
       const std::optional<uint64_t> rows = new_day != folders.end()
-                                               ? RowsOfSiblings(folders, *new_day, night)
+                                               ? RowsOfSiblings(url, folders, *new_day, night)
                                                : RowsWithin(folders, night);
       // Beside today's rows, region=north/dt=TOMORROW says nothing about that region.
       if (!rows || (ends_in_a_time && RowsWithin(folders, tonight) > 0U)) return false;

@@ -67,6 +67,21 @@ TEST_F(PartitionsTest, AWindowsNewDayIsJudgedByItsOtherDays) {
   EXPECT_THAT(Night(table), testing::ElementsAre("/r=north/dt=4/"));
 }
 
+TEST_F(PartitionsTest, ALoneEmptyDayExcusesOnlyTheDaysThatItForetells) {
+  for (const std::string month : {"/dt=2026-03-", "/dt=202603"}) {
+    for (const int gap : {14, 17, 20}) {  // The new day is the 21st.
+      history_.Clear();
+      std::map<std::string, uint64_t> table;
+      for (int day = 10; day <= 21; ++day) {
+        if (day == 21) Night(table);
+        table[month + std::to_string(day) + "/r=east/"] = 500;
+        table[month + std::to_string(day) + "/r=north/"] = day == gap || day == 21 ? 0 : 500;
+      }
+      EXPECT_EQ(Night(table).size(), gap == 17 ? 1 : 0) << month << gap;
+    }
+  }
+}
+
 TEST_F(PartitionsTest, AJobOfOneRegionDoesNotHideTheOthers) {
   Night({{"/r=east/", 500}, {"/r=north/", 500}});
   Night({{"/late/r=east/", 500}});

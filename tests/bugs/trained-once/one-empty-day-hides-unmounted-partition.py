@@ -1,0 +1,26 @@
+#!/usr/bin/python3
+"""A model is trained from nothing on the last 14 days. Region north was empty on one of them, a Thursday, and its
+share is not mounted on the new day, a Sunday. That night must be refused.
+
+--control: north had rows on the Thursday.
+"""
+
+import rig
+
+
+def case():
+    for day in range(1, 16):
+        for region in ["north", "south"]:
+            name = f"logs/dt=2026-03-{day:02}/region={region}/rows.csv"
+            if region == "north" and (day == 15 or (day == 5 and not rig.CONTROL)):
+                rig.write(name, "")
+            else:
+                rows = [(int(n % 5 == 0), f"{region}{day}-{n}") for n in range(300)]
+                rig.write_rows(name, ["click", "row"], rows)
+    for last, run in [(14, rig.must), (15, rig.run)]:
+        data = [f"--data=logs/dt=2026-03-{day:02}" for day in range(last - 13, last + 1)]
+        job = run("train", *data, "--format=csv", "--label=click", "--model=count", "--out=m")
+    return "empty-folder" not in job.err, f"exit {job.code}: {rig.last_line(job.err)}"
+
+
+rig.main(case)
