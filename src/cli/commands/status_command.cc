@@ -150,7 +150,7 @@ absl::Status Cancel(const ClusterArguments& arguments) {
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       view.Cancel(job, arguments.store.empty() ? 2s : kCancelPatience));
   if (arguments.discard && outcome.state() != pb::JobStatus::SUCCEEDED) {
-    NJ_RETURN_IF_ERROR(view.store().Discard(job));
+    NJ_RETURN_IF_ERROR(view.Discard(job, outcome));
     if (!arguments.state.empty()) {
       // A local cluster has no agent that stays to do it. Its servers hold the lock until they end.
       const StateFolder folder(arguments.state);

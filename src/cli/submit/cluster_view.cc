@@ -174,6 +174,19 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
   }
 }
 
+absl::Status ClusterView::Discard(const std::string& job, const pb::JobStatus& outcome) const {
+  NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, Current());
+  const pb::CurrentJob* record = FindJobRecord(current, job);
+  // Cancel has left the note for a job that it ended.
+  if (record != nullptr && record->ended() && outcome.state() == pb::JobStatus::FAILED) {
+    if (const absl::Status noted = NoteCancelledInOut(*record); !noted.ok()) {
+      spdlog::warn("restoring an older store could bring this job back: {}",
+                   std::string(noted.message()));
+    }
+  }
+  return store_.Discard(job);
+}
+
 // Only the servers' agents notice a restored store, and none may have heard of the cancellation.
 absl::Status ClusterView::NoteCancelledInOut(const pb::CurrentJob& record) const {
   NJ_ASSIGN_OR_RETURN(const pb::JobRecord job, store_.ReadJob(record.job()));

@@ -32,6 +32,8 @@ class ClusterView {
   // Returns the outcome, which is another one if the job ended first. Waits up to `patience` for a
   // master, and then ends the job without one, as it does a suspended job at once.
   absl::StatusOr<pb::JobStatus> Cancel(const std::string& job, Duration patience) const;
+  // Gives up an ended job's replicas, so that it cannot be resumed.
+  absl::Status Discard(const std::string& job, const pb::JobStatus& outcome) const;
   // Sees to it that a job which had begun to publish never does, unless it is resumed. Blocks on
   // the model's storage, and fails if it is too late.
   absl::Status StopPublishing(const pb::CurrentJob& record) const;
