@@ -4,6 +4,17 @@
 
 **Cause.** A publication removes the files of every earlier generation that has no version. That is what lets [cleaning need no coordination](../model-publishing.md#the-swap).
 
-**Not built.** Sparing the files of a running candidate would need a hold that outlives a later publication, and an end for it, since an abandoned job looks the same. Release 0.4.0 would not honour it, and could remove the parts of a candidate that had been confirmed. Exporting again under a new generation would be sound, but a job's generation is fixed in its spec and in all its files' names.
+**Built, and kept out.** A `--no-publish` job wrote a *claim* at its submission, which was a hold on its own id. For a week, or until the job had its version, cleaning spared its files and its parent, and neither publication nor withdrawal took it for overtaken.
+
+| Trial | Result |
+| --- | --- |
+| The bug's script, and three later nights under `--keep 1` | The candidate was kept, with all its rows. |
+| The candidate, or the later night, paused before each of its changes to storage | The candidate was kept, and was whole. |
+| The claim written while the later night was paused in its publication | At the 30th such point, **the job succeeded, and the night then removed the candidate's parts.** That night had read the folder before the claim was there. |
+| The later nights trained by the last release | It removed the claim, and the job failed as before. |
+
+So the attempt turned a failure that is reported into the loss of a confirmed candidate. Reading the folder again after the claim should close that race, and was not built. It would not bind the last release, whose cleaning removes parts before it removes the claim.
+
+Exporting again under a new generation would be sound, but a job's generation is fixed in its spec and in all its files' names. That was not built either.
 
 **Test.** `tests/bugs/job-control/overtaken-candidate-is-lost.py`, which is expected to fail.
