@@ -51,6 +51,7 @@ Two lanes took 56 to 63 CPU-seconds, and one lane 55 to 61. So a module gets two
 | 20 million, 78 | 0.11813 | 0.11809, 0.11810 | 0.11812 |
 
 On seed 77, like runs end up to 1% apart. Most of the bad runs that were traced had lost units early. Larger initial values seem to prevent that, as they helped [the deep model](deep-model.md), but four runs do not prove it.
+At ccdc6057 the bad runs did not reproduce. Six runs with PyTorch's initial values, on seed 77 with the kills, ended between 0.11278 and 0.11298. No fix was aimed at them, so a rare one is not ruled out.
 
 ## Speed
 
