@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A worker's machine reboots, and the first worker there crashes once, as when a mount comes late.
 
 The master ends a healthy server to give the task its room, though a second start in place would work.

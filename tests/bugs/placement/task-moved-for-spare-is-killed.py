@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job trains on with two replicas after a loss. A machine joins on which workers are killed as they start, as for lack of memory.
 
-The master moves the healthy worker there, and gives its room to the third replica. Only a crash takes
-that room back, so the task is started in the same place again and again, and the job stands still.
+The master moves the healthy worker there, and gives its room to the third replica. Unless it takes that
+room back, the task is started in the same place again and again, and the job stands still.
 
 Kind: hang
 --control: the new machine is sound. Needs root and etcd.

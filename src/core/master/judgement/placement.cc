@@ -454,7 +454,9 @@ std::optional<WorkerCost> Placer::CostForWorker(Slot slot, MachineId id) const {
   const MachineView& machine = cluster_.machines[id];
   const Occupancy after = Occupancy(cluster_.job, machine).With(slot);
   if (!Accepts(cluster_, machine, slot) || !HasRoom(machine, slot, after, needs_)) return {};
-  const bool is_unproven = !machine.trained && !cluster_.observed.unproven_crashes.empty();
+  const Observations& observed = cluster_.observed;
+  const bool is_unproven =
+      !machine.trained && !(observed.unproven_crashes.empty() && observed.moved_for_spare.empty());
   return WorkerCost{.launch_failed = machine.launch_failed[slot.role],
                     .lacks_room = !HasRoom(machine, slot, after, measured_),
                     .broken_links = CountBrokenLinks(cluster_, slot, id),

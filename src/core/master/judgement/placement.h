@@ -78,8 +78,8 @@ struct WorkerCost {
   BrokenLinks broken_links;
   std::optional<Moment> cut_off;  // Its agent has yet to reach a server: its last trouble.
   bool in_trouble;
-  // Set if a task has just crashed on a machine where none had trained, and this is another such:
-  // when it was last in trouble.
+  // Set if no worker has trained here, while a task has just crashed on such a machine or moved for
+  // a spare: when it was last in trouble.
   std::optional<Moment> unproven;
   bool found_slow;
   // It is idle, or its workers are too busy to share. A machine that is at work has a path to every

@@ -259,7 +259,9 @@ class Rebalancer::Round {
       // It may be in the long step for which its predecessor was taken for hung.
       if (cluster_.task(id).attempt().stalls() > 0) continue;
       // It must make progress between two new machines, or the job waits for the trials of all.
-      if (cluster_.observed.unproven_crashes.contains(id)) continue;
+      if (cluster_.observed.unproven_crashes.contains(id) ||
+          cluster_.observed.moved_for_spare.contains(id))
+        continue;
       Occupancy& here = left[Home(Slot::Worker(id))];
       // A new master has yet to see whether they wait.
       const bool busy = here.servers > 0 || here.threads > 1 ||

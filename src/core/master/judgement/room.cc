@@ -51,15 +51,22 @@ class Alike {
   std::set<std::tuple<uint32_t, uint64_t, bool, bool>> seen_;
 };
 
-// A worker that crashes there takes the spare's room back, so the next try comes much later.
+// A worker that fails there takes the spare's room back, so the next try comes much later.
 bool IsFitForHealthyWork(const Cluster& cluster, MachineId id, Slot slot) {
   const MachineView& machine = cluster.machines[id];
-  const bool is_forgiven =
-      !machine.trouble ||
-      (!slot.is_server() && cluster.clock.Since(*machine.trouble) >= kSlownessLasts);
-  return IsSteady(cluster, machine) && is_forgiven && !machine.MayBeCutOff() &&
-         !machine.launch_failed[slot.role] && !FoundSlow(cluster, machine) &&
+  const auto is_forgiven = [&](std::optional<Moment> fault) {
+    return !fault || (!slot.is_server() && cluster.clock.Since(*fault) >= kSlownessLasts);
+  };
+  return IsSteady(cluster, machine) && is_forgiven(machine.trouble) && !machine.MayBeCutOff() &&
+         is_forgiven(machine.launch_failed[slot.role]) && !FoundSlow(cluster, machine) &&
          !(slot.is_server() && IsOutgrown(cluster, id));
+}
+
+// New machines may all lack the same thing, so the job trains for a while between two tries.
+bool MayMoveForSpare(const Cluster& cluster, TaskIndex task) {
+  const std::optional<Moment>& failed = cluster.observed.move_for_spare_failed;
+  return !cluster.task(task).done() && !cluster.observed.moved_for_spare.contains(task) &&
+         !(failed && cluster.clock.Since(*failed) < kTroubleLasts);
 }
 
 // Tries to clear one machine. It keeps its own count of what each would run afterwards.
@@ -100,8 +107,9 @@ class Clearing {
   bool Suits(MachineId id, Slot mover) const {
     const MachineView& there = cluster_.machines[id];
     return &there != cluster_.MachineOf(mover) && Accepts(cluster_, there, mover) &&
-           !there.MayBeCutOff() && !there.launch_failed[mover.role] &&
-           (!is_spare_ || IsFitForHealthyWork(cluster_, id, mover));
+           !there.MayBeCutOff() &&
+           (is_spare_ ? IsFitForHealthyWork(cluster_, id, mover)
+                      : !there.launch_failed[mover.role]);
   }
 
   void Evict(Slot slot, std::optional<MachineId> to) {
@@ -131,7 +139,7 @@ class Clearing {
     for (TaskIndex task = 0; task < cluster_.workers.size(); ++task) {
       const Slot worker = Slot::Worker(task);
       if (cluster_.MachineOf(worker) != &cluster_.machines[id] ||
-          (is_spare_ && cluster_.task(task).done()) ||
+          (is_spare_ && !MayMoveForSpare(cluster_, task)) ||
           std::ranges::count(draft_.evictions, worker, &Eviction::slot) > 0) {
         continue;
       }
@@ -252,6 +260,7 @@ std::optional<Clearance> PlanClearance(const Cluster& cluster, Slot slot) {
     const auto is_server = [](const Eviction& each) { return each.slot.is_server(); };
     const auto is_copied = [&](const Eviction& each) { return is_server(each) && each.to; };
     return std::tuple(InTrouble(cluster, machine) || machine.launch_failed[slot.role],
+                      !slot.is_server() && !machine.trained,
                       std::ranges::count_if(plan.evictions, is_copied),
                       slot.is_server() && !machine.HasDisk(slot.id),
                       std::ranges::count_if(plan.evictions, is_server), plan.evictions.size());

@@ -15,6 +15,8 @@ constexpr Duration kDefaultStartTimeout = 10min;
 bool OthersHaveStarted(const Cluster& cluster, TaskIndex task) {
   // A lone task's first attempt would be measured against its own earlier steps.
   if (cluster.workers.size() == 1) return cluster.task(task).attempt().number() > 1;
+  // All tasks may have moved together, and they had started before that.
+  if (cluster.observed.moved_for_spare.contains(task)) return true;
   int balance = 0;
   for (TaskIndex other = 0; other < cluster.workers.size(); ++other) {
     if (other == task || !cluster.task(other).attempt().has_machine()) continue;

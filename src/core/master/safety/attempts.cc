@@ -44,12 +44,20 @@ bool HasOnlyBadDisks(const Cluster& cluster, Slot slot) {
          !HasBlamelessMachine(cluster, slot);
 }
 
-// The task has crashed, and the best machine with room for it is one that is blamed for that.
+bool WasMovedForSpare(const Cluster& cluster, Slot slot) {
+  return !slot.is_server() && cluster.observed.moved_for_spare.contains(slot.id);
+}
+
+// The task has failed twice, and the best machine with room for it is in trouble. A task that was
+// healthy until it moved for a spare waits for no second failure, and tries no other new machine.
 bool HasOnlyBadLodgings(const Cluster& cluster, Slot slot) {
-  if (slot.is_server() || cluster.attempt(slot).crashes() == 0 || MayShedTask(cluster))
-    return false;
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  const bool was_moved = WasMovedForSpare(cluster, slot);
+  const uint32_t failures = attempt.crashes() + attempt.kills() + attempt.timeouts();
+  if (slot.is_server() || (!was_moved && failures < 2) || MayShedTask(cluster)) return false;
   const std::optional<MachineId> best = Placer(cluster).Choose(slot);
-  return best && InTrouble(cluster, cluster.machines[*best]);
+  return best && (InTrouble(cluster, cluster.machines[*best]) ||
+                  (was_moved && !cluster.machines[*best].trained));
 }
 
 bool HasScorer(const Cluster& cluster) {
@@ -231,8 +239,13 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   }
   if (verdict.cause == pb::Replacement::KILLED) state_.CountKill(slot);
   if (verdict.never_ran) state_.NoteFailedLaunch(slot);
-  if (!verdict.cuts_start && BlamesMachine(cluster_, slot, verdict))
+  const bool move_failed =
+      WasMovedForSpare(cluster_, slot) && verdict.cause != pb::Replacement::MOVED;
+  if (move_failed) state_.NoteFailedMoveForSpare();
+  if (move_failed || (!verdict.cuts_start && BlamesMachine(cluster_, slot, verdict))) {
     state_.BlameMachine(attempt.machine(), verdict);
+    if (!slot.is_server()) room_sought_ = {};
+  }
   if (verdict.cause == pb::Replacement::CRASHED && IsOnUnprovenMachine(cluster_, slot))
     state_.CountUnprovenCrash(slot.id);
   if (verdict.cause == pb::Replacement::MACHINE_LOST) state_.NoteLostMachine();
@@ -313,8 +326,10 @@ void Attempts::MakeRoom() {
     if (!plan && !slot.is_server()) break;
     if (!plan || (!lacks_room && cluster_.machines[plan->machine].trouble)) continue;
     const Verdict verdict{pb::Replacement::MOVED, slot.Name() + " needs its room"};
+    const bool is_spare = slot.is_server() && !IsNeeded(cluster_, slot.id);
     for (const auto& [leaver, to] : plan->evictions) {
       if (!Apply(leaver, {verdict, to})) return;
+      if (is_spare && !leaver.is_server()) state_.NoteMoveForSpare(leaver.id);
       // The plan is made anew until the server may end, and only then does anything move.
       if (leaver.is_server() && pending_.contains(leaver.id)) {
         making_way_ = leaver.id;

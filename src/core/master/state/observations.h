@@ -195,7 +195,10 @@ struct Observations {
   std::map<TaskIndex, std::pair<uint64_t, uint64_t>> task_places;  // Saved split and record.
   // By task, since its last progress: its crashes on machines where no worker had trained.
   std::map<TaskIndex, uint32_t> unproven_crashes;
-  std::set<MachineId> unordered_trials;  // Their agents have yet to hear of a doubted link.
+  // Healthy tasks that gave their room to a spare replica, and have saved no step since.
+  std::set<TaskIndex> moved_for_spare;
+  std::optional<Moment> move_for_spare_failed;  // When an attempt of such a task last did.
+  std::set<MachineId> unordered_trials;         // Their agents have yet to hear of a doubted link.
   Reach reach;
   bool trained_before_reboot = false;  // Some machine had, that has a new agent since.
   std::optional<PaceSetter> pace_setter;

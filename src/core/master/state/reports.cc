@@ -512,8 +512,10 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
   if (const pb::WorkerReport& before = observed_.workers[id].report;
       before.joined() && report.saved_steps() > before.saved_steps()) {
     observed_.task_advanced[id] = cluster_.clock.now();
-    observed_.machines[cluster_.task(id).attempt().machine()].trained |=
-        report.saved_steps() > report.seeking_steps();
+    if (report.saved_steps() > report.seeking_steps()) {
+      observed_.machines[cluster_.task(id).attempt().machine()].trained = true;
+      observed_.moved_for_spare.erase(id);
+    }
   }
   // A new master may see no step, since all tasks can be waiting for one that was lost.
   observed_.machines[cluster_.task(id).attempt().machine()].trained |= report.warmed_up();

@@ -59,6 +59,8 @@ class StateEditor {
   void RecordReplacement(Slot slot, const Verdict& verdict);
   void NoteFailedLaunch(Slot slot);
   void CountUnprovenCrash(TaskIndex id) { ++observed_.unproven_crashes[id]; }
+  void NoteMoveForSpare(TaskIndex id) { observed_.moved_for_spare.insert(id); }
+  void NoteFailedMoveForSpare() { observed_.move_for_spare_failed = cluster_.clock.now(); }
   void CountCrash(Slot slot);
   void CountKill(Slot slot) { attempt(slot).set_kills(attempt(slot).kills() + 1); }
   // Its attempt is about to be replaced as hung. The successor gets more time.
