@@ -34,4 +34,4 @@ After their fixes, and with the single ring of 0.3.0 back in one job of seven, n
 
 ## The sweep at ceeae44b
 
-Of the 20,000 seeds from 1000000, seed 1016979 failed: a task stood still for 30 s. Its cause has not been sought. A seed takes about 0.24 CPU-seconds.
+Of the 20,000 seeds from 1000000, seed 1016979 failed: a task stood still for 30 s. [Its workers had left a cut machine one by one](bugs/workers-behind-one-cut-leave-slowly.md). A seed takes about 0.24 CPU-seconds.

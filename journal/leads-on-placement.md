@@ -1,16 +1,17 @@
 # Leads on placement and slow disks
 
-A tester (a model) read 0ac20524 and 64295626, and had no time to run these.
+Models read these in 0ac20524, 64295626 and their fixes. None was run on real processes.
 
 | Where | Suspicion | How to try it |
 | --- | --- | --- |
-| `Supersede` | [A moved task that hangs](bugs/task-moved-for-spare-hangs.md) fails the job at `kTimeoutsInARow`. | Give that script a short `--start-timeout`. |
-| `HasOnlyBadLodgings` | A task tries every bad machine before it takes its room back. | Let four machines join whose workers crash after 10 s. |
-| The same | A cut after the move never returns the room. | Cut the new machine from the servers, but not from the master. |
-| The same | Two crashes on a proven machine evict a replica too. | Let a worker exit twice after it joins. |
+| `HasOnlyBadLodgings` | Two crashes on a proven machine evict a third replica for five minutes. | Let a worker exit twice after it joins. |
+| `moved_for_spare` | A new master does not know of [a move for a spare](bugs/task-moved-for-spare-hangs.md), so a task that hangs there waits for two timeouts. | Kill the master just after the move. |
+| `IsScoutDue` | With several machines for workers, all cut from every server's machine, [a server still moves](bugs/cut-worker-machine-replaces-healthy-servers.md) again and again. | Give that script one task and two such machines. |
+| `ReviewServer` | A server that is set aside never has room made for it. | In `room_test.cc`, freeze the lost machine instead of restarting it. |
 | `Place` | Nothing is placed for up to 10 s while `rearranging_` is set. | Stop the leaver's peer, and kill an unrelated worker. |
-| `NeedsItsDisks` | It can discard a rebuild. | Pause both in-sync servers for 11 s, while the third rebuilds and its old disk is back. |
 | `LogTurns` | One long write switches the turns off until a write is quick. | Add one write of 8 s to the scripts of two slow disks. |
 | `MostEntriesAhead` | Sums of 16 KiB already forgo early sealing. | Run those scripts with workers that push 5,000 keys a step. |
 
 Two more were seen without a script. Before 64295626, a disk whose syncs took 3 to 10 s was never dropped in three runs of one harness, and always in five of another. And in the simulator, a very slow third replica paused a worker with large steps for up to 124 s.
+
+`NeedsItsDisks` was suspected of discarding a rebuild while both in-sync servers are paused. It did not in eight staged cases: once two replicas may commit, the third's old disk is no longer listed.

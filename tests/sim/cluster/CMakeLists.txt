@@ -35,6 +35,7 @@ else()
                                                     --gtest_filter=Placement.DISABLED_MachinesThatWake*)
   set_tests_properties(master_waking_machines_open PROPERTIES PASS_REGULAR_EXPRESSION "cluster.Running")
   add_test(NAME simulation_beside_peer COMMAND simulate --seed 6035912 --steps 200)
+  add_test(NAME simulation_workers_behind_one_cut COMMAND simulate --weather lasting --seed 1016979)
   add_test(NAME simulation_large COMMAND simulate --seeds 4 --workers 120 --servers 16 --matrices 20
                                          --steps 10 --weather storm)
 

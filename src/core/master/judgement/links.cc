@@ -229,8 +229,10 @@ std::vector<Links::Complaint> Links::Complaints() {
       const Moment queued = wait.first_contact() ? std::min(shard.welcomed, confirmed) : Moment{};
       const Moment since = is_cut ? began : std::max({began, queued, *shard.calm_since});
       const Duration limit = Limit(from, to, wait.first_contact());
-      // A busy primary may be late for anyone, but not for long. An idle one has no excuse.
-      const Duration excused = is_cut || cluster_.IsIdle(wait.shard()) ? Duration{} : kOneFault;
+      // A busy primary may be late for anyone, but not for long. An idle one has no excuse, nor has
+      // one that this machine has lost a worker for, and that its agent has not reached since.
+      const bool is_known = is_cut || cluster_.MachineOf(from)->cut_from == server;
+      const Duration excused = is_known || cluster_.IsIdle(wait.shard()) ? Duration{} : kOneFault;
       if (wait.first_contact()) SurveyLinksTo(server, since);
       complaints.push_back(
           {task, server, Confirm(from, to, since + excused, limit), wait.first_contact()});
@@ -244,6 +246,16 @@ bool Links::Isolated(const History& history, const std::set<MachineId>& complain
       cluster_.machines, [](const MachineView& machine) { return machine.workers > 0; });
   return history.machines.size() >= kMachinesAgainstServer ||
          (complaining.size() >= 2 && std::cmp_greater(2 * complaining.size(), with_workers));
+}
+
+// If only one machine misses the servers, and a server's move has not helped, the fault is probably
+// that machine's. The next try then comes much later.
+bool Links::IsScoutDue(TaskIndex task) const {
+  if (!scouted_) return true;
+  const auto is_cut = [](const MachineView& machine) { return machine.cut_from.has_value(); };
+  const bool was_in_vain = *scouted_ > cluster_.observed.task_advanced[task] &&
+                           std::ranges::count_if(cluster_.machines, is_cut) == 1;
+  return cluster_.clock.Since(*scouted_) >= (was_in_vain ? kSlownessLasts : kOneFault);
 }
 
 std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
@@ -304,8 +316,7 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
     if (!is_in_touch(task) && !Isolated(history, complaining[site]) &&
         NoWorkerCanReach(cluster_, task, missing[task]) &&
         cluster_.ReplicasWithout(scout.id) + 1 >= cluster_.job.replicas() &&
-        HasBlamelessMachine(cluster_, scout) &&
-        !(scouted_ && cluster_.clock.Since(*scouted_) < kOneFault)) {
+        HasBlamelessMachine(cluster_, scout) && IsScoutDue(task)) {
       scouted_ = cluster_.clock.now();
       return {{scout, {pb::Replacement::UNREACHABLE, "workers could not reach it"}}};
     }
