@@ -197,10 +197,13 @@ class Submitter {
       NJ_RETURN_IF_ERROR(CheckCodeIsSame(request_, job, store_));
       return Submission{Submission::kFinished, job};
     }
+    // A job that was ended as it published has a record that says it failed. If a command has
+    // reported its success all the same, this one is for the next night.
+    const bool has_model = result.is_in_model() || result.kind == JobResult::kCandidate;
+    if (!is_final && own_->ended() && !own_->unreported() && has_model) return ExamineNew();
     if (own_->succeeded()) {
-      // `replay` takes only a new candidate for its own.
-      const bool waits =
-          result.kind == JobResult::kCandidate && !has_new_parent && !request_.replayed;
+      if (request_.replayed) return ExamineNew();  // `replay` takes only a new candidate.
+      const bool waits = result.kind == JobResult::kCandidate && !has_new_parent;
       if (!is_final || (result.kind != JobResult::kCurrent && !waits)) return ExamineNew();
       const absl::Status sound = VerifyChecksums(job.out(), result.version);
       if (absl::IsDataLoss(sound)) return ExamineNew();
