@@ -1,6 +1,7 @@
 #include "registry/gate/partitions.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_cat.h>
 #include <absl/time/time.h>
 #include <mntent.h>
 
@@ -104,21 +105,61 @@ void DropLoneEmptyDay(std::string_view url, uint64_t day, std::map<uint64_t, uin
   if (has_reopened && age % kWeek != 0 && !is_monthly) by_day.erase(gap);
 }
 
+// The folders that name a day which has rows tonight, and had none in `night`. That is one of
+// `folders`, or three of them such as year=2027/month=02/day=01. Empty if there is no such day.
+FolderHashes FindNewDay(std::string_view url, const FolderHashes& folders,
+                        const pb::TrainedNight& tonight, const pb::TrainedNight& night) {
+  const auto is_new = [&](const FolderHashes& day) {
+    return RowsWithin(day, tonight) > 0U && RowsWithin(day, night).value_or(0) == 0;
+  };
+  const Names values = FolderValues(url).values;
+  const FolderHashes all = HashFolders(url);
+  for (size_t i = 0; i + 2 < all.size(); ++i) {
+    absl::CivilDay date;
+    const std::string text = absl::StrCat(values[i], "-", values[i + 1], "-", values[i + 2]);
+    if (values[i].size() != 4 || !absl::ParseCivilTime(text, &date)) continue;
+    FolderHashes day = {all[i], all[i + 1], all[i + 2]};
+    if (!std::ranges::search(folders, day).empty() && is_new(day)) return day;
+  }
+  for (const uint64_t folder : folders) {
+    if (is_new({folder})) return {folder};
+  }
+  return {};
+}
+
+// The sum of the partition's folders that have the keys of `day`. Nothing if it lacks one.
+std::optional<uint64_t> DayOfPartition(const pb::Partition& partition, const FolderHashes& day) {
+  uint64_t sum = 0;
+  for (const uint64_t folder : day) {
+    const auto own = std::ranges::find(partition.folders(), KeyOfFolder(folder), KeyOfFolder);
+    if (own == partition.folders().end()) return std::nullopt;
+    sum += *own;
+  }
+  return sum;
+}
+
 // For dt=4/region=north with `day` as dt=4: north's fewest rows on any of the night's days that had
 // rows at all. A region that is empty on Sundays, or has closed, so has none.
-uint64_t RowsOfSiblings(std::string_view url, FolderHashes folders, uint64_t day,
-                        const pb::TrainedNight& night) {
-  std::erase(folders, day);
+uint64_t RowsOfSiblings(std::string_view url, FolderHashes folders, const FolderHashes& day,
+                        const pb::TrainedNight& tonight, const pb::TrainedNight& night) {
+  constexpr uint64_t kTimesAStrayDay = 20;
+  for (const uint64_t folder : day) std::erase(folders, folder);
   std::map<uint64_t, uint64_t> by_day;
-  absl::flat_hash_set<uint64_t> days_with_rows;
+  std::map<uint64_t, uint64_t> totals;
   for (const pb::Partition& partition : night.partitions()) {
-    const auto own = std::ranges::find(partition.folders(), KeyOfFolder(day), KeyOfFolder);
-    if (own == partition.folders().end()) continue;
-    if (partition.rows() > 0) days_with_rows.insert(*own);
+    const std::optional<uint64_t> own = DayOfPartition(partition, day);
+    if (!own) continue;
+    totals[*own] += partition.rows();
     if (IsWithin(folders, partition)) by_day[*own] += partition.rows();
   }
-  std::erase_if(by_day, [&](const auto& entry) { return !days_with_rows.contains(entry.first); });
-  DropLoneEmptyDay(url, day, by_day);
+  const uint64_t today = RowsWithin(day, tonight).value_or(0);
+  // That a partition was small on a far smaller day, such as dt=1970-01-01, says nothing.
+  std::erase_if(by_day, [&](const auto& entry) {
+    const uint64_t total = totals[entry.first];
+    return total == 0 ||
+           (entry.second < kRowsOfASteadyPartition && kTimesAStrayDay * total < today);
+  });
+  if (day.size() == 1) DropLoneEmptyDay(url, day[0], by_day);
   std::optional<uint64_t> fewest;
   for (const auto& [one, rows] : by_day) fewest = std::min(rows, fewest.value_or(rows));
   return fewest.value_or(0);
@@ -180,12 +221,10 @@ std::vector<std::string> FindEmptiedPartitions(const InputSurvey& input,
       const bool ends_in_a_time = passes(folders.back());
       std::erase_if(folders, passes);
       // In a rolling window or a growing table, the date lasts too, but has gained a value.
-      const auto new_day = std::ranges::find_if(folders, [&](uint64_t folder) {
-        return RowsWithin({folder}, tonight) > 0U && RowsWithin({folder}, night).value_or(0) == 0;
-      });
-      const std::optional<uint64_t> rows = new_day != folders.end()
-                                               ? RowsOfSiblings(url, folders, *new_day, night)
-                                               : RowsWithin(folders, night);
+      const FolderHashes day = FindNewDay(url, folders, tonight, night);
+      const std::optional<uint64_t> rows = day.empty()
+                                               ? RowsWithin(folders, night)
+                                               : RowsOfSiblings(url, folders, day, tonight, night);
       // Beside today's rows, region=north/dt=TOMORROW says nothing about that region.
       if (!rows || (ends_in_a_time && RowsWithin(folders, tonight) > 0U)) return false;
       if (*rows >= kRowsOfASteadyPartition) emptied.push_back(url);
