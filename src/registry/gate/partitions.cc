@@ -119,7 +119,8 @@ FolderHashes FindNewDay(std::string_view url, const FolderHashes& folders,
     const std::string text = absl::StrCat(values[i], "-", values[i + 1], "-", values[i + 2]);
     if (values[i].size() != 4 || !absl::ParseCivilTime(text, &date)) continue;
     FolderHashes day = {all[i], all[i + 1], all[i + 2]};
-    if (!std::ranges::search(folders, day).empty() && is_new(day)) return day;
+    const auto lasts = [&](uint64_t folder) { return std::ranges::count(folders, folder) > 0; };
+    if (std::ranges::all_of(day, lasts) && is_new(day)) return day;
   }
   for (const uint64_t folder : folders) {
     if (is_new({folder})) return {folder};
