@@ -62,7 +62,10 @@ std::string Absence(const Cluster& cluster, ShardId shard, ServerId server) {
   }
   if (cluster.IsWithdrawn(shard, server)) return Where(cluster, slot) + " is about to be replaced";
   if (!Contains(cluster.config(shard).joining(), cluster.Newest(server))) {
-    return Where(cluster, slot) + " shares that machine with another copy, until one is free";
+    const auto is_beside = [&](ServerId other) { return cluster.ShareMachine(server, other); };
+    return Where(cluster, slot) + (std::ranges::any_of(cluster.map.ServersOf(shard), is_beside)
+                                       ? " shares that machine with another copy, until one is free"
+                                       : " has yet to join it");
   }
   std::string text = Where(cluster, slot) + " is catching up";
   const pb::ReplicaReport* report = cluster.PrimaryReport(shard);
