@@ -37,6 +37,11 @@ void NoteLateLoss(const Step& step, pb::Counters& totals) {
   const double slow = mean_over(kLeastSteps);
   const double quick = std::clamp(mean_over(1), before / kQuickFactor, before * kQuickFactor);
   totals.set_late_loss(loss > before ? std::max(slow, quick) : std::min(slow, quick));
+
+  const StepCounters& counters = step.trailer.counters;
+  if (!(counters.weight > 0)) return;
+  const double share = std::min(0.5, summary.rows / kLeastRows);
+  totals.set_late_sum(std::lerp(totals.late_sum(), counters.sums[0] / counters.weight, share));
 }
 
 }  // namespace

@@ -249,11 +249,15 @@ void CheckDivergence(const pb::JobSpec& job, const pb::GatePlan& plan, const Evi
 
   // The mean hides the last steps. Without scores, only they tell of the final weights.
   if (evidence.training.loss() || evidence.held_out.value_or(Metrics()).loss()) return;
-  // Their rows may be as hard as a coin's toss, which this puts into the worker's own scale.
-  const double constant =
-      PredictsRatings(job) || totals.weight() <= 0 ? 0 : Entropy(totals.labels() / totals.weight());
-  const double hardest =
-      constant > 0 ? (parents > 0 ? parents : loss) * Entropy(0.5) / constant : 0;
+  // Their rows may be as hard as a coin's toss, or harder if they are mostly clicks that came late.
+  // `hardest` puts that into the worker's own scale.
+  const double rate = totals.weight() > 0 ? totals.labels() / totals.weight() : 0;
+  const double constant = PredictsRatings(job) || totals.weight() <= 0 ? 0 : Entropy(rate);
+  double hardest = 0;
+  if (constant > 0) {
+    const double late_constant = -std::lerp(std::log1p(-rate), std::log(rate), evidence.late_rate);
+    hardest = (parents > 0 ? parents : loss) * std::max(Entropy(0.5), late_constant) / constant;
+  }
   const double late = evidence.late_loss * std::max(weight, 1.0);
   // A loss that grows steadily by design ends at twice its mean.
   if (late > factor * std::max({start, hardest, 2 * loss})) object("ended at", late);
