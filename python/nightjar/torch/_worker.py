@@ -138,7 +138,9 @@ class Worker:
                     step.set_margins(batch._rows.start, model.forward(batch).detach().numpy())
         except (MemoryError, OSError):  # Another attempt may do better.
             raise
-        except Exception:
+        except Exception as error:
+            if "can't allocate memory" in str(error):  # PyTorch raises a plain RuntimeError.
+                raise
             traceback.print_exc()
             step.set_margins(0, np.full(len(step), np.nan, np.float32))
 
