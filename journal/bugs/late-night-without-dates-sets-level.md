@@ -4,7 +4,7 @@
 
 **Cause.** [A backfill](backfill-takes-level-back.md) was known only by the dates in its rows.
 
-**Fix.** A series records the date in each job's paths. Where rows have no dates, a job is a backfill if its date lies before the last job's, or before the latest that the series has gone on to. Three rules keep a misleading path from holding the level:
+**Fix.** A series records the date in each job's paths. Where rows have no dates, a job is a backfill if its date lies before the last job's, or before the latest that the series has gone on to. It must be [a sure one](misread-path-dates-hold-level.md), and three more rules keep a misleading path from holding the level:
 
 - A date that did not follow an earlier one, as that of `export-2027-01-09/`, counts for one job only.
 - A date that is the same as the last job's makes no backfill. So of a late day in hourly jobs, only the first job is one.

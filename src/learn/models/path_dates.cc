@@ -1,11 +1,13 @@
 #include "learn/models/path_dates.h"
 
+#include <absl/strings/str_replace.h>
 #include <absl/time/civil_time.h>
 #include <absl/time/clock.h>
 
 #include <algorithm>
 #include <optional>
 #include <regex>
+#include <set>
 
 #include "data/input/encode/column_names.h"
 
@@ -41,13 +43,20 @@ std::optional<uint32_t> DayInPath(const BlobInfo& file, uint32_t today) {
   return chosen;
 }
 
-// 0 if the paths have none, or one after tomorrow, which would make every other job a backfill.
-uint32_t NewestDayInPaths(const std::vector<BlobInfo>& files) {
-  const uint32_t today = NumberOfToday();
-  if (files.empty()) return 0;
-  const uint32_t day =
-      std::max(DayInPath(files.front(), today), DayInPath(files.back(), today)).value_or(0);
-  return day > DayNumber(DayOfNumber(today) + 1) ? 0 : day;
+// A misread date would hold the level, so this is 0 unless the path plainly names one real day.
+// After a day beyond tomorrow, every other job would be a backfill.
+uint32_t SureDayInPath(const BlobInfo& file) {
+  const std::regex date(R"(\D(20\d\d)([-/_]?)(\d\d)\2(\d\d)(?!\d))");
+  const std::string url =
+      absl::StrReplaceAll(PathAsNamed(file.url), {{"/month=", "/"}, {"/day=", "/"}});
+  std::set<uint32_t> days;
+  for (std::sregex_iterator found(url.begin(), url.end(), date), end; found != end; ++found) {
+    days.insert(std::stoi(found->format("$1$3$4")));
+  }
+  if (days.size() != 1) return 0;
+  const uint32_t day = *days.begin();
+  const bool is_real = DayNumber(DayOfNumber(day)) == day;
+  return is_real && day <= DayNumber(DayOfNumber(NumberOfToday()) + 1) ? day : 0;
 }
 
 }  // namespace
@@ -69,15 +78,17 @@ uint32_t LatestDay(const ModelRequest& request) {
 void PlanBackfillByPath(const ModelRequest& request, pb::JobSpec& job) {
   const pb::Series& earlier =
       request.previous != nullptr ? request.previous->series() : pb::Series::default_instance();
-  const uint32_t day = NewestDayInPaths(request.input.files);
+  const std::vector<BlobInfo>& files = request.input.files;
+  const uint32_t day =
+      files.empty() ? 0 : std::max(SureDayInPath(files.front()), SureDayInPath(files.back()));
   const uint32_t before = earlier.path_day();
-  // An export of old logs bears a later date than the nights that follow it. So a date counts
-  // beyond the next job only if the series has gone on to it.
-  const bool goes_on = before > 0 && day > before;
-  job.mutable_series()->set_path_day(day);
-  job.mutable_series()->set_latest_path_day(std::max(earlier.latest_path_day(), goes_on ? day : 0));
-
   const uint32_t latest = std::max(earlier.latest_path_day(), before);
+  // An export of old logs bears a later date than the nights that follow it. So a date counts
+  // beyond the next job only if the series has gone on to it, by a few days.
+  const bool goes_on = latest > 0 && day > latest && !IsFarAhead(day, latest);
+  job.mutable_series()->set_path_day(day);
+  job.mutable_series()->set_latest_path_day(goes_on ? day : earlier.latest_path_day());
+
   const bool rows_have_dates = std::ranges::any_of(
       job.day_columns(), [](const pb::ColumnShares& column) { return column.last_date() > 0; });
   // A date that stands still may be part of a folder's name, and must not hold the level for good.
