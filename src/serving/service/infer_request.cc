@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "serving/service/json_walk.h"
 
@@ -72,7 +73,9 @@ bool AddJsonElement(JsonValue& json, bool has_escapes, InputTensor& tensor) {
       return true;
     }
   }
-  if (TakeJsonNull(json)) {
+  if (std::is_floating_point_v<T> && WithoutSpaces(json.raw_json_token()) == "NaN") {
+    AddElement(double{NAN}, tensor);
+  } else if (TakeJsonNull(json)) {
     AddMissing(tensor);
   } else if constexpr (kKind == ValueKind::kSigned || kKind == ValueKind::kUnsigned) {
     std::conditional_t<std::is_signed_v<T>, int64_t, uint64_t> value = 0;

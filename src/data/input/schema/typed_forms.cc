@@ -211,6 +211,16 @@ void SettleNan(std::span<const std::string> values, ColumnEncoding& encoding) {
   }
 }
 
+// Once the files leave such values empty, a typed NaN must not keep a weight that goes stale.
+void ForgetNan(std::span<const std::string> values, ColumnEncoding& encoding) {
+  auto& listed = *encoding.mutable_written_numbers();
+  const auto nan = std::ranges::find(listed, kTypedNan, &ColumnEncoding::WrittenNumber::typed);
+  if (nan != listed.end() &&
+      std::ranges::count(values, "") > std::ranges::count(values, nan->text())) {
+    listed.erase(nan);
+  }
+}
+
 // A first night of 10001 and 94110 cannot show how 2134 is written. If 02134 comes later, a typed
 // 2134 stands for it, unless the column has plain numbers of four digits too.
 void NoteLengths(std::span<const std::string> values, ColumnEncoding& encoding) {
@@ -308,6 +318,7 @@ void SettleTypedValues(std::span<const std::string> values, pb::ColumnEncoding& 
     if (!encoding.settled()) return;
     SettleNan(values, encoding);
   }
+  ForgetNan(values, encoding);
   NoteLengths(values, encoding);
   NoteWrittenNumbers(values, encoding);
 }
