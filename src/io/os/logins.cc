@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <functional>
 #include <mutex>
+#include <regex>
 #include <set>
 
 #include "base/percent.h"
@@ -60,16 +61,21 @@ bool IsUnclear(const UrlParts& url) {
   return absl::StrContains(url.login + url.host, ':') && absl::StrContains(url.path, '@');
 }
 
-// A token in base64 may have a slash but no dot. So "https://a/b@hub.org/c" may lead to hub.org.
+// A token in base64 may have a slash but no dot, and a version is no server's name. So
+// "https://a1/b@hub.org/c" may lead to hub.org, and "https://hub/large@v1.2" does not.
 bool MayBeginWithToken(const UrlParts& url) {
+  constexpr size_t kLongestServer = 260;
   const size_t at = url.path.find('@');
   if (at == kNowhere || !url.login.empty() || !url.scheme.starts_with("http")) return false;
+  const auto is_random = [](char c) { return absl::ascii_isdigit(c) || absl::ascii_isupper(c); };
   const auto is_base64 = [](char c) {
-    return absl::ascii_isalnum(c) || absl::StrContains("+/=-_\\", c);
+    return absl::ascii_isalnum(c) || absl::StrContains("+/=-_\\%:", c);
   };
-  const std::string server = url.path.substr(at, url.path.find_first_of("/?#", at) - at);
-  return std::ranges::all_of(url.host + url.path.substr(0, at), is_base64) &&
-         server.find_first_of(".:") != kNowhere;
+  const std::string token = url.host + url.path.substr(0, at);
+  if (!std::ranges::all_of(token, is_base64) || std::ranges::none_of(token, is_random))
+    return false;
+  const std::regex server(R"(^([\w.-]+(\.[A-Za-z]{2,}|:\d+)|\d+(\.\d+){3})(?![\w.-]))");
+  return std::regex_search(url.path.substr(at + 1, kLongestServer), server);
 }
 
 std::string EscapeLogin(const std::string& login) {

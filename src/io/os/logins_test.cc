@@ -16,10 +16,13 @@ TEST(LoginsTest, APasswordWithSeparatorsIsHiddenAndMayBeRotated) {
 }
 
 TEST(LoginsTest, ATokenWithASlashIsHiddenButAVersionIsNot) {
-  EXPECT_EQ(HideLogins("https://a+b/c/d==@hub.org/x@v1"), "https://hub.org/x@v1");
-  EXPECT_EQ(HideLogins("--hub=http://ab/c@hub:8080"), "--hub=http://hub:8080");
-  for (const char* url : {"https://hub/large@v1/path", "https://hub.org/large@v1.2/path",
-                          "http://hub/large,by=ads@example.com", "s3://logs/ads@example.com"}) {
+  EXPECT_EQ(HideLogins("https://a+B/c/d==@hub.org/x@v1"), "https://hub.org/x@v1");
+  EXPECT_EQ(HideLogins("--hub=http://a1/c@hub:8080"), "--hub=http://hub:8080");
+  EXPECT_EQ(HideLogins("https://A/b%3D:x@10.0.0.1/c"), "https://10.0.0.1/c");
+  for (const char* url :
+       {"https://hub/large@v1/path", "http://hub/T5@v1.2", "http://hub/T5@sha256:abc",
+        "http://hub/T5@v1 lr=0.1", "https://hub.org/large@v1.2/path",
+        "http://hub/large,by=ads@example.com", "s3://logs/ads@example.com"}) {
     EXPECT_EQ(HideLogins(url), url);
   }
 }
