@@ -161,7 +161,9 @@ Run it again to resume. Exit codes: 0 done, 1 failed, 2 bad options or input,
 void AddRunCommand(CLI::App& app) {
   auto arguments = std::make_shared<TrainArguments>();
   CLI::App* command = app.add_subcommand("run", "Run a job whose worker is your own program");
-  command->add_option("JOB.toml", arguments->job_file, "A job file with [[matrix]] tables")
+  command
+      ->add_option("JOB.toml", arguments->job_file,
+                   "A job file. Unless the program is PyTorch's, it has [[matrix]] tables")
       ->required();
   AddProgramArgument(command, arguments->program, "The worker and its arguments, after --");
   AddJobOptions(*command, arguments);
