@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <bit>
+#include <cmath>
 
 #include "data/input/encode/learnt_spelling.h"
 
@@ -56,10 +57,6 @@ const std::vector<Case>& Cases() {
   static const std::vector<Case> kCases{
       {{"7", "120", "-3"}, Integer(7), "7"},
       {{"7", "120"}, Double(7), "7"},
-      {{"7.0", "120.0", "NaN"}, Double(NAN), "NaN"},
-      {{"7.0", "120.0", "nan"}, Float(NAN), "nan"},
-      {{"7.0", "120.0", "NaN", ""}, Double(NAN), ""},
-      {{"7.0", "120.0"}, Double(NAN), "", {"NaN"}},
       {{"7.0", "120.0"}, Integer(7), "7"},
       {{"7", "120", "unknown"}, Integer(7), "7"},
       {{"1", "2"}, Integer(1), "1", {"1,000"}},
@@ -100,6 +97,17 @@ TEST(TypedForms, AValueIsSpeltAsTheFirstNightHadItOrIsRefused) {
   for (const auto& [usual, typed, text, lone] : Cases()) {
     EXPECT_EQ(Spell(typed, FirstNight(usual, lone)), text) << testing::PrintToString(usual);
   }
+}
+
+TEST(TypedForms, ANanIsTheFilesWordUntilTheyLeaveItEmpty) {
+  EXPECT_EQ(Spell(Float(NAN), FirstNight({"7.0", "120.0", "nan"})), "nan");
+  EXPECT_EQ(Spell(Double(NAN), FirstNight({"7.0", "120.0", "NaN", ""})), "");
+  EXPECT_EQ(Spell(Double(NAN), FirstNight({"7.0", "120.0"}, {"NaN"})), "");
+  pb::ColumnEncoding encoding = FirstNight({"7.0", "120.0", "NaN"});
+  Train({"7.0", "NaN"}, {""}, encoding);
+  EXPECT_EQ(Spell(Double(NAN), encoding), "NaN");
+  Train({"7.0", ""}, {}, encoding);
+  EXPECT_EQ(Spell(Double(NAN), encoding), "");
 }
 
 TEST(TypedForms, NoLaterNightChangesThat) {
