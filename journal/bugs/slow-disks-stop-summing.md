@@ -9,3 +9,6 @@
 **Cost.** Not measured.
 
 **Test.** `tests/bugs/recovery/slow-disks-stop-summing.py`.
+
+**Left.** On two and four loaded cores, 4 of 16 runs failed. The three whose figures we kept took 512 to 621 steps, against a limit of 900, and the passes took 2,328 to 6,865. So the script is open in some runs, with the same limits.
+In the slow runs, 27 steps were committed together about every 10 s. By reading: the first step of such a burst is sealed alone, `RowMerger` concludes that summing does not pay, and the next 16 are logged whole.
