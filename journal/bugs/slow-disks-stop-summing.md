@@ -12,3 +12,6 @@
 
 **Left.** On two and four loaded cores, 4 of 16 runs failed. The three whose figures we kept took 512 to 621 steps, against a limit of 900, and the passes took 2,328 to 6,865. So the script is open in some runs, with the same limits.
 In the slow runs, 27 steps were committed together about every 10 s. By reading: the first step of such a burst is sealed alone, `RowMerger` concludes that summing does not pay, and the next 16 are logged whole.
+
+**Tried.** After a commit that took a second or more, the primary forgot where summing had not paid. Then 16 of 16 runs held, with 3,434 to 4,979 steps, and none stayed in bursts.
+That was left out: only speed is at stake, and it had no unit test and no run of the simulator.
