@@ -102,9 +102,17 @@ def test_page_follows_a_real_job_through_a_kill_and_a_new_master(lab, brake, cou
     assert values["nightjar_rows_trained_total",] >= status["rows_trained"] > 0
     assert values["nightjar_attempts_replaced_total", "killed"] == 1
     assert values["nightjar_shard_copies", "2"] == 3
-    status = job.wait_for(lambda now: now["step_times"], "timed steps")
-    timed = sum(bucket["steps"] for bucket in status["step_times"])
-    assert 0 < timed < sum(task["steps"] for task in status["tasks"])
+
+    def timed(now):
+        return sum(bucket["steps"] for bucket in now["step_times"])
+
+    # Times are live and steps are as last saved, so times can be ahead for a moment. If they were
+    # counted twice, they would stay ahead.
+    first = timed(job.wait_for(timed, "timed steps"))
+    job.wait_for(
+        lambda now: first <= timed(now) < sum(task["steps"] for task in now["tasks"]),
+        "fewer timed steps than steps",
+    )
     status = job.wait_for(lambda now: len(now["stage_times"]) == 8, "a time for each stage")
     for times in status["stage_times"].values():
         assert times["count"] > 0 and times["median"] <= times["p99"] <= times["longest"]
