@@ -205,19 +205,26 @@ int CountGoneFiles(const ReplayedNight& night) {
   return gone;
 }
 
-uint64_t RowsOfNight(const Manifest& version) {
-  const auto report = nlohmann::json::parse(version.text);
-  return report.value("rows_trained", uint64_t{0}) / std::max(version.job().epochs(), 1U);
+// Each row counts once for every epoch.
+uint64_t RowsTrained(const Manifest& version) {
+  return nlohmann::json::parse(version.text).value("rows_trained", uint64_t{0});
 }
 
-// Nothing if an earlier release trained the night, and its version is gone.
-absl::StatusOr<std::optional<uint64_t>> RowsOfEarlierNight(const std::string& model,
-                                                           const pb::TrainedNight& night) {
-  if (night.row_count() != 0) return night.row_count();
-  const absl::StatusOr<Manifest> version = ReadVersionOfJob(model, night.job());
-  if (absl::IsNotFound(version.status())) return std::nullopt;
-  NJ_RETURN_IF_ERROR(version.status());
-  return RowsOfNight(*version);
+// A night's rows in the replay and before it, counted in the same way.
+struct RowCounts {
+  uint64_t now;
+  std::optional<uint64_t> then;  // Nothing for an earlier release's night whose version is gone.
+};
+
+absl::StatusOr<RowCounts> CountRows(const std::string& model, const ReplayedNight& night,
+                                    const Manifest& candidate) {
+  if (night.now.row_count() != 0 && night.then.row_count() != 0) {
+    return RowCounts{night.now.row_count(), night.then.row_count()};
+  }
+  const absl::StatusOr<Manifest> original = ReadVersionOfJob(model, night.then.job());
+  if (absl::IsNotFound(original.status())) return RowCounts{RowsTrained(candidate), std::nullopt};
+  NJ_RETURN_IF_ERROR(original.status());
+  return RowCounts{RowsTrained(candidate), RowsTrained(*original)};
 }
 
 // A file that was deleted on purpose looks like one that has expired, so the user must say which.
@@ -227,8 +234,8 @@ absl::Status CheckNoFileHasGone(const ReplayOptions& options, const pb::TrainedN
   NJ_ASSIGN_OR_RETURN(const auto history, ReadInputHistory(options.model, candidate));
   const pb::TrainedNight& now = *NightsOf(history).back();
   if (now.rows().digest() == then.rows().digest()) return absl::OkStatus();
-  NJ_ASSIGN_OR_RETURN(const std::optional<uint64_t> had, RowsOfEarlierNight(options.model, then));
-  const uint64_t rows = RowsOfNight(candidate);
+  NJ_ASSIGN_OR_RETURN(const RowCounts counts, CountRows(options.model, {then, now}, candidate));
+  const auto& [rows, had] = counts;
   // Spark gives the files of a corrected day new names.
   if (rows == had) return absl::OkStatus();
   const bool may_have_shrunk = !had || rows < *had;
