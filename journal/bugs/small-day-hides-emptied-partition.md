@@ -4,7 +4,7 @@
 
 **Cause.** [The day with the fewest rows decides](quiet-sunday-refuses-window.md), and a partition of under 100 rows may be empty.
 
-**Fix.** A small partition is left out on a day that had under a twentieth of the new day's rows. The median would have refused a partition that has a few rows on most Sundays, and none on some.
+**Fix.** A small partition is left out on a day that had under a twentieth of the new day's rows, [and still has](begun-day-taken-for-stray-day.md). The median would have refused a partition that has a few rows on most Sundays, and none on some.
 
 **Cost.** None measured. A partition that had under 100 rows on a day of ordinary size may still be empty.
 

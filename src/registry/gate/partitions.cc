@@ -139,26 +139,35 @@ std::optional<uint64_t> DayOfPartition(const pb::Partition& partition, const Fol
   return sum;
 }
 
+// By DayOfPartition.
+std::map<uint64_t, uint64_t> RowsByDay(const FolderHashes& folders, const FolderHashes& day,
+                                       const pb::TrainedNight& night) {
+  std::map<uint64_t, uint64_t> rows;
+  for (const pb::Partition& partition : night.partitions()) {
+    const std::optional<uint64_t> own = DayOfPartition(partition, day);
+    if (own && IsWithin(folders, partition)) rows[*own] += partition.rows();
+  }
+  return rows;
+}
+
 // For dt=4/region=north with `day` as dt=4: north's fewest rows on any of the night's days that had
 // rows at all. A region that is empty on Sundays, or has closed, so has none.
 uint64_t RowsOfSiblings(std::string_view url, FolderHashes folders, const FolderHashes& day,
                         const pb::TrainedNight& tonight, const pb::TrainedNight& night) {
   constexpr uint64_t kTimesAStrayDay = 20;
   for (const uint64_t folder : day) std::erase(folders, folder);
-  std::map<uint64_t, uint64_t> by_day;
-  std::map<uint64_t, uint64_t> totals;
-  for (const pb::Partition& partition : night.partitions()) {
-    const std::optional<uint64_t> own = DayOfPartition(partition, day);
-    if (!own) continue;
-    totals[*own] += partition.rows();
-    if (IsWithin(folders, partition)) by_day[*own] += partition.rows();
-  }
+  std::map<uint64_t, uint64_t> by_day = RowsByDay(folders, day, night);
+  const std::map<uint64_t, uint64_t> totals = RowsByDay({}, day, night);
+  const std::map<uint64_t, uint64_t> totals_tonight = RowsByDay({}, day, tonight);
   const uint64_t today = RowsWithin(day, tonight).value_or(0);
-  // That a partition was small on a far smaller day, such as dt=1970-01-01, says nothing.
+  // A day such as dt=1970-01-01 stays far smaller than the new one. One that had only begun grows.
+  const auto is_stray = [&](uint64_t one) {
+    return totals_tonight.contains(one) &&
+           kTimesAStrayDay * std::max(totals.at(one), totals_tonight.at(one)) < today;
+  };
   std::erase_if(by_day, [&](const auto& entry) {
-    const uint64_t total = totals[entry.first];
-    return total == 0 ||
-           (entry.second < kRowsOfASteadyPartition && kTimesAStrayDay * total < today);
+    return totals.at(entry.first) == 0 ||
+           (entry.second < kRowsOfASteadyPartition && is_stray(entry.first));
   });
   if (day.size() == 1) DropLoneEmptyDay(url, day[0], by_day);
   std::optional<uint64_t> fewest;
