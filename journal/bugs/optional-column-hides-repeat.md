@@ -6,7 +6,7 @@
 
 **Fix.** Where only some files have a column, each file also gets a digest without such columns. It takes the place of the one without a folder's keys, which a file outside `key=value` folders does not need. A later file with that digest is refused.
 
-Parts of a file, and files that keep another such column, took [a further fix](optional-column-hides-whole-file.md).
+Parts of a file, and files that keep another such column, are [still open](optional-column-hides-whole-file.md).
 
 **Cost.** Such nights hash their rows twice. Not measured.
 

@@ -1,23 +1,20 @@
-# Rows that came again with other optional columns were trained twice
+# Rows that came again with other optional columns are trained twice
 
 **Found by** models acting as testers of [an earlier fix](optional-column-hides-repeat.md). A file came again with a column filled in, with one of its two optional columns, or under a `key=value` folder. Or half of it came again without its column.
 
-**Cause.** Each of those changes every row's hash, and the one further digest covered only a whole file without all such columns.
+**Cause.** Each of those changes every row's hash, and the one further digest covers only a whole file without all such columns.
 
-**Fix.** A night with optional columns also stores digests and a sample of its rows' *cores*, which leave those columns out. They are grouped by the optional columns that a file fills.
-A core may lack what tells two nights apart, so the comparison is narrow:
+**Still open.** One fix was built and undone. A night also stored digests and a sample of its rows' *cores*, which leave the optional columns out. Files were grouped by the optional columns that they filled, and only different groups were compared.
+A whole file needed about 20 different cores. A part needed ten shared rows of each label, and at most one changed label for 20 shared clicks.
 
-- Only files that fill different columns are compared. A host that logs the same columns every night is judged against itself as before.
-- A whole file needs about 20 different cores.
-- A part needs ten shared rows of each label, and at most one changed label for 20 shared clicks. Runs are not sampled, so sorting changes nothing.
+That found the cases above, but a core can lack all that tells two nights apart, and ordinary nights were refused:
 
-**Still open.** Both are expected to fail.
+- [Two sources with the same users and lasting labels](lasting-labels-taken-for-repeat.md), on every night after the first.
+- [Small files without clicks](clickless-file-taken-for-repeat.md), on 2 of 5 random nights of 20 such files.
 
-- `optional-column-filled-everywhere.py`: once every file has the column, workers do not know that it was optional. The job's spec would have to carry that, which was not built.
-- `optional-column-hides-weighted-part.py`: weighted rows have no sample of cores. Their weight is in the hash, so the test of changed labels cannot tell a recurring total from a repeat.
+It also missed a column that every file had gained, part of a weighted file, [lists](optional-list-hides-whole-file.md), and [nights whose optional columns differ](fewer-optional-columns-hide-whole-file.md).
 
-Nights of earlier releases have no cores, and are compared as before.
+Two narrower rules were considered and not built. Comparing only where one group's columns are among the other's would still refuse lasting labels if one source has no columns of its own. Asking for both labels in a whole file would mend only the second case.
 
-**Cost.** Such nights hash their rows once more, and their list of inputs has up to twice the sample. Not measured.
-
-**Test.** `optional-column-hides-whole-file.py` and `optional-column-hides-partial-repeat.py` in `tests/bugs/trained-once`, which failed before. `optional-columns-refuse-no-new-night.py` has ordinary series that must pass.
+**Test.** In `tests/bugs/trained-once`, `optional-column-hides-whole-file.py`, `optional-column-hides-partial-repeat.py`, `optional-column-hides-weighted-part.py` and `optional-column-filled-everywhere.py` are expected to fail.
+A further attempt must pass `optional-columns-refuse-no-new-night.py` and the scripts of the two refusals.

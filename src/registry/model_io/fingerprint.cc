@@ -26,9 +26,7 @@ constexpr double kFewRows = 0.005;   // Fewer are a log's ordinary duplicates.
 constexpr double kFewTotals = 0.05;  // Fewer may be ratings that users have given again.
 constexpr double kManyRows = 0.2;
 constexpr double kTellingClicks = 10;
-constexpr double kFewCores = 0.05;
-constexpr size_t kMostSampledCores = 8;  // Sets of optional columns. Each is compared with each.
-constexpr double kMostRows = 2.0 / 3;    // Even a copy lacks the runs that span two of its pieces.
+constexpr double kMostRows = 2.0 / 3;  // Even a copy lacks the runs that span two of its pieces.
 constexpr double kNearlyAllRows = 0.9;
 
 uint64_t DigestOfRows(uint64_t rows, uint64_t sum) { return rows == 0 ? 0 : Mix64(rows) + sum; }
@@ -156,19 +154,6 @@ class HashSample {
     const double by_chance = 2 * std::sqrt(MixedPairs() * other.MixedPairs());
     return 2 * std::ranges::min(flipped) >
            clicked_in_both / 2 + by_chance + 3 * std::sqrt(by_chance + 1);
-  }
-
-  // A stricter test than SharedWith, for cores, which may lack the columns that tell two nights
-  // apart. The shared rows must have both labels, and almost none may have changed its label.
-  bool RepeatsWithLabels(const HashSample& other) const {
-    constexpr double kClicksPerFlip = 20;
-    const HashCounts both = CompareWith(other).both;
-    if (std::min(both.clicked_once, both.once - both.clicked_once) < kTellingClicks) return false;
-    const auto flips = std::ranges::count_if(times_, [&](const auto& entry) {
-      return IsAlone(entry.first) && other.IsAlone(entry.first ^ kClickedBit);
-    });
-    return kClicksPerFlip * static_cast<double>(flips) <= both.clicked_once &&
-           SharedWith(other) >= kFewCores;
   }
 
   double once() const { return counts_.once; }
@@ -334,10 +319,7 @@ bool IsHashedAlike(const pb::Fingerprint& print, const pb::Fingerprint& other) {
 
 InputPrints::InputPrints(const Tallies& tallies, std::span<const BlobInfo> files, uint64_t bound,
                          uint32_t epochs, const pb::InputSpec& spec, uint64_t click_bound)
-    : totals_(RowsAreTotals(spec)),
-      whole_(EmptyPrint(spec)),
-      files_(files.size()),
-      has_optional_columns_(std::ranges::any_of(spec.encodings(), IsOutsideCore)) {
+    : totals_(RowsAreTotals(spec)), whole_(EmptyPrint(spec)), files_(files.size()) {
   absl::flat_hash_map<uint64_t, size_t> indexes;
   for (size_t i = 0; i < files.size(); ++i) indexes[FileKey(files[i].url)] = i;
   uint64_t sum = 0;
@@ -387,94 +369,11 @@ InputPrints::InputPrints(const Tallies& tallies, std::span<const BlobInfo> files
       ListHashes(clicks, click_bound, kMostStoredClicks, *whole_.mutable_clicks()));
   if (!keys.empty())
     whole_.set_key_bound(ListHashes(keys, bound, kFewestSampledRows, *whole_.mutable_keys()));
-  if (has_optional_columns_) {
-    ReadCores(tallies, files, bound, epochs);
-    return;
-  }
-  for (size_t i = 0; i < files.size(); ++i) {
-    if (varieties[i] >= kLeastVariety) files_[i].core.digest = files_[i].digest;
-  }
-}
-
-void InputPrints::ReadCores(const Tallies& tallies, std::span<const BlobInfo> files, uint64_t bound,
-                            uint32_t epochs) {
-  absl::flat_hash_map<uint64_t, Core*> by_key;
-  std::map<uint64_t, pb::CoreRows> sets;
-  for (size_t i = 0; i < files.size(); ++i) {
-    const uint64_t key = FileKey(files[i].url);
-    const Tally totals = tallies.TotalsOf(CoreFileKey(key));
-    // An earlier release may have read some of the file.
-    if (totals.count == 0 || totals.count != tallies.TotalsOf(key).count) continue;
-    Core& core = files_[i].core;
-    by_key[CoreFileKey(key)] = &core;
-    core.filled = tallies.TotalsOf(FilledFileKey(key)).variety;
-    pb::CoreRows& set = sets[core.filled];
-    set.set_filled(core.filled);
-    if (std::popcount(totals.variety) < kLeastVariety) continue;
-    core.digest = DigestOfRows(totals.count / epochs, static_cast<uint64_t>(totals.sum / epochs));
-    set.add_file_digests(core.digest);
-  }
-  std::map<uint64_t, std::map<uint64_t, uint64_t>> sampled;  // By Core::filled.
-  for (const Tally& tally : tallies.Sorted()) {
-    const auto found = by_key.find(tally.file);
-    if (found == by_key.end() || tally.hash == 0) continue;
-    Core& core = *found->second;
-    const uint64_t count = (tally.count + epochs - 1) / epochs;
-    core.sample.insert(core.sample.end(), std::min(count, kMostListedTimes), tally.hash);
-    sampled[core.filled][tally.hash] += count;
-  }
-  for (auto& [filled, set] : sets) {
-    pb::Fingerprint& rows = *set.mutable_rows();
-    rows.set_bound(ListHashes(sampled[filled], bound, kMostStoredHashes, *rows.mutable_sample()));
-    cores_.push_back(std::move(set));
-  }
-  std::ranges::stable_sort(cores_, std::greater(),
-                           [](const pb::CoreRows& set) { return set.rows().sample_size(); });
-  for (size_t i = kMostSampledCores; i < cores_.size(); ++i) cores_[i].clear_rows();
-}
-
-// Files with the same optional columns are left to their whole rows, which say more.
-void InputPrints::FindCoresIn(const pb::TrainedNight& night, std::vector<bool>& overlaps,
-                              Shared& shared) const {
-  if (night.cores().empty()) return;
-  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> filled_by_digest;
-  for (const pb::CoreRows& set : night.cores()) {
-    for (const uint64_t digest : set.file_digests())
-      filled_by_digest[digest].push_back(set.filled());
-    if (set.rows().sample().empty()) continue;
-    uint64_t bound = std::min(whole_.bound(), set.rows().bound());
-    for (const pb::CoreRows& own : cores_) {
-      if (own.has_rows()) bound = std::min(bound, own.rows().bound());
-    }
-    const HashSample earlier(HashesOf(set.rows()), 0, bound);
-    const auto repeats = [&](std::span<const uint64_t> sample) {
-      return HashSample(sample, 0, bound).RepeatsWithLabels(earlier);
-    };
-    for (const pb::CoreRows& own : cores_) {
-      shared.regrouped |= own.filled() != set.filled() && repeats(HashesOf(own.rows()));
-    }
-    for (size_t i = 0; i < files_.size(); ++i) {
-      const File& file = files_[i];
-      if (file.core.filled == set.filled()) continue;
-      if (repeats(has_optional_columns_ ? file.core.sample : file.sample)) {
-        overlaps[i] = true;
-      }
-    }
-  }
-  for (size_t i = 0; i < files_.size(); ++i) {
-    const Core& core = files_[i].core;
-    const auto found = filled_by_digest.find(core.digest);
-    // Where an earlier file had these cores and these columns, the columns are what is new.
-    if (found != filled_by_digest.end() && std::ranges::count(found->second, core.filled) == 0) {
-      overlaps[i] = true;
-    }
-  }
 }
 
 void InputPrints::StoreIn(pb::TrainedNight& night) const {
   *night.mutable_rows() = whole_;
   night.set_row_count(rows_);
-  night.mutable_cores()->Assign(cores_.begin(), cores_.end());
   night.clear_file_digests();
   for (const File& file : files_) night.add_file_digests(file.digest);
   night.clear_bare_digests();
@@ -510,7 +409,6 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
       listed_bare.insert(night->bare_digests().begin(), night->bare_digests().end());
     }
     shared.regrouped |= DifferOnlyInColumns(whole_, night->rows());
-    if (least == Least::kFew) FindCoresIn(*night, overlaps, shared);
     if (night->rows().sample().empty()) continue;
     const uint64_t bound = std::min(whole_.bound(), night->rows().bound());
     const RowsAndRuns earlier(HashesOf(night->rows()), bound);

@@ -52,34 +52,18 @@ class InputPrints {
   std::optional<std::pair<size_t, size_t>> FindCopy() const;
 
  private:
-  // A file's rows without their optional columns: see pb::CoreRows.
-  struct Core {
-    uint64_t filled = 0;
-    uint64_t digest = 0;  // 0 unless it is known, and the cores are of many kinds.
-    std::vector<uint64_t> sample;
-  };
-
   struct File {
     uint64_t digest = 0;
     uint64_t bare_digest = 0;  // As in TrainedNight.bare_digests.
     bool varied = false;  // Its rows are of so many kinds that no other file equals it by chance.
     std::vector<uint64_t> sample;
     std::vector<uint64_t> clicks;  // As in Fingerprint.clicks.
-    Core core;
   };
-
-  void ReadCores(const Tallies& tallies, std::span<const BlobInfo> files, uint64_t bound,
-                 uint32_t epochs);
-  // Adds the files that repeat rows of `night` with other optional columns.
-  void FindCoresIn(const pb::TrainedNight& night, std::vector<bool>& overlaps,
-                   Shared& shared) const;
 
   uint64_t rows_ = 0;
   bool totals_;  // See RowsAreTotals.
   pb::Fingerprint whole_;
   std::vector<File> files_;
-  bool has_optional_columns_;  // Otherwise each row is its own core.
-  std::vector<pb::CoreRows> cores_;
 };
 
 }  // namespace nightjar

@@ -65,7 +65,6 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
     const int age = history.nights_size() - i;
     if (age >= kFullySampledNights) {
       ThinSample(*earlier.mutable_rows(), 8192);
-      for (pb::CoreRows& set : *earlier.mutable_cores()) ThinSample(*set.mutable_rows(), 2048);
       earlier.clear_partitions();
       earlier.clear_held_out_partitions();
     }
@@ -73,7 +72,6 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
       ThinSample(*earlier.mutable_rows(), 256);
       earlier.mutable_rows()->clear_click_bound();
       earlier.mutable_rows()->clear_clicks();
-      for (pb::CoreRows& set : *earlier.mutable_cores()) set.clear_rows();
       earlier.clear_input();
       upgrade::DropSample(earlier);
     }
@@ -82,7 +80,6 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
     earlier.clear_files();
     earlier.clear_file_digests();
     earlier.clear_bare_digests();
-    earlier.clear_cores();
     upgrade::DropFileLists(earlier);
   }
   *history.add_nights() = std::move(night);

@@ -3,7 +3,7 @@
 """One of the first night's two files lacks a column. On the second night every file has it, and one of them is that
 file again, with the column filled in. It must not be trained twice.
 
---control: another file of the second night lacks the column.
+--control: it comes again as it was.
 """
 
 import rig
@@ -17,8 +17,8 @@ def write(name, source, has_ad):
 def case():
     write("mon/east.csv", "mon-east", True)
     write("mon/north.csv", "mon-north", False)
-    write("tue/old.csv", "mon-north", True)
-    write("tue/north.csv", "tue-north", not rig.CONTROL)
+    write("tue/old.csv", "mon-north", not rig.CONTROL)
+    write("tue/north.csv", "tue-north", True)
     words = ["train", "--format=csv", "--label=click", "--model=count", "--init=m", "--out=m"]
     rig.must(*words, "--data=mon")
     job = rig.run(*words, "--data=tue")

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Open: see docs/known-issues.md.
 """One of the first night's two files has a further column. The second night has half of that file's
 rows again without the column, and trains them twice, though no job had any `--accept`.
 

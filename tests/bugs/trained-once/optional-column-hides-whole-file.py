@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Open: see docs/known-issues.md.
 """Only some files of a series have `device` and `browser`. A whole file comes again beside new ones: with `device`
 filled in, with only one of the two, or without both under a key=value folder. It must not be trained twice.
 

@@ -60,44 +60,6 @@ TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split,
     watched_[hash ^ kClickedBit] = 0;
     may_be_watched_.set(hash >> (64 - kFilterBits));
   }
-  if (bound_ == 0 || std::ranges::none_of(spec.encodings(), IsOutsideCore)) return;
-  pb::InputSpec core = spec;
-  for (int column = 0; column < spec.encodings_size(); ++column) {
-    if (!IsOutsideCore(spec.encodings(column))) continue;
-    core.mutable_encodings(column)->set_dropout(true);
-    const uint64_t name = HashText(0, FoldName(spec.encodings(column).source()));
-    optional_.push_back({static_cast<uint32_t>(column), EmptyFeatureOf(spec, column),
-                         uint64_t{1} << (name % 64) | uint64_t{1} << (name >> 58)});
-  }
-  core_hasher_.emplace(core);
-}
-
-void TallyingReader::HashCores(const Rows& rows, size_t first) {
-  if (!core_hasher_) return;
-  core_hasher_->Hash(rows, first, cores_);
-  filled_.assign(cores_.size(), 0);
-  for (const auto& [column, empty, bits] : optional_) {
-    for (size_t i = 0; i < filled_.size(); ++i) {
-      filled_[i] |= rows.columns[column][first + i] != empty ? bits : 0;
-    }
-  }
-}
-
-void TallyingReader::AddCores(uint64_t file, size_t begin, size_t end, Tallies& tallies) const {
-  if (!core_hasher_) return;
-  // A weighted row may be a total that recurs every night, which a sample would take for a repeat.
-  const uint64_t bound = spec_.weight().empty() && !RowsAreTotals(spec_) ? bound_ : 0;
-  Tally totals{.file = CoreFileKey(file), .count = end - begin};
-  Tally filled{.file = FilledFileKey(file)};
-  for (size_t i = begin; i < end; ++i) {
-    const uint64_t labelled = Labelled(cores_[i]);
-    totals.sum += labelled;
-    totals.variety |= uint64_t{1} << (labelled >> 58);
-    filled.variety |= filled_[i];
-    if (cores_[i] < bound) tallies.Add({totals.file, cores_[i], 1});
-  }
-  tallies.Add(totals);
-  tallies.Add(filled);
 }
 
 absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tallies& tallies) {
@@ -111,7 +73,6 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
   }
   if (rows.size() == first) return read;
   hasher_.Hash(rows, first, hashes_);
-  HashCores(rows, first);
   if (bound_ != 0) hasher_.AddClicks(rows, first, tallies);
   if (bound_ != 0 && RowsAreTotals(spec_)) AddKeyedRows(rows, first, tallies);
   for (const auto& [column, empty] : passing_) {
@@ -137,7 +98,6 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
     }
     if (piece.totals.count == 0) touched_.push_back(origin.piece);
     Add(std::span(hashes_).subspan(row - first, end - row), piece, tallies);
-    AddCores(piece.totals.file, row - first, end - first, tallies);
     if (BareHashes* const bare = piece.bare) {
       if (bare->of_read.empty()) bare->hasher.Hash(rows, first, bare->of_read);
       tallies.Add(
@@ -184,7 +144,7 @@ TallyingReader::BareHashes* TallyingReader::BareHashesFor(std::string_view url) 
   std::optional<BareHashes>& bare = entry->second;
   const bool has_keys = is_new && std::ranges::any_of(spec_.encodings(), is_hashed_key);
   const auto is_left_out = [&](const pb::ColumnEncoding& encoding) {
-    return has_keys ? is_hashed_key(encoding) : IsOutsideCore(encoding);
+    return has_keys ? is_hashed_key(encoding) : IsHashed(encoding) && encoding.optional();
   };
   if (is_new && std::ranges::any_of(spec_.encodings(), is_left_out)) {
     pb::InputSpec without = spec_;

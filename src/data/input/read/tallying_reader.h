@@ -23,15 +23,6 @@ uint64_t FileKey(std::string_view url);  // For Tally::file.
 // Likewise, for the totals of its rows without the columns that come from key=value folders.
 // For a file that has none, it is without the columns that only some files have.
 inline uint64_t BareFileKey(uint64_t file_key) { return ~file_key; }
-// Likewise, for the totals and the sample of its rows' cores: see pb::CoreRows.
-inline uint64_t CoreFileKey(uint64_t file_key) { return file_key + 1; }
-// Likewise, for totals whose `variety` is the file's CoreRows.filled.
-inline uint64_t FilledFileKey(uint64_t file_key) { return file_key + 2; }
-
-// Whether the column is in a row's hash, and not in its core.
-inline bool IsOutsideCore(const pb::ColumnEncoding& encoding) {
-  return IsHashed(encoding) && encoding.optional();
-}
 
 // Not thread-safe.
 class TallyingReader {
@@ -68,16 +59,6 @@ class TallyingReader {
     BareHashes* bare = nullptr;  // Unless they would be the same.
   };
 
-  struct OptionalColumn {
-    uint32_t column;
-    Feature empty;
-    uint64_t bits;  // Of CoreRows.filled.
-  };
-
-  void HashCores(const Rows& rows, size_t first);
-  // For the rows of this Read from `begin` to `end`.
-  void AddCores(uint64_t file, size_t begin, size_t end, Tallies& tallies) const;
-
   BareHashes* BareHashesFor(std::string_view url);
 
   void Add(std::span<const uint64_t> hashes, PieceState& piece, Tallies& tallies) const;
@@ -96,10 +77,6 @@ class TallyingReader {
   SplitReader source_;
   std::vector<uint64_t> hashes_;
   std::vector<uint64_t> keys_;
-  std::vector<OptionalColumn> optional_;
-  std::optional<RowHasher> core_hasher_;  // For training rows with optional columns.
-  std::vector<uint64_t> cores_;
-  std::vector<uint64_t> filled_;  // By row, as in CoreRows.
   absl::flat_hash_map<const pb::Piece*, PieceState> pieces_;
   std::vector<const pb::Piece*> touched_;  // By this Read.
 };
