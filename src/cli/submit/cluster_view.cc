@@ -179,7 +179,9 @@ absl::Status ClusterView::Discard(const std::string& job, const pb::JobStatus& o
   const pb::CurrentJob* record = FindJobRecord(current, job);
   // Cancel has left the note for a job that it ended.
   if (record != nullptr && record->ended() && outcome.state() == pb::JobStatus::FAILED) {
-    if (const absl::Status noted = NoteCancelledInOut(*record); !noted.ok()) {
+    const absl::Status noted = NoteCancelledInOut(*record);
+    // For refused input, `train` has removed the file by which --out knows the job.
+    if (!noted.ok() && !outcome.input_refused()) {
       spdlog::warn("restoring an older store could bring this job back: {}",
                    std::string(noted.message()));
     }
