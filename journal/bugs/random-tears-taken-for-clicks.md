@@ -6,6 +6,6 @@
 
 **Fix.** Under `--trials`, such a line no longer counts towards that rule.
 
-**Cost.** Under `--trials`, that rule serves [only some lines](torn-totals-hide-clicks.md).
+**Cost.** That rule now serves only `--weight`.
 
 **Test.** `tests/bugs/damaged-lines/random-tears-taken-for-clicks.py`, which failed before.

@@ -245,9 +245,8 @@ class TableParser : public Parser {
       if (!ratings_) {
         const RowTarget target = MisshapenTarget(row, fields, layout);
         CountLostClicks(target, rows);
-        const bool is_click =
-            target.label > 0 && (!layout.trials || HasKeptItsStart(row, fields, layout));
-        unsplit_clicks_ |= RowMask{is_click} << row;
+        // Under --trials, any number that has slid into the label's place would read as clicks.
+        unsplit_clicks_ |= RowMask{target.label > 0 && !layout.trials} << row;
       }
       Reject(row, std::move(fault));
       std::fill_n(table_.row(row), layout.fields + 1, 0);  // Keeps the kernel's loads in bounds.
@@ -335,17 +334,6 @@ class TableParser : public Parser {
     TargetTexts texts{Text(row, *layout.label)};
     if (layout.trials) texts.trials = "";
     return {targets_.Read(texts).label > 0 ? 1.0F : 0.0F, 1};
-  }
-
-  // Under --trials, any number that has slid into the label's place would read as clicks. But a
-  // line that has lost its start still has its trials, counted from the end. So a short line with
-  // a word there has lost its end.
-  bool HasKeptItsStart(size_t row, size_t fields, const FileLayout& layout) const {
-    if (!layout.trials || !layout.trials->field || fields >= layout.fields) return false;
-    const size_t lost = layout.fields - fields;
-    if (*layout.trials->field < lost) return false;
-    const std::string_view trials = Value(row, *layout.trials->field - lost);
-    return trials.find_first_not_of("0123456789.eE+-\" \t\r") != kNone;
   }
 
   LostWeight LostWeightOf(size_t row) const {
