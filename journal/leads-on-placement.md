@@ -5,8 +5,6 @@ Models read these in 0ac20524, 64295626 and their fixes. None was run on real pr
 | Where | Suspicion | How to try it |
 | --- | --- | --- |
 | `HasOnlyBadLodgings` | Two crashes on a proven machine evict a third replica for five minutes. | Let a worker exit twice after it joins. |
-| `moved_for_spare` | A new master does not know of [a move for a spare](bugs/task-moved-for-spare-hangs.md), so a task that hangs there waits for two timeouts. | Kill the master just after the move. |
-| `IsScoutDue` | With several machines for workers, all cut from every server's machine, [a server still moves](bugs/cut-worker-machine-replaces-healthy-servers.md) again and again. | Give that script one task and two such machines. |
 | `ReviewServer` | A server that is set aside never has room made for it. | In `room_test.cc`, freeze the lost machine instead of restarting it. |
 | `Place` | Nothing is placed for up to 10 s while `rearranging_` is set. | Stop the leaver's peer, and kill an unrelated worker. |
 | `LogTurns` | One long write switches the turns off until a write is quick. | Add one write of 8 s to the scripts of two slow disks. |

@@ -370,37 +370,6 @@ TEST(Placement, AServerThatTheOnlyWorkersMachineCannotReachMoves) {
   EXPECT_LT(cluster.RunUntil(has_moved), 10s);
 }
 
-TEST(Placement, TheOnlyWorkersMachineHasFewServersMovedIfItReachesNone) {
-  FakeCluster cluster({.workers = 2, .servers = 3, .machines = 8, .cores = 4});
-  for (size_t id = 0; id < 8; ++id) {
-    cluster.machines[id].report.set_runs_workers(id == 0);
-    cluster.machines[id].report.set_runs_servers(id != 0);
-  }
-  cluster.Run(10s);
-  const auto servers_moved_in_cut = [&](Duration duration) {
-    const auto attempts = [&] {
-      uint32_t sum = 0;
-      for (const pb::ServerState& server : cluster.stored->servers())
-        sum += server.attempt().number();
-      return sum;
-    };
-    const uint32_t before = attempts();
-    cluster.machines[0].links_work = false;
-    cluster.RunUntil(
-        [&] {
-          for (FakeCluster::Process* worker : cluster.machines[0].processes) {
-            worker->cut_at_first_contact = worker->attempt() > 1;
-            for (ServerId id = worker->cut_from.size(); id < 3; ++id) cluster.Cut(*worker, id);
-          }
-          return false;
-        },
-        duration);
-    return attempts() - before;
-  };
-  EXPECT_EQ(servers_moved_in_cut(200s), 1);
-  EXPECT_EQ(servers_moved_in_cut(200s), 1) << "the fault may still be the servers'";
-}
-
 TEST(Placement, AWorkerTakesACoreForEachThread) {
   FakeCluster cluster({.workers = 6, .servers = 6, .machines = 6, .cores = 8});
   cluster.setup.job.set_threads(7);

@@ -116,6 +116,23 @@ INSTANTIATE_TEST_SUITE_P(
                                      WorkerFault::kLateCrash, WorkerFault::kCut),
                      testing::Values(1, 2)));
 
+TEST(Room, ARebootJustAfterAMoveForASpareIsNotHeldAgainstTheMachine) {
+  TightCluster cluster(1);
+  cluster.LoseAServersMachine();
+  const size_t added = cluster.AddMachineForWorkers();
+  cluster.faults[added] = WorkerFault::kHang;  // So that it saves no step before the reboot.
+  const auto has_moved = [&] {
+    return cluster.Find(kWorker, 0) != nullptr && cluster.Worker(0).machine == added;
+  };
+  ASSERT_LT(cluster.RunUntil(has_moved), 20s);
+  cluster.LongestStall(2s);
+  cluster.Reboot(added);
+  cluster.faults.clear();
+  cluster.Run(50s);
+  EXPECT_TRUE(has_moved());
+  EXPECT_EQ(cluster.Status().degraded_shards(), 0);
+}
+
 // The task has a machine of its own, and a third replica has the only other room for it.
 class TaskBesideSpare : public TightCluster {
  public:

@@ -2,7 +2,7 @@
 # Open: see docs/known-issues.md.
 """The only machine for workers loses its links to all servers for a while.
 
-The master replaces a healthy server as `unreachable`, to see if the workers reach its successor.
+The master replaces a healthy server as `unreachable`, and then each of its successors.
 
 Kind: needless replacement
 --control: no link is cut. Needs root and etcd.

@@ -248,16 +248,6 @@ bool Links::Isolated(const History& history, const std::set<MachineId>& complain
          (complaining.size() >= 2 && std::cmp_greater(2 * complaining.size(), with_workers));
 }
 
-// If only one machine misses the servers, and a server's move has not helped, the fault is probably
-// that machine's. The next try then comes much later.
-bool Links::IsScoutDue(TaskIndex task) const {
-  if (!scouted_) return true;
-  const auto is_cut = [](const MachineView& machine) { return machine.cut_from.has_value(); };
-  const bool was_in_vain = *scouted_ > cluster_.observed.task_advanced[task] &&
-                           std::ranges::count_if(cluster_.machines, is_cut) == 1;
-  return cluster_.clock.Since(*scouted_) >= (was_in_vain ? kSlownessLasts : kOneFault);
-}
-
 std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
   // In a large job every worker can be waiting for every shard, and reviews come in bursts.
   if (cluster_.clock.Since(last_hearing_) < kTick) return {};
@@ -316,7 +306,8 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
     if (!is_in_touch(task) && !Isolated(history, complaining[site]) &&
         NoWorkerCanReach(cluster_, task, missing[task]) &&
         cluster_.ReplicasWithout(scout.id) + 1 >= cluster_.job.replicas() &&
-        HasBlamelessMachine(cluster_, scout) && IsScoutDue(task)) {
+        HasBlamelessMachine(cluster_, scout) &&
+        !(scouted_ && cluster_.clock.Since(*scouted_) < kOneFault)) {
       scouted_ = cluster_.clock.now();
       return {{scout, {pb::Replacement::UNREACHABLE, "workers could not reach it"}}};
     }

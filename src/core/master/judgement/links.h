@@ -52,8 +52,6 @@ class Links {
   void Suspect(Slot a, Slot b, Moment since);
   std::vector<Complaint> Complaints();
   bool Isolated(const History& history, const std::set<MachineId>& complaining) const;
-  // Whether a server may move, to see if this task then reaches it.
-  bool IsScoutDue(TaskIndex task) const;
 
   const Cluster& cluster_;
   std::map<MachineId, History> history_;

@@ -56,8 +56,11 @@ bool HasOnlyBadLodgings(const Cluster& cluster, Slot slot) {
   const uint32_t failures = attempt.crashes() + attempt.kills() + attempt.timeouts();
   if (slot.is_server() || (!was_moved && failures < 2) || MayShedTask(cluster)) return false;
   const std::optional<MachineId> best = Placer(cluster).Choose(slot);
-  return best && (InTrouble(cluster, cluster.machines[*best]) ||
-                  (was_moved && !cluster.machines[*best].trained));
+  if (!best) return false;
+  const MachineView& machine = cluster.machines[*best];
+  if (was_moved) return InTrouble(cluster, machine) || !machine.trained;
+  // Where workers have trained, a timeout or a kill says little about the machine.
+  return InTrouble(cluster, machine) && (!machine.trained || attempt.crashes() >= 2);
 }
 
 bool HasScorer(const Cluster& cluster) {
@@ -239,8 +242,9 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   }
   if (verdict.cause == pb::Replacement::KILLED) state_.CountKill(slot);
   if (verdict.never_ran) state_.NoteFailedLaunch(slot);
-  const bool move_failed =
-      WasMovedForSpare(cluster_, slot) && verdict.cause != pb::Replacement::MOVED;
+  const bool move_failed = WasMovedForSpare(cluster_, slot) &&
+                           verdict.cause != pb::Replacement::MOVED &&
+                           verdict.cause != pb::Replacement::MACHINE_LOST;
   if (move_failed) state_.NoteFailedMoveForSpare();
   if (move_failed || (!verdict.cuts_start && BlamesMachine(cluster_, slot, verdict))) {
     state_.BlameMachine(attempt.machine(), verdict);
