@@ -299,3 +299,5 @@ At staleness 0 it is 0.07%, with a deviation of 0.008%. A replay at the greatest
 Another 115 runs on two and four cores gave 0.170%, with a deviation of 0.025%, and at most 0.243%. The bound is five deviations away, and unchanged.
 
 `heir-with-old-files-refuses-handover` could not judge in about 1 run of 40. It killed a machine just as its spare joined, and the successors then went to other machines, which is sound. The spare is now the only machine that can take the successor.
+
+Three more runs under ASan did not reproduce the deposed master of `test_queue.py`. Its record never went unchanged for over 1.2 s, against a patience of 4 s, and no agent synced a file on its main thread after its start. The cause is still unknown.

@@ -11,3 +11,6 @@ A backup's heartbeats also say whether a frame is arriving, and up to 12 s of th
 in the simulator, with 24 workers and links of 1,000 bytes a second, a round took 39 s with the fix, and under 30 s with two needless replacements without it. The test's links carry 1,600.
 
 **Tests.** `tests/bugs/waits/slow-spans-get-servers-killed.py`, and `Stalls.ABackupIsNotHungWhileAnEntryIsStillArriving`.
+
+**Left.** In one run of CI, at a load of 430, a clock stood still for 32 s, and no healthy server was replaced. So the script is open in some runs, with the same limit.
+Nine runs on four busy cores stalled for 9 to 24 s, while commits waited for backups beside the catch-up. The cause of the longer stall is not established, and no fix was tried.

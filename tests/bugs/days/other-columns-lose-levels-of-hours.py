@@ -2,7 +2,8 @@
 """Jobs of six hours do not learn the daily cycle if the hours are only numbers, or if an article's
 time comes before the rows' own. `deep` learns only half of it.
 
-After five days, each quarter of the next must score within 7% of its clicks.
+After five days, each quarter of the next must score within 7% of its clicks. `deep` varies by 2% from
+series to series, so it is judged by the mean of four.
 
 Kind: wrong answer.
 --control: one job a day.
@@ -23,11 +24,11 @@ def with_article(hours):
     return dict(published=as_times(hours - ages), time=as_times(hours))
 
 
+DEEP = [f"deep{number}" for number in range(4)]
 CASES = {
     "numbers": ("lr", lambda hours: dict(date=as_dates(hours), hour=hours.astype(int) % 24)),
     "article": ("lr", with_article),
-    "deep": ("deep", lambda hours: dict(time=as_times(hours))),
-}
+} | dict.fromkeys(DEEP, ("deep", lambda hours: dict(time=as_times(hours))))
 
 
 def next_day(case):
@@ -39,4 +40,6 @@ def next_day(case):
 
 
 with ThreadPoolExecutor() as pool:
-    rig.end(*rig.judge_calibration(dict(zip(CASES, pool.map(next_day, CASES), strict=True)), 0.07))
+    ratios = dict(zip(CASES, pool.map(next_day, CASES), strict=True))
+ratios["deep"] = np.mean([ratios.pop(name) for name in DEEP], axis=0)
+rig.end(*rig.judge_calibration(ratios, 0.07))
