@@ -98,6 +98,11 @@ const std::string* FindRoundedToFloat(Values values) {
     char* const end =
         std::to_chars(buffer.begin(), buffer.end(), rounded, std::chars_format::scientific).ptr;
     const bool has_exponent = text.find_first_of("eE") != std::string::npos;
+    // A float's exponent follows a point or one digit. 1234e012 is a hexadecimal id.
+    if (has_exponent && text.find_first_of("eE") > (text[0] == '-' ? 2U : 1U) &&
+        text.find('.') == std::string::npos) {
+      continue;
+    }
     if (number != rounded && !(has_exponent && number == ParseNumber({buffer.data(), end}, 1e30)))
       return nullptr;
     if (distinct.insert(rounded).second) lost_bits += std::ilogb(rounded) - 23;
