@@ -272,9 +272,7 @@ double GainOfLatestDay(const pb::JobSpec& job, const pb::ColumnAverages& learnt)
   const auto gain = [&](const auto& columns) {
     return MeanDayLevel(job.input(), learnt, columns) - MeanDayLevel(job.input(), parent, columns);
   };
-  if (job.later_stretches() > 0) {
-    return parent.stretches().empty() ? 0 : gain(parent.stretches().rbegin()->columns());
-  }
+  if (job.later_stretches() > 0) return gain(parent.stretches().rbegin()->columns());
   pb::Stretch tonight;
   *tonight.mutable_columns() = job.day_columns();
   // A weekday's number is among the hours too, until it has levels.

@@ -1,12 +1,16 @@
 #include "learn/models/table_sizing.h"
 
+#include <absl/time/civil_time.h>
+#include <absl/time/clock.h>
+
 #include <bit>
 #include <cmath>
 #include <numeric>
 #include <optional>
+#include <regex>
 
 #include "data/input/encode/column_encoder.h"
-#include "learn/models/path_dates.h"
+#include "data/input/encode/column_names.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/heirs.h"
 #include "registry/model_io/table_size.h"
@@ -75,6 +79,44 @@ uint64_t NearestDoubling(uint64_t old_rows, uint64_t rows) {
   const double doublings = std::round(std::log2(ratio));
   const bool near = doublings >= 0 && std::abs(ratio / std::exp2(doublings) - 1) < 0.01;
   return near ? DoubledRows(old_rows, static_cast<uint32_t>(doublings)) : rows;
+}
+
+// Days are written as YYYYMMDD.
+uint32_t DayNumber(absl::CivilDay day) {
+  return static_cast<uint32_t>(day.year() * 10'000 + int64_t{day.month()} * 100 + day.day());
+}
+
+// Time zones and wrong clocks do not explain a date that is so far ahead.
+bool IsFarAhead(uint32_t day, uint32_t of) {
+  constexpr int kWeek = 7;
+  const auto number = static_cast<int>(of);
+  const absl::CivilDay start(number / 10'000, number / 100 % 100, number % 100);
+  return day > DayNumber(start + kWeek);
+}
+
+// Hourly jobs must not age the weights by the hour, whereas a backfill has many days in one. A
+// run's number may read as a date too, so one in the future counts only if the path has no other.
+uint32_t DayOf(const InputSurvey& input, uint32_t today) {
+  const std::regex date(R"(\D(20\d\d)(?:[-/_]|/month=)?(0[1-9]|1[0-2])(?:[-/_]|/day=)?([0-3]\d))");
+  const std::string url = input.files.empty() ? "" : PathAsNamed(input.files.back().url);
+  std::optional<uint32_t> chosen;
+  for (std::sregex_iterator found(url.begin(), url.end(), date), end; found != end; ++found) {
+    const uint32_t day = std::stoi(found->format("$1$2$3"));
+    if (!chosen || !IsFarAhead(day, today) || IsFarAhead(*chosen, today)) chosen = day;
+  }
+  return chosen.value_or(today);
+}
+
+// Late hours, or folders of two time zones, go back and forth between dates, so the latest is kept.
+// But one that lies far in the future was a mistake, and would stop expiry until then.
+uint32_t LatestDay(const ModelRequest& request) {
+  const uint32_t today = DayNumber(absl::ToCivilDay(absl::Now(), absl::UTCTimeZone()));
+  const uint32_t day = DayOf(request.input, today);
+  const uint32_t before =
+      request.previous == nullptr
+          ? 0
+          : std::ranges::max_element(request.previous->matrices(), {}, &pb::MatrixSpec::day)->day();
+  return IsFarAhead(before, std::max(day, today)) ? day : std::max(day, before);
 }
 
 }  // namespace

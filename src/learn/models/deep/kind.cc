@@ -18,7 +18,6 @@
 #include "learn/models/feature_matrices.h"
 #include "learn/models/id_estimate.h"
 #include "learn/models/lr/kind.h"
-#include "learn/models/path_dates.h"
 #include "learn/models/table_sizing.h"
 
 namespace nightjar {
@@ -180,7 +179,6 @@ absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
     NJ_ASSIGN_OR_RETURN(const bool has_hours, HasTimeOfDay(input));
     job.set_shifts_level(has_hours || request.options.latest_level.has_value());
     PlanDays(input.sample, input.columns, job);
-    PlanBackfillByPath(request, job);
     PlanWeekdayEmbeddings(input.sample, job);
   }
   // In one epoch over rows of one weight, what clicks and other rows teach their own ids cancels.

@@ -12,7 +12,6 @@
 #include "learn/models/lr/alike_columns.h"
 #include "learn/models/lr/logistic.h"
 #include "learn/models/lr/thinning.h"
-#include "learn/models/path_dates.h"
 #include "learn/models/table_sizing.h"
 #include "learn/models/value_scales.h"
 
@@ -45,7 +44,6 @@ class Logistic : public ModelKind {
                                           DefaultWeights(request, job.replicas()), job));
     InheritAverages(request.previous, job);
     PlanDays(request.input.sample, request.input.columns, job);
-    PlanBackfillByPath(request, job);
     const float features = FeaturesInRow(request.input.sample, job.input());
     const std::vector<float> crowding = MeasureCrowding(request.input.sample, features);
     job.mutable_crowding()->Assign(crowding.begin(), crowding.end());
