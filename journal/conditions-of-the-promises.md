@@ -34,7 +34,7 @@ A model checked each again, by reading the manual, `--help`, the journal and the
 
 | No. | Contradiction | Verdict |
 | --- | --- | --- |
-| a1 | `run` needs `[[matrix]]` tables | Settled in the manual. `run --help` still says so. |
+| a1 | `run` needs `[[matrix]]` tables | Settled in the manual and in `run --help`. |
 | a2 to a6 | `--help` on `--min-count`, `--span-steps`, `--process`, `--expire-after`, `--out` and `cancel` | Settled. |
 | a7 | Every open bug has a test | No page says so. The known issues name those without one. |
 | a8, a9, a12 to a19, a21, a22 | Figures, and words such as "never" | Settled. |
