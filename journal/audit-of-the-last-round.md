@@ -24,7 +24,7 @@ No record broke promises 1 to 4. One job waited for a lost machine after a power
 
 The scripts of 71effafa and b51d5557 held, in one run each. When all servers' syncs stalled for 100 or 280 s, the tasks went on 1 s afterwards. A longer stall failed the job after five minutes, as the manual says.
 
-`deep.py --elastic` raised a false alarm: it reports a stall for a task that never joined, since `by_job` does not know that the job is elastic.
+`deep.py --elastic` raised a false alarm: it reported a stall for a task that never joined, since `by_job` did not know that the job was elastic. It does now.
 
 ## Not tried
 

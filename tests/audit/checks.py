@@ -318,8 +318,9 @@ def stalls(history: History) -> Iterator[tuple[float, int, float]]:
         if history.dump and moves and steps == history.steps(task, 0):
             ends.append(moves[-1])
         born = shown[0]["t"] if shown else history.end
+        may_join = history.job.elastic and task >= history.first_tasks
         for begin, end in history.calm:
-            begin = max(begin, born) if history.job.elastic else begin
+            begin = max(begin, born) if may_join else begin
             end = min(end, history.end, *ends)
             moments = [begin, *(moment for moment in moves if begin < moment < end), end]
             yield from ((after - start, task, start) for start, after in pairwise(moments))

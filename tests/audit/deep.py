@@ -220,7 +220,7 @@ class DeepJobs(Cluster):
             with self.calm():
                 self.job.process.wait()
         finally:
-            histories = list(by_job(self.end_recording(), options["workers"]))
+            histories = list(by_job(self.end_recording(), options["workers"], self.elastic))
         assert not any(found := [violations(history) for history in histories]), found
         stall = max((stall[0] for history in histories for stall in stalls(history)), default=0)
         polls = sum(len(history.polls) for history in histories)

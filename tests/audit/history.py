@@ -52,6 +52,7 @@ class History:
     skew: float = 0.2  # Seconds by which the machines' clocks may differ.
     workers: int | None = None  # For a built-in trainer, whose workers keep no record.
     elastic: bool = False  # Likewise: whether tasks may join.
+    first_tasks: int = 0  # So many must advance from the start, even if others may join.
 
     def __post_init__(self) -> None:
         events = [event for record in self.records for event in record]
@@ -105,7 +106,7 @@ class History:
         return np.repeat(np.arange(1, len(counts) + 1), counts)
 
 
-def by_job(records: list[list[Event]], workers: int) -> Iterator[History]:
+def by_job(records: list[list[Event]], workers: int, elastic: bool = False) -> Iterator[History]:
     """For a built-in trainer. A job answers for the calm times until the next one shows."""
     events = [event for record in records for event in record]
     polls = [event for event in events if event["is"] == "status"]
@@ -117,7 +118,8 @@ def by_job(records: list[list[Event]], workers: int) -> Iterator[History]:
         shared = [(max(a, c), min(b, d)) for (a, b), (c, d) in product(spans, calm)]
         own = [poll for poll in polls if poll["job"] == job]
         last = [{"is": "end", "t": max(event["t"] for event in events)}]
-        yield History([own, last], calm=[(a, b) for a, b in shared if a < b], workers=workers)
+        own_calm = [(a, b) for a, b in shared if a < b]
+        yield History([own, last], calm=own_calm, workers=workers, elastic=elastic, first_tasks=1)
 
 
 def parse_dump(text: str) -> Dump:

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from checker import verdict
-from checks import PROMISES, violations
-from history import History, parse_dump
+from checks import PROGRESS_SECONDS, PROMISES, stalls, violations
+from history import History, by_job, parse_dump
 from record import Record, read_events
 from workload import (
     AUTHORS,
@@ -265,6 +265,23 @@ def test_an_honest_late_task_passes(run):
     with_late_task(run, run.second, 5, [4, 2])
     with_late_task(run, run.other, 8, [6, 5])  # Task 0 has retired.
     assert violations(history_of(run)) == {}
+
+
+@pytest.mark.parametrize(
+    "elastic, clocks_at, stalled",
+    [
+        (True, lambda t: [[t]], set()),
+        (True, lambda t: [[t], [t]] if t > 40 else [[t]], set()),
+        (True, lambda t: [[t], [0]] if t > 40 else [[t]], {1}),
+        (True, lambda t: [[t]] if t > 40 else [], {0}),
+        (False, lambda t: [[t]], {1}),
+    ],
+    ids=["never joins", "joins late", "joins and stands", "starts late", "is missing"],
+)
+def test_only_a_task_that_has_yet_to_join_may_stand_still(elastic, clocks_at, stalled):
+    polls = [poll(t) | {"job": "a", "clocks": clocks_at(t)} for t in range(80)]
+    (history,) = by_job([polls, [{"is": "calm", "since": 0, "t": 80}]], 2, elastic)
+    assert {task for seconds, task, _ in stalls(history) if seconds > PROGRESS_SECONDS} == stalled
 
 
 def test_honest_sparse_rows_pass(run):
