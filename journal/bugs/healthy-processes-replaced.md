@@ -12,4 +12,4 @@ A model staged each case again in the simulator, whose steps have a thousandth o
 
 So uneven steps did not reproduce, though [a long enough run of bad luck](../stalls.md#healthy-workers-that-were-moved-as-slow) still looks like a slow machine. The servers' cause was not traced, and no fix was tried.
 
-**Test.** `ThinLink.CostsNoServer` in `tests/sim/cluster/open_stalls_test.cc`, which is expected to fail.
+**Test.** `ThinLink.CostsNoServer` in `tests/sim/cluster/open_stalls_test.cc`, which is expected to fail. So is `SlowSteps.ALongRunCostsNoWorker` beside it, which stages the bad luck: 20 steps in a row take 1 s in place of 0.1 s, on any machine. Five such steps move nobody.

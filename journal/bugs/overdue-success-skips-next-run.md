@@ -8,4 +8,4 @@
 
 **Cost.** None. The record is unchanged, so `jobs` still lists such a job as failed, and its replicas stay until the next job for its `--out`.
 
-**Test.** `tests/bugs/job-control/overdue-success-skips-next-run.py`, which failed before.
+**Test.** `tests/bugs/job-control/overdue-success-skips-next-run.py`, which failed before. `overdue-success-stays-failed.py` beside it shows what is left, and is expected to fail. No fix of that was tried.

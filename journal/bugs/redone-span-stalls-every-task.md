@@ -14,4 +14,4 @@ Skipping the relearning would lose those rows' gradients on some shards.
 **The script once proved nothing.** It slowed a server's link, so the master moved that server's lead, and six of six strikes left no slow step half saved. It now strikes until the successor's log shows one.
 With spans of 4 s, a successor on a quarter of a core then relearnt for 5 to 15 s, and an earlier run at a load of 350 stood still for 30 s. So computing now gets 2 s.
 
-**The much slower successor has no failing test.** The simulator has no spans, and this script needs 160 s and two cores to strike one. A variant would take longer still.
+**The much slower successor** is `RedoneSpan.AFarSlowerOneKeepsThePromise` in `src/learn/train/trader_test.cc`, which is expected to fail. The real trader redoes a span of 2 s in made-up time. At a twentieth of the speed it commits nothing for 40 s. It keeps the promise at a tenth, or if no shard has the slow step. The case leaves out the time to replace the worker, so it fails only from 15 times slower.

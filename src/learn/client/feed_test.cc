@@ -12,6 +12,7 @@
 #include "data/input/plan/planner.h"
 #include "io/os/process.h"
 #include "job/testing.h"
+#include "learn/client/testing.h"
 #include "learn/client/worker.h"
 
 namespace nightjar::testing {
@@ -21,21 +22,6 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::ThrowsMessage;
-
-class FakeAgent : public AgentChannel {
- public:
-  FakeAgent(const pb::JobSpec& job, Descriptor link) : link_(std::move(link)) {
-    *assignment_.mutable_launch()->mutable_job() = ShapeOf(job);
-    assignment_.mutable_launch()->set_description(job.SerializeAsString());
-    assignment_.set_secret("secret");
-  }
-  const pb::Assignment& assignment() const override { return assignment_; }
-  Descriptor TakeLink() override { return std::move(link_); }
-
- private:
-  pb::Assignment assignment_;
-  Descriptor link_;
-};
 
 // Is the master and both shards. Shard 0 has saved `saved_`; shard 1 only the first `saved_at_1_`.
 // Split s holds five ratings, s + 0.1 to s + 0.5, and split 1 starts with a damaged record.

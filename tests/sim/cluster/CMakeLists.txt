@@ -8,6 +8,7 @@ add_open_test(simulation CrowdedDelegate.DISABLED_CostsNoWorker ReplacedBehindSt
 add_open_test(simulation UnevenDisks.DISABLED_KeepThePromise StallOnUnevenDisks)
 add_open_test(simulation ThinLink.DISABLED_AJoinerCatchesUp CatchesUpOnThinLink)
 add_open_test(simulation ThinLink.DISABLED_CostsNoServer ReplacedOnLinksOf)
+add_open_test(simulation SlowSteps.DISABLED_ALongRunCostsNoWorker MovedForSlowSteps)
 
 if(NIGHTJAR_SANITIZE)
   add_test(NAME simulation COMMAND simulate --seeds 150)

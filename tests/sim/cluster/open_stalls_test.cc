@@ -98,5 +98,25 @@ TEST(ThinLink, CostsNoServerIfWider) { EXPECT_EQ(ReplacedOnLinksOf(3000), 0); }
 
 TEST(ThinLink, DISABLED_CostsNoServer) { EXPECT_EQ(ReplacedOnLinksOf(300), 0); }
 
+// So many of task 0's steps take ten times as long, on any machine. One machine is free.
+uint64_t MovedForSlowSteps(int steps) {
+  StalledJob job({.worker_machines = 4, .cores = 1});
+  job.Submit();
+  job.TimeUntilAllSave(50);
+  for (int step = 0; step < steps; ++step) {
+    job.LongStep(0, 1s);
+    const StepNumber saved = job.stage.audit.SavedSteps(0);
+    job.Victim("worker0.").Post([] {});
+    job.TimeUntil([&] { return job.stage.audit.SavedSteps(0) > saved; });
+  }
+  job.TimeUntilAllSave(50);
+  return std::ranges::count(job.status().timeline(), pb::Replacement::SLOW,
+                            &pb::Replacement::cause);
+}
+
+TEST(SlowSteps, AFewCostNoWorker) { EXPECT_EQ(MovedForSlowSteps(5), 0); }
+
+TEST(SlowSteps, DISABLED_ALongRunCostsNoWorker) { EXPECT_EQ(MovedForSlowSteps(20), 0); }
+
 }  // namespace
 }  // namespace nightjar::sim
