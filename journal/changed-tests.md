@@ -8,10 +8,13 @@ A wrong test must be replaced by one as strict, and checked by somebody who did 
 | --- | --- | --- |
 | The 3 s wait in `heir-with-old-files-refuses-handover` | As strict, but it proved nothing | Without its fix, the script held with the wait and without it. |
 | `two-slow-disks-and-larger-steps` | **Weaker** | It is open in some runs, so CI takes either verdict. The limit is the same. |
-| Nine scripts that lost their marks | Stricter | They must now hold. Only marks and descriptions changed. |
+| Six scripts that lost their marks | Stricter | They must now hold. Only marks and descriptions changed. |
+| `late-night-without-dates-sets-level`, `torn-totals-hide-clicks`, two scripts of optional columns | Same checks | They are open, since their fixes were undone. `late-nights-in-a-row-set-level` and a case of `placement_test.cc` came and went with their fixes. |
+| `optional-column-filled-everywhere`, `feed_test.cc` | As strict | Only the control changed, and a fake has moved. |
+| The stalls in the audit of elastic `deep` jobs | **Weaker** | A task other than the first answers only from when it shows, so one that never joins is no stall. Jobs of a fixed size are judged as before, and five new cases test the checker. |
 | `LoginsTest.ATokenWithASlash…` | Mixed | Its tokens now have a capital or a digit, so nothing demands that `ab/c` is hidden. Three more URLs must stay whole. |
 | The NaNs in `typed_forms_test.cc` | Mixed | They have their own test, with later nights, and have left `NoLaterNightChangesThat`, since a later night may now change them. |
-| `placement_test.cc`, `partitions_test.cc`, `checkpoint_test.cc`, `overload_test.cc`, `test_old_nights.py` | Stricter | Cases were only added. |
+| `room_test.cc`, `open_stalls_test.cc`, `partitions_test.cc`, `checkpoint_test.cc`, `overload_test.cc`, `test_old_nights.py` | Stricter | Cases were only added. |
 
 The reader wrote the next changes, so these verdicts are the author's.
 
