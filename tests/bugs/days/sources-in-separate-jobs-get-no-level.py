@@ -21,7 +21,7 @@ sources = dict(own=source("own", 0), partner=source("partner", -0.7))
 words = "train --format csv --label click --accept all --init m --out m".split()
 for day in range(2, 6):
     paths = [f"logs/{day}/{name}.csv" for name in sources]
-    for offset, (path, series) in enumerate(zip(paths, sources.values())):
+    for offset, (path, series) in enumerate(zip(paths, sources.values(), strict=True)):
         series.write(path, 24 * day + offset, 24 * day + offset + 23, 20_000)
     for data in [f"logs/{day}"] if CONTROL else paths:
         must(*words, "--data", data)
