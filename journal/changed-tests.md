@@ -15,8 +15,9 @@ A wrong test must be replaced by one as strict, and checked by somebody who did 
 | `LoginsTest.ATokenWithASlash…` | Mixed | Its tokens now have a capital or a digit, so nothing demands that `ab/c` is hidden. Three more URLs must stay whole. |
 | The NaNs in `typed_forms_test.cc` | Mixed | They have their own test, with later nights, and have left `NoLaterNightChangesThat`, since a later night may now change them. |
 | `room_test.cc`, `open_stalls_test.cc`, `partitions_test.cc`, `checkpoint_test.cc`, `overload_test.cc`, `test_old_nights.py` | Stricter | Cases were only added. |
+| `Placement.TheOnlyWorkersMachineHasFewServersMovedIfItReachesNone` | Removed | It came and went with the five minutes between trial moves. |
 
-The reader wrote the next changes, so these verdicts are the author's.
+The reader wrote the next changes. Two further models read them and agreed, but found the timed steps slightly weaker.
 
 | Test | Verdict | Why |
 | --- | --- | --- |

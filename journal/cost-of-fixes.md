@@ -72,3 +72,16 @@ ca09daa0 against 0b50cb28, alternately on 32 AMD EPYC cores. Each cell is the me
 The three jobs together take the same CPU time, and the two held-out losses agree within 0.0001. Not timed: warm starts, networks large enough to have their spans cut, and the added reading of input by the checks of repeats.
 
 All fixes of PyTorch modules were timed likewise, from 5fde0656 to 0b50cb28, three times each. `bench/pytorch.py` with 2 million rows and 8 workers took 26.9 s (26.0-28.9) before, and 26.8 s (26.3-27.2) after. Its CPU time went from 72.4 to 69.9 s, and all losses lay between 0.1205 and 0.1207.
+
+## Warm starts, over the whole round
+
+5fde0656 against 94d1f950, alternately on 32 AMD EPYC cores, four times each after a warm-up. Together the jobs take 0.99 times as long, and 0.99 times the CPU. Each cell is the median and the range, in seconds.
+
+| Generated clicks as CSV, 8 workers and 4 servers | Before | After |
+| --- | --- | --- |
+| `lr`, a first night of 12 million rows | 1.88 (1.75-1.96) | 1.81 (1.73-1.90) |
+| Its next night | 2.21 (2.13-2.60) | 2.18 (2.09-2.26) |
+| The first night, where half the files lack a column | 1.89 (1.71-2.07) | 1.82 (1.76-1.89) |
+| Its next night | 2.29 (2.17-2.44) | 2.18 (2.06-2.37) |
+| `deep`, a first night of a million rows | 8.99 (8.62-9.32) | 8.89 (8.17-9.51) |
+| Its next night | 9.06 (8.67-9.42) | 9.21 (8.96-9.94) |

@@ -13,3 +13,5 @@ Models read these in 0ac20524, 64295626 and their fixes. None was run on real pr
 Two more were seen without a script. Before 64295626, a disk whose syncs took 3 to 10 s was never dropped in three runs of one harness, and always in five of another. And in the simulator, a very slow third replica paused a worker with large steps for up to 124 s.
 
 `NeedsItsDisks` was suspected of discarding a rebuild while both in-sync servers are paused. It did not in eight staged cases: once two replicas may commit, the third's old disk is no longer listed.
+
+A machine that dies whenever a moved task starts there is not blamed for the move, which may therefore repeat. That was read in 8a247d48, and not tried.
