@@ -16,7 +16,7 @@ Models ran these by script, on generated data, at 94d1f950. No later commit of t
 ## Stored data
 
 692b20d, 71d9c1c, b86985e and 3b752781 were built, and each wrote the files with its own binary. A night had 100,000 rows.
-Unlike the archives in `tests/released`, the series have two nights, the paths are real, and the jobs on agents include the two oldest releases.
+The figures are of a first run, at 04741161, and the repeat passed the same checks. Unlike the archives in `tests/released`, the series have two nights, the paths are real, and the jobs on agents include the two oldest releases.
 
 | Cases | The old release | The new build |
 | --- | --- | --- |
