@@ -43,4 +43,4 @@ Both C++ examples were built with `find_package` against the first two, and coun
 ## Counts
 
 The round added 360 scripts, among them the 126 that it began with. 304 hold, and 56 are open. Many show regressions of the round's own fixes.
-In all, the known issues have 70 entries. Their tests are 64 scripts, of which 11 fail only in some runs, 16 cases of ctest and those of `test_old_nights.py`.
+In all, the known issues have 74 entries, four of them without a test. The others' tests are 64 scripts, of which 11 fail only in some runs, 16 cases of ctest and those of `test_old_nights.py`.

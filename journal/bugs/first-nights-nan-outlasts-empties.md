@@ -7,3 +7,5 @@
 **Fix.** A night with more empty values than that word ends the spelling for good.
 
 **Test.** `tests/bugs/spelling/first-nights-nan-outlasts-empties.py` fails without the fix.
+
+**Cost.** Not timed.

@@ -7,3 +7,5 @@
 **Fix.** A number with an exponent counts only if a float could be written so: with a point, or one digit before the `e`.
 
 **Test.** `tests/bugs/spelling/hex-ids-pass-for-rounded.py` fails without the fix.
+
+**Cost.** Not timed.

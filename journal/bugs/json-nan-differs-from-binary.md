@@ -7,3 +7,5 @@
 **Fix.** In a tensor of floats it is a NaN.
 
 **Test.** `tests/bugs/spelling/json-nan-differs-from-binary.py` fails without the fix.
+
+**Cost.** Not timed.

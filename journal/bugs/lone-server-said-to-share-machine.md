@@ -7,3 +7,5 @@
 **Fix.** `Absence` says so only if another of the shard's servers is on that machine.
 
 **Test.** `tests/bugs/reporting/lone-server-said-to-share-machine.py` fails without the fix.
+
+**Cost.** Not timed.

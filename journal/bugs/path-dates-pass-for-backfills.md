@@ -10,3 +10,5 @@
 | `lagging-source-never-gets-its-level.py` | A partner's rows scored 1.8 times their clicks. | Its logs come a day later, so all of its jobs were backfills. |
 
 **Fix.** That commit was undone. A path's date again only ages the weights. Each script failed with it.
+
+**Cost.** The bug that it had fixed is open again.

@@ -7,3 +7,5 @@
 **Fix.** That error ends the attempt too, and the next one scores again.
 
 **Test.** `tests/bugs/modules/short-memory-skips-comparison.py` fails without the fix.
+
+**Cost.** Not timed. By reading, a previous model that never fits in memory now fails every attempt.

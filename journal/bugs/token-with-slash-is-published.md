@@ -9,3 +9,5 @@
 **Cost.** A path such as `https://hub/T5@v1.onnx`, on a server without a dot in its name, is shown without its start. A token before a name without a dot or a port is still taken for a path.
 
 **Tests.** `tests/bugs/security/token-with-slash-is-published.py` fails without the fix. `LoginsTest.ATokenWithASlashIsHiddenButAVersionIsNot` has the forms that must stay.
+
+**Still open,** without a test. `wss://Hunter2/x@hub.invalid/t` and `https://Hunter2/x@hub/t` reach the report whole.

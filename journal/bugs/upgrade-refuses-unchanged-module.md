@@ -5,3 +5,5 @@
 **Cause.** Since 314dca8f, packages count as a module's code, and after a change of code `--no-worse` also holds the loss to the previous report's. A model of 0.4.0 does not say which packages it had, so it cannot be shown to have the same.
 
 **Settled** in the changelog, which now has the step: `--accept worse`, once. The refusal loses nothing, since `promote` publishes the refused version. The code is unchanged, so there is no test.
+
+**Cost.** At most one refused night.

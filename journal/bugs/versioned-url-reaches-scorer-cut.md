@@ -7,3 +7,5 @@
 **Fix.** What follows must be a domain name, an IPv4 address or a name with a port, and the token must have a digit or a capital.
 
 **Test.** `tests/bugs/security/versioned-url-reaches-scorer-cut.py` fails without the fix.
+
+**Cost.** Not timed.

@@ -9,3 +9,5 @@
 **Fix.** A job's record of over 1 MB is stored compressed. That also makes room for whatever else has been added to a column since the release. Smaller records are stored as before.
 
 **Test.** `tests/bugs/columns/wide-series-outgrows-its-record.py` fails without the fix.
+
+**Cost.** Not timed.
