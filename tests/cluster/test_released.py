@@ -168,11 +168,11 @@ def test_a_deep_model_scores_as_before_and_keeps_its_counts_of_ids(lab):
     assert lab.run("dump", "model").stdout == (lab.folder / "dump").read_text()
     check_predictions(lab, 2e-6)
     rows = "".join(f"{user % 2},u{user},s0\n" for user in range(6000))
-    (lab.folder / "more").write_text("click,user,site\n" + rows)
-    # On the same day, no count fades.
-    shutil.copystat(lab.folder / "train", lab.folder / "more")
-    report = lab.train(**options, data="more", init="model").finish()
-    assert report["ids"] == ids_seen_twice(lab, "train", "more")
+    # Counts fade on a later day, so the path names the day of the archived model.
+    more = "more-2027-01-09"
+    (lab.folder / more).write_text("click,user,site\n" + rows)
+    report = lab.train(**options, data=more, init="model").finish()
+    assert report["ids"] == ids_seen_twice(lab, "train", more)
     assert report["model"]["version"] == 5  # Release 0.4.0 would take its state for damaged.
 
 
