@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/files/expiring-mf-keeps-format-3.py`. CI has no old program, so there it checks the number alone.
+**Since then** every model has the current format version, so the rule and its script are deleted. `tests/cluster/test_format_version.py` checks the number.

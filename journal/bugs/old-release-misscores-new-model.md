@@ -16,4 +16,4 @@
   Giving it to every model would be shorter, but would stop old scorers of Criteo, ratings and `libsvm` models, which they score alike.
 - A custom matrix with `init-scale`, whose untouched rows the old release serves as zeros. This one was found by reading.
 
-`tests/cluster/test_format_version.py` and `test_noise.py` check them.
+**From version 6 on,** every model has the current version. Choosing the oldest version that a scorer could read had gone wrong three times, and saved users only the step of upgrading their scorers first. `tests/cluster/test_format_version.py` checks the number.

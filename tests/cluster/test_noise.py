@@ -60,7 +60,7 @@ def test_a_lookup_gives_what_the_last_pull_read(lab):
     model = nightjar.load(lab.folder / "model")
     assert_serves(model, after)
     # Release 0.3.0 would serve zeros in place of the noise, so it must refuse the model.
-    assert json.loads((lab.folder / "model/report.json").read_text())["model"]["version"] == 4
+    assert json.loads((lab.folder / "model/report.json").read_text())["model"]["version"] == 6
     assert after["sparse"][0].all() and not after["sparse"][2].any()
     assert 0 < np.count_nonzero(after["shrunk"][3:]) < after["shrunk"][3:].size
     assert not np.array_equal(after["sparse"], after["twin"])

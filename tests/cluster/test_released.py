@@ -173,7 +173,7 @@ def test_a_deep_model_scores_as_before_and_keeps_its_counts_of_ids(lab):
     (lab.folder / more).write_text("click,user,site\n" + rows)
     report = lab.train(**options, data=more, init="model").finish()
     assert report["ids"] == ids_seen_twice(lab, "train", more)
-    assert report["model"]["version"] == 5  # Release 0.4.0 would take its state for damaged.
+    assert report["model"]["version"] == 6
 
 
 def test_an_interrupted_deep_job_keeps_its_counts_of_ids(lab):

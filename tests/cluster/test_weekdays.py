@@ -51,4 +51,4 @@ def test_the_next_day_is_scored_at_its_own_level(lab, spelling, hour, options):
         lab.train(**csv, **shape, **options).finish()
     # Release 0.3.0 would ignore the levels, so it must refuse the model.
     version = json.loads((lab.folder / "model/report.json").read_text())["model"]["version"]
-    assert version == (5 if options.get("model") == "deep" else 4)
+    assert version == 6

@@ -30,8 +30,6 @@ void Beat::ApplyTo(pb::CurrentJob& current) const {
   current.clear_stranded();
   current.clear_page();
   current.clear_page_needs_token();
-  // The command sets this too, but not that of an earlier release.
-  if (news.succeeded() && !current.succeeded()) current.set_unreported(true);
   current.MergeFrom(news);
   if (!news.address().empty()) current.clear_last_crash();
   if (settled) current.clear_fruitless_claims();

@@ -11,9 +11,6 @@ constexpr Duration kBeatLasts = 4s;
 // Machines that only restart are back by then, and the job still recovers within its promise.
 constexpr Duration kStuckPatience = 10s;
 
-// A job that an earlier release started says what it needs only once it has a master again.
-bool StatesNoDemand(const pb::CurrentJob* job) { return !job->has_demand(); }
-
 pb::CurrentJob AloneInCluster(pb::CurrentJob job) {
   job.clear_earlier();
   return job;
@@ -42,9 +39,6 @@ std::optional<Asset> FindShortage(const pb::CurrentJob& job, const Assets& held,
 // What keeps the job at the head from running beside the others. Empty if nothing does.
 std::string FindObstacle(const pb::CurrentJob& current, const PresentAgents& agents) {
   const JobsByRank running = RunningJobs(current);
-  if (std::ranges::any_of(running, StatesNoDemand)) {
-    return "a job of an earlier release has yet to say what it needs";
-  }
   pb::CurrentJob without = current;
   Suspend(without);
   const Division before(std::move(without), agents);

@@ -249,13 +249,6 @@ TEST_F(SchedulerTest, AJobThatGathersKeepsEveryAgentWithItsReplicas) {
   EXPECT_EQ(Count("a"), 6);
 }
 
-TEST_F(SchedulerTest, AJobThatStatesNoDemandRunsAlone) {
-  AddAgents(12);
-  current_ = Job("a", 1, 1);
-  current_.clear_demand();
-  EXPECT_THAT(Submit(Job("b", 1, 1)).ToString(), HasSubstr("earlier release"));
-}
-
 TEST_F(SchedulerTest, SuspendedJobsAreNeverForgottenAndResumeInOrderOfPriority) {
   AddAgents(3);
   for (uint32_t priority = 0; priority <= 12; ++priority) {

@@ -34,6 +34,11 @@ void SupplyLevelSample(pb::JobSpec& job) {
 // Earlier releases stored --out as the user had spelt it.
 void RespellOut(pb::CurrentJob& job) { job.set_out(WithoutFinalSlash(WithoutLogin(job.out()))); }
 
+// A job that has not ended has no success to report yet. Records up to 0.4.0 lack the flag.
+void MarkUnreported(pb::CurrentJob& job) {
+  if (!job.ended() && !job.succeeded()) job.set_unreported(true);
+}
+
 }  // namespace
 
 void UpgradeJobRecord(pb::JobRecord& record) {
@@ -51,8 +56,10 @@ absl::Status UpgradeCurrentJob(const JobStore& store, pb::CurrentJob& current) {
     if (record.ok()) current.set_out(record->spec().out());
   }
   RespellOut(current);
+  MarkUnreported(current);
   for (pb::CurrentJob& earlier : *current.mutable_earlier()) {
     RespellOut(earlier);
+    MarkUnreported(earlier);
     if (!earlier.has_suspended()) earlier.set_suspended(true);  // Up to 0.3.0, only one job ran.
   }
   return absl::OkStatus();

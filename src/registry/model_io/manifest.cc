@@ -25,42 +25,9 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr uint32_t kLatestModelVersion = 5;  // Of the manifest. Version 1 had no schema.
-
-// Readers ignore fields that they do not know. So a model has version 4 if a reader of version 3
-// would score it wrongly.
-uint32_t ModelVersionFor(const pb::JobSpec& job) {
-  // A reader of version 4 takes the packed keys of an embedding table's state for damage, and knows
-  // no averaged statistics of a module.
-  if (job.has_module() || std::ranges::any_of(job.matrices(), IsEmbedding)) return 5;
-  const auto has_levels = [](const pb::ColumnAverage& own) { return !own.day_levels().empty(); };
-  // That reader takes a scored 4.10 for 4.1. Any CSV column may hold such a value, even if no
-  // trained row did. The categories of the other formats are ids.
-  const auto keeps_fractions = [&](const pb::ColumnEncoding& encoding) {
-    return encoding.reads_literals() && encoding.keeps_fractions() &&
-           (job.input().format() == pb::InputSpec::CSV || encoding.has_kept_fractions());
-  };
-  // It fills typed numbers of every length with zeros, and finds no field for Criteo's added cuts.
-  const auto has_grown = [&](const pb::ColumnEncoding& encoding) {
-    return (encoding.written_digits() > 0 && encoding.plain_lengths() != 0) ||
-           (encoding.added() && job.input().format() != pb::InputSpec::CSV);
-  };
-  // It knows no later rule. And it serves zeros for an untouched row, which is right only for
-  // mf. It refuses expiry, except of AdaGrad rows that start as zeros.
-  const auto is_new_kind = [&](const pb::MatrixSpec& matrix) {
-    const bool may_expire =
-        matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD && matrix.init_scale() == 0;
-    return matrix.rule() > pb::MatrixSpec::WINDOW_ADAGRAD ||
-           (matrix.expire_after() > 0 && !may_expire) ||
-           (matrix.init_scale() > 0 && job.model() != pb::JobSpec::MF);
-  };
-  const bool is_misread = job.input().distinct_items() || job.input().sums_repeats() ||
-                          std::ranges::any_of(job.averages().columns(), has_levels) ||
-                          std::ranges::any_of(job.input().encodings(), keeps_fractions) ||
-                          std::ranges::any_of(job.input().encodings(), has_grown) ||
-                          std::ranges::any_of(job.matrices(), is_new_kind);
-  return is_misread ? 4 : 3;
-}
+// Readers ignore fields that they do not know, and refuse a later version than their own. So every
+// model is written with this version, and a release that adds a field for scorers raises it.
+constexpr uint32_t kLatestModelVersion = 6;
 
 void TrimPart(Json& part) {
   part.erase("others");
@@ -283,8 +250,7 @@ Json TableToJson(const pb::ModelIndex& index) {
 std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
                            const Report& report, const Manifest* parent) {
   pb::ModelIndex index;
-  // A reader of version 4 would take a delta for the whole model.
-  index.set_version(parent != nullptr ? kLatestModelVersion : ModelVersionFor(job));
+  index.set_version(kLatestModelVersion);
   if (parent != nullptr) {
     pb::BaseVersion& base = *index.add_bases();
     base.set_version(std::max(parent->number, 1U));
