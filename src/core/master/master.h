@@ -2,10 +2,13 @@
 // Agents and status queries connect to it; it opens no connection itself. Servers and workers talk
 // to it through their agents.
 //
-//   state/      What it has decided and heard, the transitions that change that, and its outbox.
-//   safety/     What may be saved, promoted, fenced, granted or published. A mistake here loses
-//   data. judgement/  Who seems dead or slow, and where work should go. A mistake here costs only
-//   time. reporting/  What users see.
+// - state/ holds what the master has decided and heard, the transitions that change it, and the
+//   messages that it has yet to send.
+// - safety/ decides what may be saved, promoted, fenced, granted or published. A mistake there can
+//   lose data.
+// - judgement/ decides who seems dead or slow, and where work should go. A mistake there costs only
+//   time.
+// - reporting/ builds what users see.
 //
 // Judgement and reporting get only the constant view, Cluster, and return their conclusions.
 #pragma once

@@ -1,5 +1,8 @@
-// Decides when a replica takes a checkpoint, and of which kind, and writes it while steps go on.
-// Each replica decides for itself: a delta fits any state within its span, so they need not agree.
+// Decides when a replica takes a checkpoint, and writes it piece by piece while steps go on.
+//
+// A checkpoint is a snapshot, which has every row, or a delta, which has the rows that changed
+// within a range of log entries. A delta can be applied to the state at any entry of its range, so
+// the replicas of a shard need not take their checkpoints at the same entries.
 #pragma once
 
 #include "core/replica/disk_lanes.h"
@@ -17,22 +20,23 @@ class Checkpointer {
   Checkpointer(ServerContext& context, DiskLanes& lanes, CheckpointFiles& files,
                ReplicaState& state, std::function<void(LogIndex)> on_snapshot);
 
-  // Not while another thread reads the weights.
+  // Do not call this while another thread reads the weights.
   void Poll();
 
-  // These get checkpoints written at full speed. The first asks only for the one under way, if any.
+  // Writes the checkpoint that is under way, if any, at full speed. So does each Demand below.
   void Hurry() { hurried_ = underway(); }
-  // One of all that is applied, of the kind that costs less.
+  // Asks for a checkpoint of every applied entry: a delta or a snapshot, whichever costs less.
   void Demand();
   void DemandSnapshot();
-  // A delta of all that changed after entry `from`. It may turn out as a snapshot.
+  // Asks for a delta of all that changed after entry `from`. If those changes are no longer known,
+  // or the disk has no room for them, a snapshot is written instead.
   void DemandDelta(LogIndex from);
 
-  // A joiner is sent a snapshot while it is written. This is the last entry of one that it can
-  // still begin to follow, if any.
+  // A joiner can be sent a snapshot while that is still being written. If such a draft is under
+  // way, this is the last entry that it covers.
   std::optional<LogIndex> draft() const;
-  // How much of the snapshot through `index` is on the disk. It is written on at full speed, until
-  // that is `wanted`.
+  // Returns how many bytes of the draft through `index` are on the disk, and writes at full speed
+  // until there are `wanted`.
   uint64_t Supply(LogIndex index, uint64_t wanted);
 
   bool snapshot_demanded() const { return snapshot_demanded_; }
@@ -40,19 +44,20 @@ class Checkpointer {
   bool busy() const { return underway() || demanded_; }
   // The files are about to change, and ReplicaState does not say so yet.
   bool finishing() const { return underway_ && underway_->all_queued; }
-  // The log should wait, which stops steps from being applied and leaves the disk to the
-  // checkpoint.
+  // Whether the checkpoint has fallen so far behind that the log should wait. No step is applied
+  // meanwhile, and the checkpoint has the disk to itself.
   bool IsBehind() const;
   // A write to the log should take no more entries once it has this many bytes.
   uint64_t LargestLogWrite() const;
   void OnLogWrite(uint64_t bytes);
-  // Since the log's last write began, it has written a piece, and enough of them to keep its pace.
+  // Whether the checkpoint has written enough pieces, and at least one, to keep pace with the log's
+  // last write.
   bool HasMatchedLog() const { return pieces_written_ >= pieces_to_match_; }
 
   // About how much Demand would write.
   uint64_t NextBytes() const;
-  // The same for DemandDelta. Nothing if the changes are not known, or the disk has no room for
-  // them.
+  // About how much DemandDelta would write. Nothing if the changes are not known, or the disk has
+  // no room for them.
   std::optional<uint64_t> DeltaBytes(LogIndex from) const;
   StorageBudget budget() const {
     return {context_.job(), state_.weights->SnapshotBytes(), memory_bytes_};

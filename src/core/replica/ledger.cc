@@ -170,7 +170,21 @@ std::optional<Ledger::Objection> Ledger::JudgeLogged(const StepHeader& header,
   return std::nullopt;
 }
 
+// A primary skips Judge when it applies its own entries, so the rule is asserted here as well.
+void Ledger::CheckIsNext(const Step& step) const {
+  NJ_CHECK(step.header.task < tasks());
+  const Line& line = lines_[step.header.task];
+  NJ_CHECK(line.stage == pb::JOINED && !line.retired);
+  NJ_CHECK(step.header.attempt == line.attempt);
+  NJ_CHECK(step.header.number == line.steps);
+  NJ_CHECK(step.header.saved_steps <= line.steps);
+  for (const Section& section : step.sections) {
+    NJ_CHECK(section.clock == line.clocks[section.matrix]);
+  }
+}
+
 void Ledger::Record(const Step& step) {
+  CheckIsNext(step);
   Line& line = lines_[step.header.task];
   const StepSummary& summary = step.header.summary;
   line.recent.push_back({summary, Ticked(step.sections)});
@@ -195,6 +209,7 @@ void Ledger::Record(const Step& step) {
 }
 
 void Ledger::Record(const TaskFence& fence) {
+  NJ_CHECK(fence.task < tasks());
   Line& line = lines_[fence.task];
   line.attempt = std::max(line.attempt, fence.attempt);
   if (fence.retired == 0 || line.retired) return;
@@ -244,6 +259,7 @@ void Ledger::Recount() {
 
 void Ledger::LeaveClock(MatrixId matrix, TaskClock clock) {
   Lowest& lowest = lowest_[matrix];
+  NJ_CHECK(clock >= lowest.clock && lowest.tasks > 0);
   if (clock == lowest.clock && --lowest.tasks == 0) FindLowest(matrix);
 }
 
@@ -260,6 +276,8 @@ void Ledger::FindLowest(MatrixId matrix) {
     if (line.clocks[matrix] < lowest.clock) lowest = {line.clocks[matrix], 0};
     if (line.clocks[matrix] == lowest.clock) ++lowest.tasks;
   }
+  // Reads have been answered on the strength of the old lowest clock.
+  NJ_CHECK(lowest.clock >= lowest_[matrix].clock);
   lowest_[matrix] = lowest;
 }
 

@@ -1,4 +1,15 @@
 // The ledger: which attempt owns each task, and how far the task has got, as one shard knows it.
+//
+// The ledger is what makes an update land exactly once. A task numbers its steps, and a shard takes
+// only the task's next step, from the task's newest attempt. That prevents two faults:
+//
+// - A worker whose acknowledgement was lost sends its step again. The ledger already holds that
+//   number, so the shard acknowledges the step and does not apply it.
+// - A worker wakes from a pause after its successor has started. The ledger has the successor's
+//   fence, so the shard refuses the old attempt.
+//
+// The ledger changes only through the shard's log and is saved in its checkpoints, so it always
+// describes exactly the updates that the weights beside it contain.
 #pragma once
 
 #include <deque>
@@ -60,13 +71,14 @@ class Ledger {
 
   // No objection means that the step is the task's next, or repeats one that the ledger holds.
   std::optional<Objection> Judge(const StepHeader& header, std::span<const Section> sections) const;
-  // The same for a step that is already in a log. Earlier releases did not check its cursor.
+  // Judges a step that is read from a log. Its cursor is not checked, since the logs of earlier
+  // releases may hold any.
   std::optional<Objection> JudgeLogged(const StepHeader& header,
                                        std::span<const Section> sections) const;
   std::optional<Objection> JudgeAttempt(TaskIndex task, AttemptNumber attempt) const;
   bool Holds(const StepHeader& header) const { return header.number < steps(header.task); }
 
-  // The step must be the task's next.
+  // The step must be the task's next, and come from the attempt that owns the task.
   void Record(const Step& step);
   void Record(const TaskFence& fence);
   void Record(const TaskJoin& join);
@@ -89,7 +101,7 @@ class Ledger {
     const StepNumber mean = active_steps_ / std::max(active_tasks_, 1U);
     return mean - std::min(mean, lines_[task].missed_steps);
   }
-  // Likewise, with the one that is furthest ahead.
+  // How many steps the task would have if it were level with the active task furthest ahead.
   StepNumber MostStepsFor(TaskIndex task) const;
   bool IsBehind(TaskIndex task) const { return IsActive(task) && steps(task) < MeanStepsFor(task); }
   const Totals& totals() const { return totals_; }
@@ -124,6 +136,7 @@ class Ledger {
     size_t tasks = 0;  // How many are at that clock. Only the last one's tick needs a scan.
   };
 
+  void CheckIsNext(const Step& step) const;
   void Recount();
   void FindLowest(MatrixId matrix);
   void LeaveClock(MatrixId matrix, TaskClock clock);
@@ -132,7 +145,7 @@ class Ledger {
   std::vector<Lowest> lowest_;
   uint32_t retired_tasks_ = 0;
   uint32_t active_tasks_ = 0;
-  StepNumber active_steps_ = 0;  // Summed over those, with the steps that they missed.
+  StepNumber active_steps_ = 0;  // Summed over the active tasks, with the steps that they missed.
   Totals totals_;
 };
 

@@ -24,7 +24,11 @@ TEST(LedgerTest, TheLateLossFollowsALastingRiseButNotOneOutlier) {
     Step step;
     step.header.summary.rows = 1000;
     step.header.summary.loss = 1000 * loss;
-    for (int i = 0; i < steps; ++i) ledger.Record(step);
+    step.header.attempt = 1;
+    for (int i = 0; i < steps; ++i) {
+      step.header.number = ledger.steps(0);
+      ledger.Record(step);
+    }
     return ledger.totals().counters.late_loss();
   };
   EXPECT_NEAR(late_loss_after(1000, 0.5), 0.5, 1e-6);
@@ -38,10 +42,23 @@ TEST(LedgerTest, AMarkCountsTheSplitsOfAnOpenSpan) {
   job.set_workers(1);
   Ledger ledger(job);
   Step fast;
-  fast.header = {.summary = {.rows = 5}};
+  fast.header = {.attempt = 1, .summary = {.rows = 5}};
   fast.trailer.span_end = Position{2, 7};
   ledger.Record(fast);
   EXPECT_EQ(ledger.Mark(0).splits(), 3);
+}
+
+TEST(LedgerDeathTest, AStepIsNeverRecordedTwiceOrFromAFencedAttempt) {
+  pb::JobShape job;
+  job.set_workers(1);
+  Ledger ledger(job);
+  Step step;
+  step.header = {.attempt = 1, .number = 0};
+  ledger.Record(step);
+  EXPECT_DEATH(ledger.Record(step), "number");
+  ledger.Record(TaskFence{0, 2});
+  step.header.number = 1;
+  EXPECT_DEATH(ledger.Record(step), "attempt");
 }
 
 class JoinTest : public testing::Test {
@@ -58,7 +75,9 @@ class JoinTest : public testing::Test {
 
   void Tick(uint16_t matrix) {
     Step step;
+    step.header = {.attempt = 1, .number = ledger_.steps(0)};
     step.sections.emplace_back().matrix = matrix;
+    step.sections.back().clock = ledger_.clocks(0)[matrix];
     ledger_.Record(step);
   }
   std::vector<uint64_t> Lowest() const {

@@ -1,6 +1,8 @@
-// A shard's primary during one term: it admits workers, their steps and the master's fences. It
-// checks them against the tip (the ledger as of the last entry, committed or not), but answers only
-// from what is committed.
+// A shard's primary during one term: it admits workers, their steps and the master's fences.
+//
+// The primary keeps two ledgers. It checks each request against the tip, which includes the entries
+// that are not yet committed. It answers only from the committed ledger, so a failover cannot take
+// back anything that a worker or the master was told.
 #pragma once
 
 #include <map>

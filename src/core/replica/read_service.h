@@ -30,7 +30,7 @@ class ReadService {
 
   // Connections whose workers take no replies while others wait for room. Close them.
   std::vector<ConnectionId> FindStalledReaders() { return replies_.Poll(); }
-  // True if it stopped early, to let other work run.
+  // Answers the parked reads that may now go. True if it stopped early, to let other work run.
   bool AnswerAllowed();
   // Whether reads or turns wait for steps that have arrived and are not yet committed.
   bool NeedCommit() const;
@@ -44,7 +44,7 @@ class ReadService {
 
  private:
   bool Parse(ByteView sections);
-  // These three are about the read that was parsed last.
+  // WantedKept, ReplyBytes and Answer work on the read that Parse was last given.
   ByteView WantedKept() const;
   size_t ReplyBytes() const;
   void Answer(WorkerSession& session, uint64_t read, Duration parked);

@@ -1,5 +1,8 @@
-// A replica's data, in memory and on disk, whatever its role. It writes the log, has
-// checkpoints taken, and drops the log that they cover.
+// A replica's data, in memory and on disk, whether it is a primary or a backup. ReplicaStorage
+// writes the log, has checkpoints taken, and drops the log that they cover.
+//
+// Every call is made on the server's event loop. The files are read and written on other threads,
+// the lanes of disk_lanes.h, whose results arrive in a later Poll.
 #pragma once
 
 #include "core/replica/checkpoint_loader.h"
@@ -25,15 +28,16 @@ class ReplicaStorage {
   ReplicaStorage(ServerContext& context, ShardId shard);
 
   ShardId shard() const { return shard_; }
-  // False while it loads or receives checkpoints, and for good after a failure. state() needs it.
+  // False while the replica loads or receives checkpoints, and for good after a failure. Call
+  // state() only while this is true.
   bool ready() const { return state_.has_value() && !failed_; }
   bool loading() const { return !state_ && !receiver_; }  // It does not yet know what it holds.
   bool failed() const { return failed_; }
-  // It has failed because its files have a format that this release does not know.
+  // The replica has failed because its files have a format that this release does not know.
   bool needs_other_release() const { return needs_other_release_; }
   // A read has failed while loading. The files are left as they are, and tried again and again.
   bool unreadable() const { return unreadable_ && loading(); }
-  // A primary can supply what is unreadable, so the next try gives that up.
+  // Makes the next try at loading skip unreadable blocks. Call this once a primary can resend them.
   void GiveUpUnreadable();
   // Not OK while it has no snapshot and cannot read the initial weights. Only a snapshot mends
   // that.
@@ -41,7 +45,7 @@ class ReplicaStorage {
   const std::string& error() const { return error_; }
   const ReplicaState& state() const { return *state_; }
   LogIndex synced() const { return synced_; }  // The last entry that is safely on the disk.
-  // The same with its term, also after a failure. Nothing while it does not know what it holds.
+  // That entry's index and term, also after a failure. Nothing while the replica is loading.
   std::optional<pb::LogPosition> SyncedPosition() const;
   const pb::LastSync& predecessor() const { return predecessor_; }
   // Call before acknowledging anything, as this attempt may get in sync without a write. Until then
@@ -59,8 +63,8 @@ class ReplicaStorage {
   void Fail(const absl::Status& status);
   void Poll();
 
-  // These two read the files back for a backup that is catching up. The result is empty if the
-  // data is gone or damaged, and the caller must then start over.
+  // ReadLog and ReadCheckpoints read the files back for a backup that is catching up. The result is
+  // empty if the data is gone or damaged, and the caller must then start over.
   void ReadLog(std::shared_ptr<OpenFiles> source, LogIndex from, size_t max_bytes,
                std::function<void(std::vector<SharedBytes>)> done);
   // The first call for a `source` must be while checkpoints_settled(), with names from the state.
@@ -69,7 +73,8 @@ class ReplicaStorage {
   // Closing a file that has been replaced frees its blocks, which is no work for the event loop.
   void Close(std::shared_ptr<OpenFiles> source);
 
-  // These two need ready(). While the weights are lent, no checkpoint advances.
+  // Call checkpointer() and checkpoints_settled() only while ready(). No checkpoint advances while
+  // another thread has the weights from LendWeights.
   Checkpointer& checkpointer() { return *checkpointer_; }
   bool checkpoints_settled() const { return !checkpointer_->finishing(); }
   bool can_checkpoint() const { return ready() && lent_weights_.expired(); }
@@ -92,7 +97,7 @@ class ReplicaStorage {
   // record counts, and so does any progress in making its weights.
   Duration DiskWait() const;
   Duration DiskIdle() const { return std::min(DiskWait(), lanes_.Idle()); }
-  // No single piece of that work writes more.
+  // The most bytes that any one piece of the disk's pending work writes.
   uint64_t LargestWriteBytes() const;
   // When making or exporting weights last showed progress, for any shard of this server.
   Time advanced() const { return advanced_; }
@@ -132,7 +137,7 @@ class ReplicaStorage {
 
   LoadProgress load_progress_;   // Written by a lane.
   uint64_t records_loaded_ = 0;  // At the last Poll.
-  Time storage_progress_;        // Likewise.
+  Time storage_progress_;        // Also as of the last Poll.
   Time advanced_;
 
   std::optional<ReplicaState> state_;

@@ -45,11 +45,14 @@ Replicator::Replicator(ServerContext& context, ReplicaStorage& storage,
 // Commits stop waiting for joiners here. That is safe because the master adds a joiner only in the
 // epoch in which the primary reported it as caught up.
 void Replicator::Reconfigure(const pb::ShardConfig& config) {
+  NJ_CHECK(config.term() == term_ && config.primary() == self_);
   std::vector<Progress> backups;
   const auto add = [&](const pb::Member& id, bool in_sync) {
     if (id == self_ || id.server() >= context_.servers.size()) return;
     const auto known =
         std::ranges::find_if(backups_, [&](const Progress& b) { return b.link->backup() == id; });
+    // A joiner that has not caught up lacks committed entries, and must never be able to lead.
+    NJ_CHECK(!in_sync || known == backups_.end() || known->in_sync || known->caught_up);
     if (known != backups_.end() && known->in_sync && !in_sync) {
       known->link->StartJoining();
       stall_watch_.OnDropped(context_.now);
@@ -87,6 +90,7 @@ Bytes& Replicator::OpenEntry() {
 }
 
 void Replicator::AddStep(const Step& step, std::optional<Time> read_at) {
+  NJ_CHECK(serving() && !open_.empty());
   timer_.OnStep(read_at);
   Weights& weights = *storage_.state().weights;
   if (!window_rows_) {  // The term's first step: earlier ones have been applied, or never will be.
@@ -182,6 +186,7 @@ void Replicator::Commit() {
   storage_.Commit(commit_index, term_);
   timer_.OnApplied(storage_.state().applied(), TimeSpentOn(Activity::kApplying) - applied);
   if (advances) {
+    NJ_CHECK(storage_.state().applied() <= commit_index && Lacking(commit_index).empty());
     timely_bytes_ += static_cast<double>(queued - storage_.state().tail_bytes);
     timely_bytes_ /= 1 + (context_.now - WaitBegan()) / kLongestQueue;
     committed_at_ = context_.now;

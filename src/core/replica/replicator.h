@@ -1,5 +1,9 @@
 // The primary's side of replication for one term: it groups changes into entries, and decides
 // when they are committed and when a joiner may be added.
+//
+// An entry is committed once it is on the disk of the primary and of every in-sync backup, of which
+// there must be at least one. So any in-sync replica can take over without losing an acknowledged
+// step. spec/shard.pml is the model.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -42,7 +46,7 @@ class Replicator {
   bool serving() const { return storage_.state().applied() >= first_index_; }
   uint64_t replicated_bytes() const { return replicated_bytes_; }
   size_t uncommitted_bytes() const { return storage_.state().tail_bytes + open_bytes(); }
-  // How many of those there may be. Every Hello, fence and step waits behind them.
+  // The most uncommitted bytes to accept. Every Hello, fence and step waits behind them.
   size_t QueueLimit() const;
   // How many more bytes of steps the slowest joiner allows for now. See catch_up_throttle.h.
   int64_t Headroom() const;
@@ -51,6 +55,12 @@ class Replicator {
   void Report(pb::ReplicaReport& replica, pb::ServerReport& report) const;
 
  private:
+  // A backup goes through four states, and returns to the first if the master drops it:
+  //
+  // 1. Copying: it has no `join_index`, and commits do not wait for it.
+  // 2. Counted: it is near the log's end, has a `join_index`, and commits wait for it.
+  // 3. `caught_up`: it holds every committed entry, and the primary reports that to the master.
+  // 4. `in_sync`: the master has listed it, so it may become the primary.
   struct Progress {
     std::shared_ptr<BackupLink> link;
     bool in_sync = false;
@@ -75,9 +85,9 @@ class Replicator {
   const Progress* JoinerToHold() const;
   void AdvanceJoin(Progress& backup);
   using Replicas = absl::InlinedVector<const pb::Member*, 3>;
-  // Those that commits wait for, and that have yet to sync this entry.
+  // The replicas that commits wait for, and that have yet to sync this entry.
   Replicas Lacking(LogIndex index) const;
-  // Likewise, for the oldest uncommitted entry.
+  // The replicas that lack the oldest uncommitted entry.
   Replicas Lagging() const;
   void TimeReplicas();
   void WatchForStall();
@@ -91,11 +101,12 @@ class Replicator {
   const LogIndex first_index_;
   std::vector<Progress> backups_;
   bool on_hold_ = false;         // As in ShardConfig.
-  bool awaits_release_ = false;  // Only that keeps an entry from being committed.
+  bool awaits_release_ = false;  // Only the hold keeps an entry from being committed.
   Bytes open_;
-  PushMerger merger_;     // The open entry's summed pushes, which are added when it is sealed.
-  RowMerger row_merger_;  // Likewise.
-  DenseWindow dense_;     // Likewise, and also whenever it is full.
+  // These three sum the open entry's pushes. Sealing the entry adds their sums to it.
+  PushMerger merger_;
+  RowMerger row_merger_;
+  DenseWindow dense_;  // Also added whenever its window is full.
   bool open_ends_window_ = false;
   Step unmerged_;
   std::vector<Bytes> numbered_;          // For each of its sections.

@@ -2,9 +2,11 @@
 // is the delay that costs a model quality. The staleness bound alone would allow workers x step
 // rows x (staleness + 1) of them, and so force many workers into tiny steps.
 //
-// A trainer asks one shard for a turn before it reads. No promise depends on turns: a new primary
-// knows of none, and a task that redoes a step takes none, since their holders may be waiting for
-// it. Where the limit has room for every task, their turns stand, which spares each step a trip.
+// Before a trainer reads, it asks one shard, the keeper, for a turn. If the limit has room for a
+// step of every task, turns are standing: nobody asks, which saves each step a round trip.
+//
+// No promise depends on turns. A new primary knows of none. A task that redoes a step takes none,
+// because the tasks that hold the turns may be waiting for that step.
 #pragma once
 
 #include <algorithm>
@@ -34,7 +36,7 @@ class Turns {
            std::min(turn_rows, tip_.totals().rows) >=
                committed_.totals().rows + context_.job().window_rows();
   }
-  // There is always room for one, however large a step is.
+  // Whether another turn may be given. The first always may, however large a step is.
   bool HasRoom() const {
     const uint64_t taken = uncommitted() + holders_.size() * context_.job().step_rows();
     return taken == 0 || taken + context_.job().step_rows() <= limit();

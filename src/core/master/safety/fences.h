@@ -1,5 +1,9 @@
 // Commits new attempt numbers, joins and retirements in every shard's ledger.
 //
+// A fence tells a shard to refuse a task's earlier attempts. The master launches a task's new
+// attempt only once every shard has committed its fence, so a paused predecessor that wakes up
+// cannot push the same step again.
+//
 // A task that joined at clock 0 would stall every read. One that joined below a clock that a read
 // has needed would break the staleness bound in hindsight. So it joins in two phases, each saved
 // before it is ordered. spec/join.pml is the model.
@@ -51,7 +55,7 @@ class Fences {
     uint64_t down_epoch = 0;
   };
 
-  // The most that any shard has answered of a task.
+  // For one task: the most splits begun and the highest clocks that any shard has reported.
   struct Furthest {
     uint64_t splits = 0;
     std::vector<uint64_t> held_at;

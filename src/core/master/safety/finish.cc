@@ -202,6 +202,7 @@ bool Finish::publishing_hung() const {
 void Finish::Publish() {
   if (results_) return;
   const pb::MasterState& saved = cluster_.saved();
+  NJ_CHECK(saved.publishing());  // Otherwise a later master could publish other parts.
   pb::JobResults& results = results_.emplace();
   for (const pb::ShardState& shard : saved.shards()) results.add_parts(shard.part());
   results.set_eval(saved.eval());

@@ -19,6 +19,7 @@ constexpr uint64_t kMostHeldInAll = 50000;  // Bounds the saved state.
 }  // namespace
 
 void TakeBackSplits(StateEditor& state, TaskIndex id, uint64_t begun) {
+  NJ_CHECK(state.view().task(id).leaving() && state.view().task(id).attempt().needs_fence());
   // Once every task has been told that it gets no more, nobody else could take them.
   if (std::ranges::all_of(state.view().draft.tasks(), &pb::TaskState::last)) return;
   state.ReturnSplits(id, begun);
@@ -143,6 +144,7 @@ void Grants::Deal() {
       if (Held(id) < kLeastHeld) state_.CloseGrants(id);
       continue;
     }
+    NJ_CHECK(!cluster_.task(id).last());
     state_.GrantNextSplit(id);
     queue(id);
   }

@@ -26,7 +26,7 @@ pb::ShardConfig NextMembers(const Cluster& cluster, ShardId shard) {
   const auto is_withdrawn = [&](ServerId server) { return cluster.IsWithdrawn(shard, server); };
   // A withdrawn replica is wanted after all if no other is left to lead.
   const bool withdraws = !std::ranges::all_of(admitted, is_withdrawn);
-  // Without one nobody can catch up, and every disk must be read.
+  // A shard without an in-sync replica has nobody to catch up from, so every disk must be read.
   const bool has_leader = !admitted.empty();
   pb::ShardConfig next;
   for (const ServerId server : cluster.map.ServersOf(shard)) {
@@ -58,7 +58,7 @@ void DropStalledBackup(const Cluster& cluster, ShardId shard, pb::ShardConfig& n
   in_sync.erase(stalled);
 }
 
-// The set is what is left of the one whose disks are listed.
+// Whether `in_sync` is a proper subset of the last set that could commit, whose disks are listed.
 bool HasShrunk(const Cluster& cluster, ShardId shard, const Members& in_sync) {
   const auto is_kept = [&](const pb::ReplicaDisk& disk) {
     return AtHome(cluster, disk) && Contains(in_sync, cluster.Newest(disk.server()));
@@ -108,6 +108,7 @@ void ReviewShard(StateEditor& state, ShardId shard) {
       return;
     }
     *next.mutable_primary() = ChoosePrimary(cluster, shard, next.in_sync());
+    NJ_CHECK(Contains(next.in_sync(), next.primary()));
     next.set_on_hold(MustHold(cluster, shard, next.in_sync()));
   }
   const bool new_primary = !(next.primary() == config.primary());

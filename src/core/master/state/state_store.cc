@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "core/master/state/invariants.h"
 #include "core/master/state/listening.h"
 #include "core/protocol/shard_map.h"
 #include "core/protocol/worker_range.h"
@@ -148,6 +149,7 @@ Time StateStore::NextSaveTime() const {
 }
 
 void StateStore::StartSave(Time now) {
+  CheckSuccession(saved_, draft_);
   draft_.set_saves(draft_.saves() + 1);
   saving_ = draft_;
   started_ = now;
