@@ -9,3 +9,5 @@
 **Cost.** Not measured. A stray day excuses small partitions on the night when it leaves a window. A day that began and never got more rows still counts as stray.
 
 **Test.** `tests/bugs/trained-once/begun-day-taken-for-stray-day.py`, which failed before.
+
+That fix was later replaced by [one rule for all empty partitions](../empty-partitions.md).

@@ -9,3 +9,5 @@
 **Cost.** One more field in the history. On the first night that has `--eval`, and the first after the upgrade, an empty held-out partition is refused only if it is a mount point.
 
 **Test.** `tests/bugs/gate/held-out-partition-refused-every-night.py`, which failed before.
+
+That fix was later replaced by [one rule for all empty partitions](../empty-partitions.md).

@@ -9,3 +9,5 @@
 **Cost.** None measured. In such a table, [one empty day](one-empty-day-hides-unmounted-partition.md) still excuses a partition.
 
 **Test.** `tests/bugs/trained-once/new-month-hides-emptied-partition.py`, which failed before.
+
+That fix was later replaced by [one rule for all empty partitions](../empty-partitions.md).

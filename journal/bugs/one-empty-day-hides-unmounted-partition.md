@@ -11,3 +11,5 @@
 **Cost.** A partition's second irregular empty day in a window needs `--accept empty-folder`, as its first did.
 
 **Test.** `tests/bugs/trained-once/one-empty-day-hides-unmounted-partition.py`, which failed before, and `PartitionsTest`.
+
+That fix was later replaced by [one rule for all empty partitions](../empty-partitions.md).

@@ -9,3 +9,5 @@
 **Cost.** A partition that was empty on one day of the input may be unmounted on a new one, and pass.
 
 **Test.** `tests/bugs/trained-once/quiet-sunday-refuses-window.py`, which failed before.
+
+That fix was later replaced by [one rule for all empty partitions](../empty-partitions.md).

@@ -9,3 +9,5 @@
 **Cost.** None measured. A partition that had under 100 rows on a day of ordinary size may still be empty.
 
 **Test.** `tests/bugs/trained-once/small-day-hides-emptied-partition.py`, which failed before.
+
+That fix was later replaced by [one rule for all empty partitions](../empty-partitions.md).

@@ -9,3 +9,5 @@
 **Cost.** None measured.
 
 **Test.** `tests/bugs/trained-once/window-misses-emptied-partition.py`, which failed before, and `PartitionsTest`.
+
+That fix was later replaced by [one rule for all empty partitions](../empty-partitions.md).

@@ -383,7 +383,8 @@ void AddReplayCommand(CLI::App& app) {
       ->type_name("JOB")
       ->allow_extra_args(false);
   for (const OptionInfo& info : OptionTable()) {
-    if (info.name == "header" || info.name == "quote" || info.name == "max-damaged") {
+    if (info.name == "header" || info.name == "quote" || info.name == "max-damaged" ||
+        info.name == "may-be-empty") {
       const auto keep = [options, name = info.name](const std::string& value) {
         options->fallbacks[name] = value;
       };

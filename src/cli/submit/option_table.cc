@@ -210,6 +210,9 @@ std::vector<OptionInfo> MakeTable() {
        Text([](JobRequest& r) { return &r.job.data.emplace_back(); })},
       {"Input", "eval", "PATH", "Held-out files, folders or URLs", kPaths,
        Text([](JobRequest& r) { return &r.job.eval.emplace_back(); })},
+      {"Input", "may-be-empty", "PATTERN",
+       "Folders that may have no files, such as region=north; repeatable", kRepeated,
+       Text([](JobRequest& r) { return &r.job.may_be_empty.emplace_back(); })},
       {"Input", "format", "NAME",
        "criteo, csv, libsvm, ratings or parquet (the default for Parquet)", kValue, SetFormat},
 

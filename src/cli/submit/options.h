@@ -19,7 +19,8 @@ constexpr uint64_t kDefaultSeed = 1;
 struct JobOptions : ModelChoices {
   std::vector<std::string> data;  // Absolute paths or URLs, like `eval`, `out` and `init`.
   std::vector<std::string> eval;
-  pb::InputSpec input;   // Everything but its `columns`.
+  std::vector<std::string> may_be_empty;  // Patterns of folders in those.
+  pb::InputSpec input;                    // Everything but its `columns`.
   bool parquet = false;  // The format is then CSV, whose columns and options it shares.
   pb::JobSpec::Model model = pb::JobSpec::LR;  // MF when the format is `ratings`, unless given.
   std::string out;

@@ -1,6 +1,7 @@
 #include "cli/submit/trained_once.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/time/clock.h>
 
 #include <filesystem>
 #include <numeric>
@@ -8,9 +9,9 @@
 #include "cli/submit/content_digest.h"
 #include "cli/submit/paths.h"
 #include "learn/models/model_kind.h"
+#include "registry/gate/empty_folders.h"
 #include "registry/gate/findings.h"
 #include "registry/gate/other_columns.h"
-#include "registry/gate/partitions.h"
 #include "registry/gate/refusal.h"
 #include "registry/gate/unprinted_nights.h"
 #include "registry/model_io/cleaning.h"
@@ -103,7 +104,6 @@ absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const
   night.set_inodes(DigestInodes(train.files));
   for (const std::string& path : options.data) night.add_data(PublicUrl(path));
   for (const BlobInfo& file : train.files) night.add_files(IdentifyFile(file));
-  RecordPartitions(train, night);
   if (CanBeReplayed(options)) RecordArguments(request, night);
   night.set_accepts_overlap(AcceptsOverlap(options));
   night.set_accepts_copies(AcceptsCopies(options));
@@ -188,35 +188,6 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
   return std::nullopt;
 }
 
-absl::Status NightlyInput::CheckEmptyFolders(const InputSurvey& eval, Findings& findings) {
-  pb::InputHistory replaced;  // A series that starts from nothing every night has no other.
-  if (!parent_ && replaced_) {
-    NJ_ASSIGN_OR_RETURN(replaced,
-                        ReadHistoryToReplace(request_->job.out, *replaced_, /*waives=*/true));
-  }
-  pb::InputHistory& history = parent_ ? history_ : replaced;
-  std::vector<std::string> emptied = train_->empty_partitions;
-  if (!emptied.empty()) {
-    NJ_ASSIGN_OR_RETURN(const bool can_tell, SupplyPartitions(*train_, history));
-    if (can_tell) emptied = FindEmptiedPartitions(*train_, history);
-  }
-  RecordHeldOutPartitions(eval, night_);
-  findings.Complete({Check::kEmptyFolder});
-  for (const InputSurvey* input : {train_, &eval}) {
-    std::vector<std::string> empty = input->empty_folders;
-    std::ranges::copy(input == train_ ? emptied : FindEmptiedHeldOutPartitions(eval, history),
-                      std::back_inserter(empty));
-    if (empty.empty()) continue;
-    findings.Add(
-        Check::kEmptyFolder,
-        absl::StrCat(
-            "the folder ", PublicUrl(empty[0]),
-            " has no files to read, as when a share is not mounted or a writer has not finished",
-            empty.size() > 1 ? absl::StrCat(". Nor have ", empty.size() - 1, " more") : ""));
-  }
-  return absl::OkStatus();
-}
-
 absl::Status NightlyInput::CheckParentKnowsItsRows(const pb::JobSpec& parent, Findings& findings) {
   NJ_ASSIGN_OR_RETURN(std::optional<std::string> lack,
                       SupplyFingerprints(parent, MayReadToCompare(request_->job), history_));
@@ -229,7 +200,10 @@ absl::Status NightlyInput::CheckParentKnowsItsRows(const pb::JobSpec& parent, Fi
 absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
   const JobOptions& options = request_->job;
   Findings findings;
-  NJ_RETURN_IF_ERROR(CheckEmptyFolders(eval, findings));
+  const absl::CivilHour now = absl::ToCivilHour(absl::Now(), absl::LocalTimeZone());
+  for (const InputSurvey* input : {train_, &eval}) {
+    CheckEmptyFolders(*input, options.may_be_empty, now, findings);
+  }
   const bool compares = train_->estimated_rows > 0 && !AcceptsOverlap(options);
   if (parent_ && compares) NJ_RETURN_IF_ERROR(CheckParentKnowsItsRows(*parent_, findings));
   if (parent_) NoteChangeOfColumns(parent_->input(), train_->spec, history_);

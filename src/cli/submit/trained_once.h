@@ -41,7 +41,6 @@ class NightlyInput {
 
   absl::StatusOr<KnownFiles> FindIn(NightList nights) const;
   absl::StatusOr<std::optional<pb::JobSpec>> FindSameJobInOut() const;
-  absl::Status CheckEmptyFolders(const InputSurvey& eval, Findings& findings);
   absl::Status CheckParentKnowsItsRows(const pb::JobSpec& parent, Findings& findings);
 
   const JobRequest* request_;

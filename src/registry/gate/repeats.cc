@@ -227,7 +227,8 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
   // The job's history is complete already, or it has none.
   if (job.inputs().history_checksum() != 0 || !job.has_inputs()) return std::nullopt;
   NJ_RETURN_IF_ERROR(CheckOutKnowsJob(job));
-  NJ_ASSIGN_OR_RETURN(pb::InputHistory history, ReadOwnHistory(job));
+  uint64_t stored_checksum = 0;
+  NJ_ASSIGN_OR_RETURN(pb::InputHistory history, ReadOwnHistory(job, &stored_checksum));
   // An earlier master may have completed the history, and published, which removes the tallies.
   const bool incomplete = !history.nights().rbegin()->has_rows();
   RepeatJudge judge(job, input, history);
@@ -240,7 +241,7 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
   }
   // These bytes depend only on the tallies, so masters that race write the same.
   if (incomplete) NJ_RETURN_IF_ERROR(WriteInputHistory(history, job));
-  job.mutable_inputs()->set_history_checksum(ChecksumOf(history));
+  job.mutable_inputs()->set_history_checksum(incomplete ? ChecksumOf(history) : stored_checksum);
   return std::nullopt;
 }
 

@@ -51,7 +51,8 @@ uint64_t DigestSettings(const std::map<std::string, std::string>& options,
                         const std::string& parent) {
   std::string text = parent;
   for (const auto& [name, value] : options) {
-    if (IsAboutPublishing(name) || name == "data" || name == "accept") continue;
+    const bool is_about_checks = name == "accept" || name == "may-be-empty";
+    if (IsAboutPublishing(name) || name == "data" || is_about_checks) continue;
     absl::StrAppend(&text, "\n", name, "=", value);
   }
   return HashBytes(text);
@@ -63,11 +64,7 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
   for (int i = history.nights_size() - 1; i >= 0; --i) {
     pb::TrainedNight& earlier = *history.mutable_nights(i);
     const int age = history.nights_size() - i;
-    if (age >= kFullySampledNights) {
-      ThinSample(*earlier.mutable_rows(), 8192);
-      earlier.clear_partitions();
-      earlier.clear_held_out_partitions();
-    }
+    if (age >= kFullySampledNights) ThinSample(*earlier.mutable_rows(), 8192);
     if (age >= kWellSampledNights) {
       ThinSample(*earlier.mutable_rows(), 256);
       earlier.mutable_rows()->clear_click_bound();
@@ -204,10 +201,11 @@ absl::StatusOr<pb::InputHistory> ReadHistoryToReplace(const std::string& out, co
                                           ". Roll the model back, or replace it with --fresh"));
 }
 
-absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job) {
+absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job, uint64_t* checksum) {
   const std::string url = InputHistoryUrl(job.out(), job);
   pb::InputHistory history;
   NJ_RETURN_IF_ERROR(ReadList(url, "for the new model", [&](const std::string& bytes) {
+    if (checksum != nullptr) *checksum = FileChecksum(bytes);
     const std::optional<std::string> body = Unsealed(bytes);
     return (body || upgrade::IsOldJob(job)) && history.ParseFromString(body.value_or(bytes)) &&
            !history.nights().empty() && history.nights().rbegin()->job() == job.id();

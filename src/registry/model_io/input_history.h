@@ -81,8 +81,10 @@ absl::StatusOr<pb::InputHistory> ReadInputHistory(const std::string& model,
 absl::StatusOr<pb::InputHistory> ReadHistoryToReplace(const std::string& out, const Manifest& model,
                                                       bool waives);
 
-// What the job last stored with WriteInputHistory. Its own night is the last.
-absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job);
+// What the job last stored with WriteInputHistory. Its own night is the last. `checksum` receives
+// that of the stored bytes, which differs from ChecksumOf if an earlier release wrote other fields.
+absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job,
+                                                uint64_t* checksum = nullptr);
 
 // Stores the history of the job's future model.
 absl::Status WriteInputHistory(const pb::InputHistory& history, const pb::JobSpec& job);

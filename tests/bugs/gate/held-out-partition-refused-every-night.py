@@ -24,6 +24,7 @@ def case():
     if not rig.CONTROL:
         os.makedirs("held/region=north")
     words = ["train", "--format=csv", "--label=click", "--init=m", "--out=m", "--eval=held"]
+    words += ["--may-be-empty=held/region=north"]
     for day, run in ("mon", rig.must), ("tue", rig.run):
         write(f"{day}/region=east", 100_000)
         write(f"{day}/region=north", 300)

@@ -6,14 +6,16 @@ hours are empty, as they were the night before.
 --control: the first job starts at one.
 """
 
+import datetime
 import os
 
 import rig
 
 
 def write(day, counts):
+    date = datetime.date.today() + datetime.timedelta(day - 1)  # The last two days are yet to come.
     for hour in range(24):
-        os.makedirs(folder := f"logs/dt=2027-01-0{day}/hour={hour:02}", exist_ok=True)
+        os.makedirs(folder := f"logs/dt={date}/hour={hour:02}", exist_ok=True)
         if hour < len(counts):
             rows = ((n % 2, f"d{day}h{hour}u{n}") for n in range(counts[hour]))
             rig.write_rows(f"{folder}/part.csv", ["click", "user"], rows)

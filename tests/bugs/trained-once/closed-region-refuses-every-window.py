@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A model is trained from nothing on the last 14 days. Region north closes, and its partitions are empty from then
-on. Once that has been accepted, the next nights must pass, since the last job saw it empty.
+on. Once the job says that they may be, the next nights must pass.
 
 --control: north goes on.
 """
@@ -24,6 +24,7 @@ def case():
     for last in range(23, 29):
         data = [f"--data=logs/dt=2026-03-{day}" for day in range(last - 13, last + 1)]
         words = ["train", *data, "--format=csv", "--label=click", "--model=count", "--out=m"]
+        words += ["--may-be-empty=region=north"]
         if last <= 24:
             rig.must(*words, *["--accept=empty-folder"] * (last == 24))
             continue

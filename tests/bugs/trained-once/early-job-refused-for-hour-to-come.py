@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Every night retrains from nothing on a growing table of year=/month=/day=/hour= folders, whose writer makes a day's
 folders at midnight. One job starts just after one. The next starts just before one, and is refused because that hour
 is still empty.
@@ -13,7 +12,7 @@ import os
 
 import rig
 
-FIRST = datetime.date(2027, 1, 1)
+FIRST = datetime.date.today() - datetime.timedelta(33)  # The last two days are yet to come.
 
 
 def write(number, hours):

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """On a series' first night, a share that a script mounts at region=north is missing. The night must not be
 published without it.
 

@@ -13,7 +13,7 @@ def case():
         for region in ["north", "south"]:
             name = f"logs/dt=2026-03-{day:02}/region={region}/rows.csv"
             if region == "north" and (day == 15 or (day == 5 and not rig.CONTROL)):
-                rig.write(name, "")
+                rig.write(name if day == 15 else name.replace("rows.csv", "_SUCCESS"), "")
             else:
                 rows = [(int(n % 5 == 0), f"{region}{day}-{n}") for n in range(300)]
                 rig.write_rows(name, ["click", "row"], rows)

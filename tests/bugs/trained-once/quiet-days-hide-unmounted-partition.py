@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A model is trained from nothing on the last 14 days. Region north was empty on two of them, and its share is not
 mounted on the new day, which is another day of the week. That night must be refused.
 
@@ -14,7 +13,7 @@ def case():
         for region in ["north", "south"]:
             name = f"logs/dt=2026-03-{day:02}/region={region}/rows.csv"
             if region == "north" and (day == 15 or (day in (5, 10) and not rig.CONTROL)):
-                rig.write(name, "")
+                rig.write(name if day == 15 else name.replace("rows.csv", "_SUCCESS"), "")
             else:
                 rows = [(int(n % 5 == 0), f"{region}{day}-{n}") for n in range(300)]
                 rig.write_rows(name, ["click", "row"], rows)

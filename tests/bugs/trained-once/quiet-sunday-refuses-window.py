@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A model is trained from nothing on the last 14 days. channel=office is empty every Sunday, as the last job has
-seen twice. The window that ends on the next Sunday must pass.
+"""A model is trained from nothing on the last 14 days. channel=office is empty every Sunday, as the job
+says. The window that ends on the next Sunday must pass.
 
 --control: that Sunday has rows.
 """
@@ -19,6 +19,7 @@ def case():
                 rig.write_rows(name, ["click", "row"], rows)
     for last, run in [(14, rig.must), (15, rig.run)]:
         data = [f"--data=logs/dt=2026-03-{day:02}" for day in range(last - 13, last + 1)]
+        data += ["--may-be-empty=channel=office"]
         job = run("train", *data, "--format=csv", "--label=click", "--model=count", "--out=m")
     return job.code != 0, f"exit {job.code}: {rig.last_line(job.err)}"
 

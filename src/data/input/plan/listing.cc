@@ -200,24 +200,19 @@ absl::StatusOr<BlobListing> ListWithEmptied(const std::string& url, const std::s
   return listing;
 }
 
-enum class Emptiness : uint8_t { kMeant, kOfPartition, kUnexplained };
-
-// Spark marks an output without rows by _SUCCESS. Hive makes a folder for each partition and each
-// branch of a union, whether or not that gets rows.
-Names EmptyFolders(const BlobListing& listing, Emptiness wanted) {
+// The empty folders that their writer has not explained. Spark marks an output without rows by
+// _SUCCESS, and Hive makes a folder for each branch of a union, whether or not that gets rows.
+Names EmptyFolders(const BlobListing& listing) {
   Names folders = listing.empty;
   std::ranges::sort(folders);
   folders.erase(std::unique(folders.begin(), folders.end()), folders.end());
   const absl::flat_hash_set<std::string_view> hidden(listing.hidden.begin(), listing.hidden.end());
-  const auto emptiness = [&](const std::string& folder) {
+  std::erase_if(folders, [&](const std::string& folder) {
     const Names path = PlainComponents(folder);
-    const std::string name = path.empty() ? "" : path.back();
-    if (hidden.contains(folder + "_SUCCESS")) return Emptiness::kMeant;
-    if (hidden.contains(folder + "_temporary")) return Emptiness::kUnexplained;
-    if (name.starts_with("HIVE_UNION_SUBDIR_")) return Emptiness::kMeant;
-    return absl::StrContains(name, "=") ? Emptiness::kOfPartition : Emptiness::kUnexplained;
-  };
-  std::erase_if(folders, [&](const std::string& folder) { return emptiness(folder) != wanted; });
+    const bool is_branch = !path.empty() && path.back().starts_with("HIVE_UNION_SUBDIR_");
+    return hidden.contains(folder + "_SUCCESS") ||
+           (is_branch && !hidden.contains(folder + "_temporary"));
+  });
   return folders;
 }
 
@@ -348,13 +343,12 @@ absl::StatusOr<Files> ListUnjudged(const Names& paths) {
 }
 
 absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empty,
-                                Names* empty_folders, Names* empty_partitions) {
+                                Names* empty_folders) {
   std::vector<ListedRoot> roots;
   NJ_ASSIGN_OR_RETURN(BlobListing all, ListPaths(paths, roots));
   for (const ListedRoot& root : roots) NJ_RETURN_IF_ERROR(root.refusal);
   NJ_RETURN_IF_ERROR(RefuseManagedFolders(all, roots));
-  if (empty_folders != nullptr) *empty_folders = EmptyFolders(all, Emptiness::kUnexplained);
-  if (empty_partitions != nullptr) *empty_partitions = EmptyFolders(all, Emptiness::kOfPartition);
+  if (empty_folders != nullptr) *empty_folders = EmptyFolders(all);
   Files files = std::move(all.files);
   for (const BlobInfo& file : files) {
     if (file.size > 0) continue;
@@ -364,6 +358,13 @@ absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empt
   files = WithoutEmptyFiles(std::move(files));
   if (repeats == Repeats::kRefused) NJ_RETURN_IF_ERROR(RefuseRepeatedFiles(files));
   return files;
+}
+
+bool IsInFolder(const std::string& url, const std::string& pattern) {
+  const Names path = PlainComponents(url);
+  return std::ranges::any_of(ExpandBraces(pattern).value_or(Names()), [&](const std::string& one) {
+    return !Components(one).empty() && Matches(Components("**/" + one), path);
+  });
 }
 
 absl::StatusOr<bool> IsParquetInput(const std::vector<std::string>& paths) {

@@ -81,7 +81,7 @@ TEST_F(ListingTest, NamesTheEmptyFoldersThatNoWriterExplains) {
     EXPECT_TRUE(ListInput({root_ + pattern}, Repeats::kRefused, nullptr, &folders).ok()) << pattern;
     return folders;
   };
-  for (const char* name : {"d=3", "d=1/HIVE_UNION_SUBDIR_2", "d=1/_temporary/0", "d=1/spark",
+  for (const char* name : {"d=1/HIVE_UNION_SUBDIR_2", "d=1/_temporary/0", "d=1/spark",
                            "d=1/.hive-staging_1/-ext-10000", "d=1/hive"}) {
     std::filesystem::create_directories(root_ + name);
   }

@@ -188,8 +188,8 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         const SchemaHints& hints) {
   InputSurvey survey{.spec = spec, .is_cheap = hints.cheap_sample};
   const Repeats repeats = labels == Labels::kRequired ? Repeats::kRefused : Repeats::kAllowed;
-  NJ_ASSIGN_OR_RETURN(survey.files, ListInput(paths, repeats, &survey.empty_files,
-                                              &survey.empty_folders, &survey.empty_partitions));
+  NJ_ASSIGN_OR_RETURN(survey.files,
+                      ListInput(paths, repeats, &survey.empty_files, &survey.empty_folders));
   for (const BlobInfo& file : survey.files) survey.bytes += file.size;
   const bool held_out = !spec.columns().empty();
   survey.spec.mutable_dialect()->set_held_out(held_out);

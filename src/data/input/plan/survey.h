@@ -22,9 +22,8 @@ struct InputSurvey {
   pb::InputSpec spec;           // With the schema resolved. libsvm has no columns.
   std::vector<BlobInfo> files;  // In reading order, with absolute names. None is empty.
   std::vector<BlobInfo> empty_files;
-  std::vector<std::string> empty_folders;     // As ListInput gives them.
-  std::vector<std::string> empty_partitions;  // Likewise.
-  uint64_t bytes = 0;                         // As stored.
+  std::vector<std::string> empty_folders;  // As ListInput gives them.
+  uint64_t bytes = 0;                      // As stored.
   uint64_t estimated_rows = 0;
   std::vector<FileText> texts;  // One for each file.
   ArchiveIndexes indexes;       // Those of `surveyed`, until PlanInput enters its job's.
