@@ -10,8 +10,8 @@
 
 **Cost.** Before compression, 32 MiB in `$TMPDIR`, or 0.2% of over 16 GiB of text. Its time was not measured.
 
-**Left.** The parent's sample, which workers read, and the gate's still move back. So do places deep in a remote row group, since reaching them fetches all that precedes them. Nothing was tried for those.
+**Left.** The parent's sample, which workers read, and the gate's still move back. Nothing was tried for those. [Remote row groups](remote-row-group-hides-later-rows.md) had the same fault.
 
 **Test.** `tests/bugs/samples/long-zstd-window-hides-later-rows.py`, which failed without the fix.
 
-`long-zstd-window-blinds-gate.py` and `remote-row-group-hides-later-rows.py` beside it show what is left, and are expected to fail. The parent's sample takes the gate's path through the sampler, and has no script of its own.
+`long-zstd-window-blinds-gate.py` beside it shows what is left, and is expected to fail. The parent's sample takes the gate's path through the sampler, and has no script of its own.

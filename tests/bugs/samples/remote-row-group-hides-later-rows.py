@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A remote Parquet file of one row group is sampled only in its first million rows or so,
 and at its very end.
 

@@ -55,11 +55,11 @@ absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, S
         bytes = std::min(bytes, kExcerptBytes);
       }
     }
-    // To get far into a remote row group fetches all that precedes the place. The input's very end
-    // is worth that, since rows that are sorted by label show there.
+    // Reaching a place in a remote row group fetches every page before it. A sample that only has
+    // to meet many files saves that cost, except at the input's end, which shows sorted labels.
     const bool is_end = file + 1 == survey.files.size() && begin + sampling.bytes >= text.bytes;
-    if (text.storage == FileText::kParquet && IsRemoteUrl(survey.files[file].url) && !is_end &&
-        begin - text.RowGroupAt(begin) > reach) {
+    if (text.storage == FileText::kParquet && IsRemoteUrl(survey.files[file].url) && !goes_deep &&
+        !is_end && begin - text.RowGroupAt(begin) > reach) {
       begin = text.RowGroupAt(begin);
     }
     begin = std::max(begin, end);

@@ -14,8 +14,7 @@ inline constexpr uint64_t kShallowBytes = 2 << 20;
 struct Sampling {
   size_t places = 32;
   uint64_t bytes = 32 << 10;  // Of text at each place, at most.
-  // A place that lies further than this from a restart point, or from the start of a remote row
-  // group, moves back to there.
+  // A place that lies further than this from an archive's restart point moves back to that point.
   uint64_t max_seek_bytes = 64 << 20;
   // A place in a large archive without an index moves to the nearest one that has an index, so
   // that the rows are typical. A sample that must rather meet many files takes the head of such an
