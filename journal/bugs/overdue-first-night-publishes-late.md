@@ -12,4 +12,4 @@
 
 **Cost.** Such a first night is published just after its deadline.
 
-**Test.** In `tests/bugs/job-control`: `overdue-first-night-publishes-late.py`, which failed before; `cancel-in-outage-confirms-nothing.py`, which did not; and `overdue-job-publishes-after-outage.py`, which is expected to fail.
+**Test.** In `tests/bugs/job-control`: `overdue-first-night-publishes-late.py`, which failed before; `cancel-in-outage-confirms-nothing.py`, which did not; and `overdue-job-publishes-after-outage.py`, which has [its own page](overdue-job-publishes-after-outage.md).

@@ -6,6 +6,6 @@
 
 **Fix.** A custom job that has ended, has its model and has been reported is not resumed.
 
-**Cost.** None. The record is unchanged, so `jobs` still lists such a job as failed, and its replicas stay until the next job for its `--out`.
+**The record.** That first fix left `jobs` wrong. Now a command that tries to stop the write and finds the job's version published marks the record as succeeded, so the agents remove its replicas. `cancel` does the same.
 
-**Test.** `tests/bugs/job-control/overdue-success-skips-next-run.py`, which failed before. `overdue-success-stays-failed.py` beside it shows what is left, and is expected to fail. No fix of that was tried.
+**Tests.** `overdue-success-skips-next-run.py` and `overdue-success-stays-failed.py` in `tests/bugs/job-control`. Both failed before.

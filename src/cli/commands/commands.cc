@@ -7,7 +7,17 @@
 
 namespace nightjar {
 
+constexpr char kOutcomeUnknownPayload[] = "nightjar/outcome-unknown";
+
+absl::Status OutcomeUnknown(const std::string& why) {
+  absl::Status status = absl::UnknownError(
+      why + ", so its model may yet become current; the same command finds out, and goes on");
+  status.SetPayload(kOutcomeUnknownPayload, absl::Cord());
+  return status;
+}
+
 int ExitCode(const absl::Status& status) {
+  if (status.GetPayload(kOutcomeUnknownPayload)) return kExitOutcomeUnknown;
   if (absl::IsInvalidArgument(status)) return kExitBadUsage;
   if (RefusalReport(status)) return kExitRefused;
   return absl::IsCancelled(status) ? kExitInterrupted : kExitFailed;

@@ -19,12 +19,16 @@
 namespace nightjar {
 
 constexpr int kExitFailed = 1;
-constexpr int kExitBadUsage = 2;       // Unparsable options, or an InvalidArgument status.
-constexpr int kExitRefused = 3;        // The gate refused a trained model.
-constexpr int kExitInterrupted = 130;  // A Cancelled status.
+constexpr int kExitBadUsage = 2;        // Unparsable options, or an InvalidArgument status.
+constexpr int kExitRefused = 3;         // The gate refused a trained model.
+constexpr int kExitOutcomeUnknown = 4;  // The job may or may not have published.
+constexpr int kExitInterrupted = 130;   // A Cancelled status.
 
 // For a status that is not OK.
 int ExitCode(const absl::Status& status);
+
+// The error of a command that cannot find out whether its job has published, or still will.
+absl::Status OutcomeUnknown(const std::string& why);
 
 // Fails if anything that was printed could not be written, as on a full disk.
 absl::Status FlushOutput();

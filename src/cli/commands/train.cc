@@ -6,6 +6,7 @@
 #include <csignal>
 #include <iostream>
 
+#include "cli/commands/commands.h"
 #include "cli/commands/conclusion.h"
 #include "cli/commands/progress.h"
 #include "cli/roles/local_cluster.h"
@@ -15,6 +16,7 @@
 #include "cluster/records/earlier_jobs.h"
 #include "cluster/sharing/loans.h"
 #include "cluster/status/status_text.h"
+#include "cluster/store/etcd_outage.h"
 #include "core/protocol/outdated.h"
 #include "io/blob/blob.h"
 #include "io/os/open_file_limit.h"
@@ -42,10 +44,19 @@ absl::StatusOr<pb::JobStatus> FinalOutcome(const ClusterView& view, const pb::Jo
                                            const pb::CurrentJob& ended) {
   if (!ended.publishing() || ended.abandoned().empty()) return view.Outcome(ended);
   std::cerr << "The job was ended as it was publishing. Finding out whether it still can.\n";
-  const absl::Status stopped = view.StopPublishing(ended);
+  absl::Status stopped = view.StopPublishing(ended);
   const bool is_overdue = ended.deadline_unix_ms() != 0 && UnixMillis() >= ended.deadline_unix_ms();
-  if (absl::IsUnimplemented(stopped) && is_overdue) FinishPublication(job).IgnoreError();
-  if (!stopped.ok()) return view.Outcome(ended);
+  if (absl::IsUnimplemented(stopped) && is_overdue) {
+    FinishPublication(job).IgnoreError();
+    stopped = view.StopPublishing(ended);
+  }
+  if (IsEtcdOutage(stopped)) return stopped;
+  if (!stopped.ok() && !absl::IsAlreadyExists(stopped)) {
+    return OutcomeUnknown(
+        absl::StrCat("the job was ended as it was publishing, and its write "
+                     "could not be stopped (",
+                     stopped.message(), ")"));
+  }
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
   const pb::CurrentJob* now = FindJobRecord(current, ended.job());
   return view.Outcome(now != nullptr && now->run() == ended.run() ? *now : ended);

@@ -43,10 +43,10 @@ void TrainGuard::Watch(const std::stop_token& stop) const {
     const int64_t deadline = deadline_unix_ms_;
     overdue = deadline != 0 && UnixMillis() >= deadline ? overdue + kGuardTick : Duration();
     if (overdue > kDeadlineGrace) {
-      Exit(absl::DeadlineExceededError(absl::StrCat(
-          "the job's deadline passed while this command was waiting for the store or for storage",
-          has_job_ ? ", so its model may yet become current" : "",
-          "; the same command goes on from here")));
+      const std::string why =
+          "the job's deadline passed while this command was waiting for the store or for storage";
+      Exit(has_job_ ? OutcomeUnknown(why)
+                    : absl::DeadlineExceededError(why + "; the same command goes on from here"));
     }
   }
 }

@@ -102,7 +102,11 @@ absl::StatusOr<pb::JobStatus> ClusterView::Outcome(const pb::CurrentJob& current
   NJ_ASSIGN_OR_RETURN(const auto master, store_.ReadMaster(current.job()));
   NJ_ASSIGN_OR_RETURN(const std::optional<pb::MasterState> state, master.State());
   pb::JobStatus status = state ? DescribeJob(*state) : pb::JobStatus();
-  if (!HasEnded(status.state())) {
+  if (current.succeeded() && status.state() != pb::JobStatus::SUCCEEDED) {
+    // It published after it had been ended without its master: see JobStore::NotePublished.
+    status.set_state(pb::JobStatus::SUCCEEDED);
+    status.clear_explanation();
+  } else if (!HasEnded(status.state())) {
     const bool cancelled = current.abandoned() == kCancelledWithoutMaster;
     status.set_state(cancelled ? pb::JobStatus::CANCELLED : pb::JobStatus::FAILED);
     status.set_explanation(current.abandoned());
@@ -207,8 +211,12 @@ absl::Status ClusterView::NoteCancelledInOut(const pb::CurrentJob& record) const
 absl::Status ClusterView::StopPublishing(const pb::CurrentJob& record) const {
   NJ_ASSIGN_OR_RETURN(const pb::JobRecord job, store_.ReadJob(record.job()));
   ImportLogins(store_.secret(), record.logins());
-  NJ_RETURN_IF_ERROR(WithdrawPublication(job.spec(), record.run()));
-  return store_.NoteWithdrawn(record);
+  const absl::Status withdrawn = WithdrawPublication(job.spec(), record.run());
+  if (withdrawn.ok()) return store_.NoteWithdrawn(record);
+  if (absl::IsAlreadyExists(withdrawn) && SettledOutcome(job.spec()) == absl::OkStatus()) {
+    NJ_RETURN_IF_ERROR(store_.NotePublished(record));
+  }
+  return withdrawn;
 }
 
 }  // namespace nightjar

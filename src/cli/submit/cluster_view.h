@@ -35,7 +35,8 @@ class ClusterView {
   // Gives up an ended job's replicas, so that it cannot be resumed.
   absl::Status Discard(const std::string& job, const pb::JobStatus& outcome) const;
   // Sees to it that a job which had begun to publish never does, unless it is resumed. Blocks on
-  // the model's storage, and fails if it is too late.
+  // the model's storage, and fails if it is too late. A job that has published is then recorded as
+  // a success.
   absl::Status StopPublishing(const pb::CurrentJob& record) const;
 
  private:

@@ -174,6 +174,17 @@ absl::Status JobStore::NoteWithdrawn(const pb::CurrentJob& seen) const {
   return absl::IsAborted(updated) ? absl::OkStatus() : updated;
 }
 
+absl::Status JobStore::NotePublished(const pb::CurrentJob& seen) const {
+  const absl::Status updated = UpdateCurrent([&](pb::CurrentJob& current) {
+    pb::CurrentJob* record = FindJobRecord(current, seen.job());
+    if (record == nullptr || record->run() != seen.run() || !record->ended()) return false;
+    record->set_succeeded(true);
+    record->clear_abandoned();
+    return true;
+  });
+  return absl::IsAborted(updated) ? absl::OkStatus() : updated;
+}
+
 absl::Status JobStore::CheckMayResume(const pb::CurrentJob& seen, const std::string& job) const {
   for (const pb::CurrentJob& later : JobRecords(seen)) {
     if (later.job() == job) break;

@@ -68,6 +68,8 @@ class JobStore {
   absl::Status Cancel(const std::string& job) const;
   // Records that no master of the run in `seen` can publish any more.
   absl::Status NoteWithdrawn(const pb::CurrentJob& seen) const;
+  // Records that the run in `seen`, which was ended as it was publishing, has succeeded after all.
+  absl::Status NotePublished(const pb::CurrentJob& seen) const;
   // Fails, and ends the suspended job, if a later one in `seen` found that the store was restored.
   absl::Status CheckMayResume(const pb::CurrentJob& seen, const std::string& job) const;
   // Has the agents delete the replicas of an ended job. Aborted if there is no such job.

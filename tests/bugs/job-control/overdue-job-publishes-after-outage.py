@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A job's write of report.json is held up, storage answers nothing else, and the deadline passes. Once the command
-has exited 1, that write must not publish. At the least, the command must say that it may, and its repeat must not
-train the night again.
+"""A job's write of report.json is held up, storage answers nothing else, and the deadline passes. Nobody can tell
+whether that write will land, so the command must exit 4, and its repeat must not train the night again. After exit
+code 1, the write must not publish.
 
 --control: storage answers.
 """
@@ -17,6 +16,7 @@ code, said = write.pass_deadline(outage=not rig.CONTROL)
 write.land()
 published = rig.versions(out).get(2) == "current"
 rig.must(*night)
-if code != 1 or rig.rows(out) != 2000 or (published and "may yet become current" not in said):
+if code not in (1, 4) or rig.rows(out) != 2000:
     rig.give_up(f"exit {code}, and {rig.rows(out)} rows after the repeat: {rig.last_line(said)}")
-rig.conclude(published, f"published after exit 1: {published}")
+is_told = code == 4 and "may yet become current" in said
+rig.conclude(published and not is_told, f"published after exit {code}: {published}")

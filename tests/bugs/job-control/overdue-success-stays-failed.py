@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """On agents, the master's write of an S3 folder's first report.json is held up, and the job's
-deadline passes. The command completes the publication, and exits 0. But `jobs` lists the job as
-failed, its replicas stay, and `cancel --discard` refuses to remove them.
+deadline passes. The command completes the publication, and exits 0. `jobs` must then list the job as
+succeeded, and its replicas must go.
 
 Kind: wrong report
 --control: the write is let through before the deadline.
