@@ -11,4 +11,4 @@ The rollback was not undone: the job exits 1, and a second `rollback` restores t
 
 **Cost.** Four more requests in each probe.
 
-**Test.** `tests/bugs/remote-storage/late-move-deletes-report.py`, which failed before. `paused-move-deletes-report.py` is expected to fail, and cannot pass as such if the rollback is undone. No real server of either kind was tried.
+**Test.** `tests/bugs/remote-storage/late-move-deletes-report.py`, which failed before. [The paused MOVE](paused-move-deletes-report.md) was fixed later. No real server of either kind was tried.

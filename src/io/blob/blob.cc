@@ -7,6 +7,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "io/blob/expiry.h"
 #include "io/blob/kept_heads.h"
 #include "io/blob/parallel.h"
 #include "io/blob/remote_backend.h"
@@ -179,6 +180,10 @@ absl::Status WriteBlobIf(const std::string& url, std::string_view bytes,
 absl::Status CheckWritesAreConditional(const std::string& url) {
   NJ_CHECK(IsRemoteUrl(url));
   return RemoteBackendOf(url).CheckConditions(url);
+}
+
+absl::StatusOr<std::string> ExpiryOfBlob(const std::string& url) {
+  return url.starts_with("s3://") ? S3Backend().Expiry(url) : std::string();
 }
 
 absl::StatusOr<std::string> LocateWebBlob(const std::string& url) {

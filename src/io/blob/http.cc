@@ -118,9 +118,13 @@ absl::StatusOr<HttpResponse> FetchOnce(const HttpRequest& request, HttpTransfer&
   const absl::Status status = transfer.Start();
   if (!request.may_be_absent || !absl::IsNotFound(status)) NJ_RETURN_IF_ERROR(status);
   NJ_ASSIGN_OR_RETURN(std::string body, transfer.ReadAll(kMaxResponseBytes));
-  return HttpResponse{
-      std::move(body),         transfer.final_url(), transfer.header("Content-Length"),
-      transfer.header("ETag"), VersionOf(transfer),  transfer.header("Nightjar-Syncs") == "yes"};
+  return HttpResponse{.body = std::move(body),
+                      .final_url = transfer.final_url(),
+                      .length = transfer.header("Content-Length"),
+                      .etag = transfer.header("ETag"),
+                      .version = VersionOf(transfer),
+                      .expiry = transfer.header("x-amz-expiration"),
+                      .syncs = transfer.header("Nightjar-Syncs") == "yes"};
 }
 
 // S3 explains a refusal in the body, which the reply to a HEAD lacks.

@@ -144,6 +144,7 @@ struct HttpResponse {
   std::string length;
   std::string etag;
   std::string version;
+  std::string expiry;  // S3's x-amz-expiration.
   bool syncs = false;  // It has the header of CheckWebServerSyncs.
 };
 

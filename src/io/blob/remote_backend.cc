@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -131,6 +132,11 @@ class RangeReader : public BlobReader {
   std::optional<Prefetcher> prefetcher_;  // While it exists, only its thread uses the above.
 };
 
+// The header, or nothing for a weak tag, which If-Match never matches.
+std::string IfMatch(const std::string& etag) {
+  return etag.empty() || etag.starts_with("W/") ? "" : "If-Match: " + etag;
+}
+
 }  // namespace
 
 absl::StatusOr<BlobInfo> RemoteBackend::InfoOf(const std::string& url, const HttpResponse& head) {
@@ -163,31 +169,47 @@ absl::Status RemoteBackend::WriteIf(const std::string& url, std::string_view byt
   if (!head.ok() && !absl::IsNotFound(head.status())) return head.status();
   if ((head.ok() ? head->version : "") != version) return replaced;
 
+  if (!head.ok()) {
+    const absl::Status status = PutIf(url, bytes, "If-None-Match: *");
+    return absl::IsFailedPrecondition(status) ? replaced : status;
+  }
+  absl::Status status = PutIf(url, bytes, IfMatch(head->etag));
+  if (absl::IsFailedPrecondition(status)) {
+    // Ceph and DigitalOcean Spaces match an ETag only without its quotes. Another server might
+    // ignore that spelling, so it is sent only after a refusal of the tag that the file still has.
+    const absl::StatusOr<HttpResponse> again = Fetch(MakeRequest(url, "HEAD"));
+    if (again.ok() && again->etag == head->etag) {
+      status = PutIf(url, bytes, IfMatch(absl::StrReplaceAll(head->etag, {{"\"", ""}})));
+    }
+  }
+  // S3 answers If-Match with 404 once the file has been removed.
+  return absl::IsFailedPrecondition(status) || absl::IsNotFound(status) ? replaced : status;
+}
+
+absl::Status RemoteBackend::PutIf(const std::string& url, std::string_view bytes,
+                                  const std::string& condition) const {
   HttpRequest request = MakeRequest(url, "PUT");
   request.SetBody(bytes);
-  if (!head.ok()) request.headers.emplace_back("If-None-Match: *");
-  // If-Match never matches a weak tag.
-  if (head.ok() && !head->etag.empty() && !head->etag.starts_with("W/")) {
-    request.headers.push_back("If-Match: " + head->etag);
-  }
-  const absl::Status status = Fetch(request).status();
-  const bool removed = head.ok() && absl::IsNotFound(status);  // S3's answer to If-Match then.
-  return absl::IsFailedPrecondition(status) || removed ? replaced : status;
+  if (!condition.empty()) request.headers.push_back(condition);
+  return Fetch(request).status();
 }
 
 absl::Status RemoteBackend::CheckConditions(const std::string& url) {
   NJ_ASSIGN_OR_RETURN(const HttpResponse head, Fetch(MakeRequest(url, "HEAD")));
-  if (head.etag.empty() || head.etag.starts_with("W/")) {
+  if (IfMatch(head.etag).empty()) {
     return absl::FailedPreconditionError(url + ": the server gives no strong ETag");
   }
-  for (const char* condition :
-       {"If-None-Match: *", R"(If-Match: "00000000000000000000000000000000")"}) {
-    HttpRequest request = MakeRequest(url, "PUT");
-    request.SetBody("");
-    request.headers.emplace_back(condition);
-    const absl::Status status = Fetch(request).status();
-    if (status.ok())
-      return absl::FailedPreconditionError(url + ": the server ignores " + condition);
+  // The wrong tag is spelt as WriteIf will have to spell the right one.
+  const absl::Status quoted = PutIf(url, "", IfMatch(head.etag));
+  if (!absl::IsFailedPrecondition(quoted)) NJ_RETURN_IF_ERROR(quoted);
+  const std::string zeros(32, '0');
+  const std::string wrong_tag = quoted.ok() ? '"' + zeros + '"' : zeros;
+  for (const std::string& condition : {std::string("If-None-Match: *"), IfMatch(wrong_tag)}) {
+    const absl::Status status = PutIf(url, "", condition);
+    if (status.ok()) {
+      return absl::FailedPreconditionError(absl::StrCat(
+          url, ": the server ignores ", condition, " on a write, as Google Cloud Storage does"));
+    }
     if (!absl::IsFailedPrecondition(status)) return status;
   }
   return absl::OkStatus();
@@ -197,6 +219,11 @@ absl::StatusOr<HttpResponse> RemoteBackend::HeadEvenIfAbsent(const std::string& 
   HttpRequest request = MakeRequest(url, "HEAD");
   request.may_be_absent = true;
   return Fetch(request);
+}
+
+absl::StatusOr<std::string> RemoteBackend::Expiry(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(const HttpResponse head, HeadEvenIfAbsent(url));
+  return head.expiry;
 }
 
 absl::StatusOr<std::string> RemoteBackend::Locate(const std::string& url) {

@@ -16,6 +16,7 @@ class RemoteBackend : public BlobBackend {
   absl::Status Remove(const std::string& url) final;
   absl::Status WriteIf(const std::string& url, std::string_view bytes, const std::string& version);
   absl::Status CheckConditions(const std::string& url);
+  absl::StatusOr<std::string> Expiry(const std::string& url);
   absl::StatusOr<std::string> Locate(const std::string& url);
   absl::Status CheckSyncs(const std::string& url);
   absl::Status Move(const std::string& from, const std::string& to, bool once_per_name);
@@ -28,6 +29,9 @@ class RemoteBackend : public BlobBackend {
   static absl::StatusOr<BlobInfo> InfoOf(const std::string& url, const HttpResponse& head);
 
  private:
+  // `condition` is a header, or empty.
+  absl::Status PutIf(const std::string& url, std::string_view bytes,
+                     const std::string& condition) const;
   absl::StatusOr<HttpResponse> HeadEvenIfAbsent(const std::string& url) const;
 };
 

@@ -13,11 +13,11 @@
 
 #include "io/blob/aws_credentials.h"
 #include "io/blob/remote_backend.h"
+#include "io/blob/s3_parts.h"
 
 namespace nightjar {
 namespace {
 
-constexpr size_t kPartBytes = 16 << 20;  // S3's 10,000 parts then make 160 GB.
 constexpr size_t kPartsAtOnce = 4;  // One connection to S3 is far slower than a machine's link.
 
 struct Location {
@@ -125,8 +125,9 @@ class S3Writer : public BlobWriter {
 
   absl::Status Append(std::string_view bytes) override {
     while (!bytes.empty() && failure_.ok()) {
-      if (part_.size() == kPartBytes) failure_ = SendPart();
-      const std::string_view fitting = bytes.substr(0, kPartBytes - part_.size());
+      if (part_.size() == S3PartBytes(parts_)) failure_ = SendPart();
+      NJ_RETURN_IF_ERROR(failure_);
+      const std::string_view fitting = bytes.substr(0, S3PartBytes(parts_) - part_.size());
       part_.append(fitting);
       bytes.remove_prefix(fitting.size());
     }
@@ -158,6 +159,9 @@ class S3Writer : public BlobWriter {
   }
 
   absl::Status SendPart() {
+    if (parts_ == kMostS3Parts) {
+      return absl::InvalidArgumentError(object_.name + ": a file on S3 may have at most 1.2 TB");
+    }
     if (upload_.empty()) {
       pugi::xml_document reply;
       NJ_ASSIGN_OR_RETURN(

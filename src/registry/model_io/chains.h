@@ -14,7 +14,8 @@ absl::StatusOr<const Manifest*> FindSpareVersion(const ModelFolder& folder,
                                                  std::span<const uint32_t> numbers,
                                                  const Manifest& version);
 
-// Whether the job's parent is in the folder and has a spare, or --keep is 0, which needs none.
+// Whether the job may write a delta. Its parent must be in the folder, under no lifecycle rule, and
+// have a spare, unless --keep is 0.
 absl::StatusOr<bool> MayExtendChain(const ModelFolder& folder, const pb::JobSpec& job);
 
 // Whether a job's exported `delta` may be published as it is: the chain may still be extended, and

@@ -17,6 +17,7 @@
 #include "registry/model_io/probe.h"
 #include "registry/model_io/storage_patience.h"
 #include "registry/model_io/version_rows.h"
+#include "registry/model_io/versions.h"
 #include "registry/model_io/warm_start.h"
 #include "registry/model_io/write_parts.h"
 
@@ -66,6 +67,7 @@ absl::Status PrepareModelFolders(pb::JobSpec& job) {
   job.set_parts_of_shard(PartsOfShard(job));
   NJ_RETURN_IF_ERROR(ProbeOutput(job, parent_bytes));
 
+  NJ_RETURN_IF_ERROR(RestoreLostReport(job.out()));
   NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(job.out()));
   NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), job.out()));
   if (job.init() == job.out()) {

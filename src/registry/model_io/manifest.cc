@@ -15,6 +15,7 @@
 #include "job/series.h"
 #include "job/shape.h"
 #include "registry/model_io/features.h"
+#include "registry/model_io/lost_report.h"
 #include "registry/model_io/report_checksum.h"
 #include "registry/model_io/table_size.h"
 #include "registry/model_io/upgrade/convert_report.h"
@@ -389,6 +390,10 @@ absl::StatusOr<Manifest> ReadManifest(const std::string& model) {
   const std::string url = FolderOf(model) == model ? JoinUrl(model, kManifestName) : model;
   const absl::StatusOr<std::string> text = ReadModelFile(url);
   if (absl::IsNotFound(text.status())) {
+    if (IsWebUrl(model) && url != model) {
+      NJ_ASSIGN_OR_RETURN(std::optional<Manifest> copy, ReadCopyOfLostReport(model));
+      if (copy) return *std::move(copy);
+    }
     return absl::NotFoundError(absl::StrCat("no model in ", model, ": ", url, " does not exist"));
   }
   NJ_RETURN_IF_ERROR(text.status());

@@ -98,7 +98,8 @@ std::string FolderOf(const std::string& model);
 // Reads a whole file of a model's folder. One 404 may be wrong, so NotFound takes two.
 absl::StatusOr<std::string> ReadModelFile(const std::string& url);
 
-// `model` is a folder or a version's URL. NotFound if there is no model.
+// `model` is a folder or a version's URL. NotFound if there is no model. While a web server lacks
+// report.json, this gives ModelFolder::CurrentBeforeLostMove.
 absl::StatusOr<Manifest> ReadManifest(const std::string& model);
 
 // Nothing only if the storage says that there is no model. Any other failure is an error.

@@ -207,6 +207,12 @@ const Manifest* ModelFolder::SoleUnreportedVersion() const {
   return !report_ && copies_.empty() && NextNumber() == 2 ? Find(1) : nullptr;
 }
 
+const Manifest* ModelFolder::CurrentBeforeLostMove() const {
+  if (!IsWebUrl(url_) || report_ || !knows_last_current_ || history_.earlier.empty())
+    return nullptr;
+  return Find(history_.earlier.front());
+}
+
 absl::Status ModelFolder::ReadVersions(const std::set<uint32_t>& numbers) {
   const std::vector<uint32_t> order(numbers.begin(), numbers.end());
   std::vector<ManifestFile> files(order.size());

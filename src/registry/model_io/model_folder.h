@@ -52,6 +52,9 @@ class ModelFolder {
   // False if nothing says which version was current before that damage, or the copies disagree.
   bool knows_last_current() const { return knows_last_current_; }
   const Manifest* current() const { return Find(current_); }
+  // WebDAV lets a MOVE delete its destination first, so a web server can lose report.json by
+  // itself. If it has, and a copy says which version was current, this is that version. Else null.
+  const Manifest* CurrentBeforeLostMove() const;
   const History& history() const { return history_; }
   // The newest first: every version whose file can be read, kept or not.
   const Versions& versions() const { return versions_; }

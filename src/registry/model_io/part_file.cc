@@ -25,6 +25,7 @@ class Checksum {
 
 namespace {
 
+constexpr char kMissingFilePayload[] = "nightjar/missing-file";
 constexpr size_t kWriteBytes = size_t{256} << 10;
 constexpr size_t kBytesAhead = size_t{8} << 20;
 constexpr size_t kDeltaBytesAhead = size_t{1} << 20;  // A chain's deltas are all read at once.
@@ -334,12 +335,22 @@ absl::Status DamagedPart(const std::string& url, const std::string& why) {
   return absl::DataLossError(absl::StrCat("model part ", url, " is damaged: ", why));
 }
 
+absl::Status MissingFile(const std::string& message) {
+  absl::Status status = absl::DataLossError(message);
+  status.SetPayload(kMissingFilePayload, absl::Cord());
+  return status;
+}
+
+bool IsMissingFile(const absl::Status& status) {
+  return status.GetPayload(kMissingFilePayload).has_value();
+}
+
 absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file) {
   absl::StatusOr<BlobInfo> blob = StatBlob(file.url);
   // One wrong 404 must not make a rollback pass over a sound version.
   if (absl::IsNotFound(blob.status())) blob = StatBlob(file.url);
   if (absl::IsNotFound(blob.status())) {
-    return absl::DataLossError(absl::StrCat("model part ", file.url, " is missing"));
+    return MissingFile(absl::StrCat("model part ", file.url, " is missing"));
   }
   if (blob.ok() && blob->size != file.bytes) {
     return DamagedPart(file.url,

@@ -86,6 +86,10 @@ class PartWriter {
 
 absl::Status DamagedPart(const std::string& url, const std::string& why);
 
+// A DataLoss error for a model's file that does not exist, and the test for such an error.
+absl::Status MissingFile(const std::string& message);
+bool IsMissingFile(const absl::Status& status);
+
 // The error names the file if it is missing or has the wrong size.
 absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file);
 

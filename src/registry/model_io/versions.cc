@@ -1,7 +1,6 @@
 #include "registry/model_io/versions.h"
 
 #include <absl/functional/function_ref.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <absl/time/clock.h>
@@ -26,7 +25,8 @@ constexpr char kNothingLeftAdvice[] = "restore the folder, or remove it and trai
 
 std::string NewSwapName() { return RandomHex(8); }
 
-// The swap has taken effect whatever this does, and the next writer tries again.
+// A job's swap needs no copy to outlive report.json, since its version is newer than the last copy.
+// So a failure only warns, and the next writer tries again.
 void CopyReport(const ModelFolder& folder) {
   if (const absl::Status status = folder.SaveHistory(); !status.ok()) {
     spdlog::warn("report.json has no copy yet: {}", std::string(status.message()));
@@ -83,6 +83,15 @@ History HistoryWith(const ModelFolder& folder, const Manifest& next) {
   }
   std::ranges::sort(history.set_aside, std::greater());
   return history;
+}
+
+// Puts back a report.json that a web server has lost in a MOVE, and then starts the step over.
+absl::Status UndoLostMove(const ModelFolder& folder) {
+  const Manifest* last = folder.CurrentBeforeLostMove();
+  if (last == nullptr) return absl::OkStatus();
+  spdlog::warn("{} has lost its report.json; restoring version {}", folder.url(), last->number);
+  NJ_RETURN_IF_ERROR(folder.SwapCurrent(*last, HistoryWith(folder, *last), NewSwapName()));
+  return ReadAgain();
 }
 
 // A damaged version does not count towards `keep`, or it could push out the last good one.
@@ -200,13 +209,18 @@ absl::Status Refused(const std::string& folder, const Manifest& version) {
       ", which `nightjar promote` publishes"));
 }
 
+// DataLoss if the version's list of inputs is missing or damaged.
+absl::Status VerifyInputHistory(const std::string& folder, const Manifest& version) {
+  absl::Status listed = ReadInputHistory(folder, version).status();
+  return absl::IsNotFound(listed) ? MissingFile(std::string(listed.message())) : listed;
+}
+
 // Reads back every file that the version names, or checks only the sizes of those of its bases.
 absl::Status VerifyVersion(const std::string& folder, Manifest version, bool reads_bases) {
   NJ_RETURN_IF_ERROR(CheckWhole(folder, version));
+  NJ_RETURN_IF_ERROR(VerifyInputHistory(folder, version));
   if (!reads_bases) version.index.clear_bases();
-  absl::Status listed = ReadInputHistory(folder, version).status();
-  if (absl::IsNotFound(listed)) return absl::DataLossError(listed.message());
-  return listed.ok() ? VerifyChecksums(folder, version) : listed;
+  return VerifyChecksums(folder, version);
 }
 
 absl::Status CheckNotWithdrawn(const pb::JobSpec& job, uint32_t run) {
@@ -257,6 +271,7 @@ class Publisher {
  private:
   // Takes the publication one step further, from wherever any master has left it.
   absl::Status Advance(const ModelFolder& folder) {
+    NJ_RETURN_IF_ERROR(UndoLostMove(folder));
     const Manifest* own = folder.FindJob(job_.id());
     if (own == nullptr || own != folder.SoleUnreportedVersion()) {
       NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), folder.url()));
@@ -310,7 +325,7 @@ class Publisher {
     // Parts also go missing when another master or job publishes first.
     NJ_ASSIGN_OR_RETURN(const ModelFolder now, ModelFolder::Read(folder.url()));
     if (now.HasChangedSince(folder)) return ReadAgain();
-    if (!absl::StrContains(status.message(), "is missing")) return status;
+    if (!IsMissingFile(status)) return status;
     return absl::DataLossError(absl::StrCat(status.message(), kSameFolderAdvice));
   }
 
@@ -375,11 +390,10 @@ class Publisher {
 
 // A version with sound parts can still be served without its list of inputs.
 absl::Status VerifyChosen(const std::string& folder, const Manifest& version) {
-  absl::Status status = VerifyVersion(folder, version, /*reads_bases=*/true);
-  if (!absl::IsDataLoss(status) ||
-      !absl::StrContains(status.message(), InputHistoryName(version.job()))) {
-    return status;
-  }
+  NJ_RETURN_IF_ERROR(CheckWhole(folder, version));
+  NJ_RETURN_IF_ERROR(VerifyChecksums(folder, version));
+  absl::Status status = VerifyInputHistory(folder, version);
+  if (!absl::IsDataLoss(status)) return status;
   return absl::DataLossError(absl::StrCat(status.message(), " (to do without it, copy versions/",
                                           version.number, ".json to report.json)"));
 }
@@ -521,6 +535,17 @@ absl::Status MakeCurrent(const ModelFolder& folder, Manifest version, const std:
   return ReadAgain();
 }
 
+// If report.json is lost, only its copy tells of a rollback or promotion. So neither succeeds
+// before that copy is written.
+absl::Status CopyChoice(const ModelFolder& folder, uint32_t number, bool promoting) {
+  const absl::Status saved = folder.SaveHistory();
+  if (saved.ok()) return saved;
+  return absl::UnavailableError(absl::StrCat(
+      "version ", number, " is current, but the copy of report.json could not be written: ",
+      saved.message(), ". To finish, name the version: nightjar ",
+      promoting ? "promote " : "rollback ", folder.url(), " ", number));
+}
+
 absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint32_t> number,
                                      bool promoting, std::optional<uint32_t> replacing = {}) {
   const bool named = number.has_value();
@@ -529,7 +554,7 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
   VersionChange change;
   NJ_RETURN_IF_ERROR(Update(url, [&](const ModelFolder& folder) -> absl::Status {
     if (std::ranges::count(folder.history().swaps, swap) > 0) {
-      CopyReport(folder);
+      NJ_RETURN_IF_ERROR(CopyChoice(folder, change.to, promoting));
       if (promoting) RemoveUnkeptFiles(folder);
       return absl::OkStatus();
     }
@@ -538,6 +563,9 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
       return absl::DataLossError(
           absl::StrCat(folder.damage().message(), ". No version is left: ", kNothingLeftAdvice));
     }
+    // A rollback that finds report.json missing restores it, and goes no further back. If the file
+    // is lost later, the command goes on from the restored one.
+    if (replacing.value_or(0) != 0) NJ_RETURN_IF_ERROR(UndoLostMove(folder));
     change.from = folder.current() != nullptr ? folder.current()->number : 0;
     // The user decided with this version in view, and must not undo one that came later.
     if (!replacing) replacing = change.from;
@@ -559,8 +587,7 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
     change.lost_nights = LostNights(folder, *version);
     if (change.from != change.to || folder.HasLaterCopy())
       return MakeCurrent(folder, *version, swap);
-    CopyReport(folder);
-    return absl::OkStatus();
+    return CopyChoice(folder, change.to, promoting);
   }));
   return change;
 }
@@ -612,6 +639,7 @@ absl::Status WithdrawPublication(const pb::JobSpec& job, uint32_t run) {
   bool marked = false;
   bool interrupted = false;
   return Update(job.out(), [&](const ModelFolder& folder) -> absl::Status {
+    NJ_RETURN_IF_ERROR(UndoLostMove(folder));
     NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), folder.url()));
     const Manifest* own = folder.FindJob(job.id());
     const std::optional<VersionState> state = own != nullptr ? folder.StateOf(*own) : std::nullopt;
@@ -671,9 +699,15 @@ absl::StatusOr<Manifest> ReadVersionOfJob(const std::string& url, const std::str
   return absl::NotFoundError(absl::StrCat(url, " keeps no model of job ", job_id));
 }
 
+absl::Status RestoreLostReport(const std::string& url) {
+  if (!IsWebUrl(url)) return absl::OkStatus();
+  return Update(url, [](const ModelFolder& folder) { return UndoLostMove(folder); });
+}
+
 absl::Status ConfirmCurrent(const std::string& url, uint32_t keep) {
   bool swapped = false;
   return Update(url, [&](const ModelFolder& folder) -> absl::Status {
+    NJ_RETURN_IF_ERROR(UndoLostMove(folder));
     const Manifest* current = folder.current();
     if (current == nullptr) return absl::OkStatus();
     if (keep <= folder.history().keep && !folder.HasLaterCopy()) {

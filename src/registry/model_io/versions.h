@@ -33,6 +33,9 @@ absl::Status CheckOutKnowsJob(const pb::JobSpec& job);
 // The version that a job made, even a refused one. NotFound if the folder does not keep it.
 absl::StatusOr<Manifest> ReadVersionOfJob(const std::string& url, const std::string& job_id);
 
+// Writes report.json again if the folder has a ModelFolder::CurrentBeforeLostMove.
+absl::Status RestoreLostReport(const std::string& url);
+
 // For a command that publishes nothing. Raises the folder's --keep to `keep`, and makes a
 // report.json that was restored from a backup the latest. Writes only if either is needed.
 absl::Status ConfirmCurrent(const std::string& url, uint32_t keep);

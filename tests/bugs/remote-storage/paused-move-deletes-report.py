@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A web server finds a MOVE's source, then deletes its destination, and then renames. It pauses after the first of
 those steps of a master's MOVE, and a rollback succeeds meanwhile. The folder must still have a current model.
 Whether or not it has, the rolled-back version must be the one to come back.
