@@ -193,7 +193,9 @@ def train_totals(lab, kind, **logs):
         "ratings": ["--format=ratings"],
     }[kind]
     options += ["--init=model", "--out=model", "--workers=1", "--servers=2"]
-    options += ["--accept=volume,unseen,slices,no-signal,constant,calibration,worse,repeats"]
+    options += [
+        "--accept=volume,unseen,slices,no-signal,constant,calibration,worse,repeats,uncompared"
+    ]
     files = [write(log, lab.folder / f"{name}.csv") for name, log in logs.items()]
     return lab.run("train", *options, "--data", *files, check=False)
 

@@ -36,8 +36,8 @@ def unpack(lab, release, case):
 
 
 def next_night(release, *accepted):
-    """Its options, with the changelog's step for a model that lists no nights."""
-    accepted += ("uncompared",) * (release == "0.1.0")
+    """Its options, with the changelog's step for a model whose nights have no fingerprints."""
+    accepted += ("uncompared",) * (release <= "0.2.0")
     return {"data": "more", "init": "model", "accept": ",".join(accepted) or None}
 
 
@@ -116,7 +116,9 @@ def test_a_resumed_job_is_not_trained_again(lab, release, kind):
     for change in {}, {"data": "copy", "init": options["out"]}:
         # As success does with a default state folder.
         shutil.rmtree(lab.folder / "state", ignore_errors=True)
-        lab.run("train", *flags(**options | change))
+        done = lab.run("train", *flags(**options | change), check=False)
+        # A night without a fingerprint cannot be shown to be the same, so it may be refused.
+        assert done.returncode in ((0, 2) if release <= "0.2.0" else (0,)), done.stderr
         assert (lab.folder / "model/report.json").read_text() == report
 
 
@@ -132,7 +134,6 @@ def test_a_model_becomes_the_first_version_of_its_folder(lab, release):
     (only,) = json.loads(lab.run("versions", "model", "--json").stdout)
     assert (only["version"], only["state"]) == (1, "current")
     lines = (lab.folder / "train").read_text().splitlines(keepends=True)
-    # Release 0.2.0 knows the rows that it has trained.
     (lab.folder / "more").write_text("".join(line[:-1] + "f\n" for line in lines))
     report = lab.train(**options, **next_night(release, "unseen")).finish()
     assert (report["version"], report["parent"]["version"]) == (2, 1)

@@ -116,7 +116,7 @@ def test_the_fingerprint_is_exact_through_kills_and_a_resume(lab, brake, counted
 
 @pytest.mark.parametrize("kind", ["criteo", "csv"])
 def test_a_night_that_the_last_release_trained_is_known(lab, kind):
-    options = unpack(lab, "0.2.0", f"models/{kind}")
+    options = unpack(lab, "0.3.0", f"models/{kind}")
     shutil.copyfile(lab.folder / "train", lab.folder / "copy")
     (lab.folder / "more").write_text((lab.folder / "test").read_text())
     lab.train(**options, data="more", init="model", accept="all").finish()

@@ -7,7 +7,6 @@
 #include "data/input/plan/input_check.h"
 #include "registry/gate/repeats.h"
 #include "registry/model_io/export.h"
-#include "registry/model_io/upgrade/upgrade.h"
 
 namespace nightjar {
 namespace {
@@ -32,7 +31,6 @@ absl::StatusOr<bool> InputWatch::ShouldPublish(pb::Publication& publication) {
   NJ_RETURN_IF_ERROR(OutwaitStorage("recording the input", [&]() -> absl::Status {
     ++tries;
     pb::JobRecord record = record_;  // A try that fails must leave it as it was.
-    NJ_RETURN_IF_ERROR(upgrade::SupplyMissingHistory(record, plan_));
     NJ_ASSIGN_OR_RETURN(verdict, JudgeRepeats(*record.mutable_spec(), plan_, publication));
     record_ = std::move(record);
     return absl::OkStatus();

@@ -8,6 +8,7 @@
 #include "data/input/read/tallying_reader.h"
 #include "io/blob/parallel.h"
 #include "registry/model_io/fingerprint.h"
+#include "registry/model_io/id_prints.h"
 
 namespace nightjar {
 namespace {
@@ -32,20 +33,35 @@ absl::StatusOr<std::string> SampleBytes(const BlobInfo& file, bool is_first) {
   return bytes;
 }
 
+// What a night has recorded of the rows of its file `index`, and of their ids if `spec` has the
+// same.
+uint64_t RecordedDigest(const pb::TrainedNight& night, int index, const pb::InputSpec& spec) {
+  const bool has_ids = HasSameIds(night, spec) && index < night.ids().file_digests_size();
+  return night.file_digests(index) + (has_ids ? night.ids().file_digests(index) : 0);
+}
+
 struct RowsDigest {
-  uint64_t value = 0;    // As in TrainedNight.file_digests.
-  uint64_t damaged = 0;  // Records that are no part of it.
+  std::array<uint64_t, 2> values;  // As RecordedDigest gives them, without and with ids.
+  uint64_t damaged = 0;            // Records that are no part of them.
+
+  bool IsAmong(const std::vector<uint64_t>& recorded) const {
+    return std::ranges::find_first_of(recorded, values) != recorded.end();
+  }
 };
 
 absl::StatusOr<RowsDigest> DigestRowsOf(const BlobInfo& file, const pb::InputSpec& spec) {
   constexpr uint64_t kNoSample = 1;
-  TallyingReader reader(spec, WholeFiles({&file, 1}), kNoSample);
+  pb::InputSummary bounds;
+  bounds.set_sample_bound(kNoSample);
+  TallyingReader reader(spec, WholeFiles({&file, 1}), bounds);
   Tallies tallies;
   NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.ReadToEnd(tallies));
   const InputPrints prints(tallies, {&file, 1}, kNoSample, 1, spec);
   pb::TrainedNight night;
   prints.StoreIn(night);
-  return RowsDigest{night.file_digests(0), records - prints.rows()};
+  IdPrints(tallies, {&file, 1}, kNoSample, 1).StoreIn(*night.mutable_ids());
+  const uint64_t of_rows = night.file_digests(0);
+  return RowsDigest{{of_rows, of_rows + night.ids().file_digests(0)}, records - prints.rows()};
 }
 
 // On S3, a file's version is itself a digest.
@@ -71,6 +87,12 @@ uint64_t DigestOfInodes(const std::vector<Inode>& inodes) {
   return XXH3_64bits(inodes.data(), inodes.size() * sizeof(Inode)) | 1;
 }
 
+enum class FileMatch : uint8_t {
+  kRepeated,  // A night has trained it.
+  kChanged,   // It has since grown, or been corrected.
+  kUnproven,  // It looks the same, but a correction would not show.
+};
+
 // What the nights recorded about one of tonight's files.
 struct TrainedFile {
   bool untouched = false;   // Its inode or ETag proves it.
@@ -81,7 +103,7 @@ struct TrainedFile {
     if (untouched) return FileMatch::kRepeated;
     if (digests.empty()) return FileMatch::kUnproven;
     NJ_ASSIGN_OR_RETURN(const RowsDigest digest, DigestRowsOf(file, spec));
-    if (std::ranges::count(digests, digest.value) > 0) return FileMatch::kRepeated;
+    if (digest.IsAmong(digests)) return FileMatch::kRepeated;
     return comparable ? FileMatch::kChanged : FileMatch::kUnproven;
   }
 };
@@ -108,7 +130,7 @@ std::vector<TrainedFile> FindTrainedFiles(const NightList& nights, const InputSu
       own.push_back(found->second);
       own_inodes.push_back(inodes[found->second]);
       if (i >= night->file_digests_size()) continue;
-      trained[found->second].digests.push_back(night->file_digests(i));
+      trained[found->second].digests.push_back(RecordedDigest(*night, i, input.spec));
       trained[found->second].comparable |= IsHashedAlike(night->rows(), tonight);
     }
     if (night->inodes() == 0 || night->inodes() != DigestOfInodes(own_inodes)) continue;
@@ -154,7 +176,7 @@ absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& 
   for (const pb::TrainedNight* night : nights) {
     if (night->rows().columns() != columns) continue;
     for (int i = 0; i < std::min(night->files_size(), night->file_digests_size()); ++i) {
-      by_place[PlaceOfFile(night->files(i))].push_back(night->file_digests(i));
+      by_place[PlaceOfFile(night->files(i))].push_back(RecordedDigest(*night, i, input.spec));
     }
   }
   const auto place = [](const BlobInfo& file) { return PlaceOfFile(IdentifyFile(file)); };
@@ -163,8 +185,7 @@ absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& 
   for (const BlobInfo& file : input.files) {
     NJ_ASSIGN_OR_RETURN(const RowsDigest digest, DigestRowsOf(file, input.spec));
     // The file may have grown by lines that cannot be read.
-    if (digest.damaged > 0 || std::ranges::count(by_place.at(place(file)), digest.value) == 0)
-      return false;
+    if (digest.damaged > 0 || !digest.IsAmong(by_place.at(place(file)))) return false;
   }
   return !input.files.empty();
 }

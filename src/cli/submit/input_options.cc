@@ -119,6 +119,9 @@ std::vector<OptionInfo> InputOptions() {
        Word(&Spec::mutable_trials)},
       {"Input", "weight", "COL", "csv: the column that holds each row's weight", kValue,
        Word(&Spec::mutable_weight)},
+      {"Input", "id", "A,B",
+       "The columns that name a row in all nights, so that a repeat is certain", kNames,
+       Word(&Spec::add_id)},
       {"Input", "features", "A,B", "csv: the only columns to use; ratings: the user and the item",
        kNames, Word(&Spec::add_features)},
       {"Input", "ignore", "A,B", "csv: columns to leave out", kNames, Word(&Spec::add_ignore)},
@@ -171,6 +174,9 @@ absl::Status CheckInputOptions(const pb::InputSpec& input) {
     return refuse("for ratings, --features names two columns: the user and the item");
   }
   if (ratings && !input.positive().empty()) return refuse("--positive is for clicks, not ratings");
+  if (input.format() == pb::InputSpec::LIBSVM && !input.id().empty()) {
+    return refuse("libsvm has no columns: leave out --id");
+  }
   if (input.format() == pb::InputSpec::LIBSVM &&
       (!input.label().empty() || !input.field_names().empty() || input.has_dialect())) {
     return refuse(

@@ -8,15 +8,15 @@
 
 #include "cli/submit/content_digest.h"
 #include "cli/submit/paths.h"
+#include "data/input/read/tallying_reader.h"
 #include "learn/models/model_kind.h"
 #include "registry/gate/empty_folders.h"
 #include "registry/gate/findings.h"
 #include "registry/gate/other_columns.h"
 #include "registry/gate/refusal.h"
-#include "registry/gate/unprinted_nights.h"
+#include "registry/gate/repeats.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/fingerprint.h"
-#include "registry/model_io/upgrade/upgrade.h"
 
 namespace nightjar {
 namespace {
@@ -26,8 +26,6 @@ constexpr size_t kPathsToReport = 100;
 constexpr char kColumnsCheck[] = "columns";
 constexpr char kCopiesCheck[] = "copies";
 constexpr char kUncomparedCheck[] = "uncompared";
-constexpr char kWouldGoUnnoticed[] =
-    "rows of the model's earlier nights would go unnoticed from now on, since ";
 
 bool MayReadToCompare(const JobOptions& options) {
   return std::ranges::count(options.accept, kUncomparedCheck) == 0;
@@ -37,9 +35,9 @@ bool AcceptsOverlap(const JobOptions& options) {
   return std::ranges::count(options.accept, "overlap") > 0;
 }
 
-bool AcceptsCopies(const JobOptions& options) {
-  return std::ranges::any_of(options.accept, [](const std::string& check) {
-    return check == kCopiesCheck || check == kEveryCheck;
+bool AcceptsCheck(const JobOptions& options, std::string_view name) {
+  return std::ranges::any_of(options.accept, [&](const std::string& check) {
+    return check == name || check == kEveryCheck;
   });
 }
 
@@ -104,9 +102,10 @@ absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const
   night.set_inodes(DigestInodes(train.files));
   for (const std::string& path : options.data) night.add_data(PublicUrl(path));
   for (const BlobInfo& file : train.files) night.add_files(IdentifyFile(file));
+  for (const std::string& name : IdColumns(train.spec)) night.mutable_ids()->add_columns(name);
   if (CanBeReplayed(options)) RecordArguments(request, night);
   night.set_accepts_overlap(AcceptsOverlap(options));
-  night.set_accepts_copies(AcceptsCopies(options));
+  night.set_accepts_copies(AcceptsCheck(options, kCopiesCheck));
   // Nothing here could tell whether a custom worker's code has changed.
   night.set_may_replace(request.fresh || options.no_publish || HasCustomWorker(options.model));
   return input;
@@ -119,10 +118,10 @@ absl::StatusOr<KnownFiles> NightlyInput::FindIn(NightList nights) const {
            (night->listing() == night_.listing() ||
             std::ranges::equal(night->files(), night_.files()));
   });
-  NJ_ASSIGN_OR_RETURN(KnownFiles known, FindKnownFiles(nights, *train_));
+  KnownFiles known = FindKnownFiles(nights, train_->files);
   // A night that no longer lists its files is still known by the digest of that list.
   if (!known.all && std::ranges::any_of(nights, [&](const pb::TrainedNight* night) {
-        return night->listing() == night_.listing() && upgrade::ListedFiles(*night) == 0;
+        return night->listing() == night_.listing() && night->files().empty();
       })) {
     known = {.all = true, .by_stamp = std::vector<size_t>(train_->files.size())};
     std::iota(known.by_stamp.begin(), known.by_stamp.end(), 0);
@@ -164,22 +163,25 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
   if (!replaced_ || night_.may_replace()) return std::nullopt;
   const auto history = ReadHistoryToReplace(out, *replaced_, /*waives=*/false);
   NJ_RETURN_IF_ERROR(history.status());
-  for (int i = 0; i < history->nights_size(); ++i) {
-    const pb::TrainedNight& night = history->nights(i);
-    if (night.settings() != night_.settings()) continue;
+  for (const pb::TrainedNight& night : history->nights()) {
+    if (night.settings() != night_.settings() || night.job().empty()) continue;
     // With no later night to lose, training again is the safe answer to any change.
     const bool is_last = night.job() == replaced_->job().id();
     if (is_last && night.listing() != night_.listing()) continue;
-    const NightList entries = upgrade::EntriesOfNight(*history, i);
-    NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindIn(entries));
+    NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindIn({&night}));
     // The master could not tell these files from a new start, and the later nights would be lost.
-    if (!known.all && !is_last &&
-        (!known.unproven.empty() || upgrade::IsCorrectionOfOldNight(entries, known, *train_))) {
+    if (!known.all && !is_last && !known.unproven.empty()) {
       return absl::InvalidArgumentError(DescribeOverlap(out, train_->files, known));
     }
+    if (!known.all && !is_last && LacksFingerprint(night) &&
+        !AcceptsCheck(request_->job, kUncomparedCheck)) {
+      return RefusedInput(
+          {{kUncomparedCheck,
+            "this job may repeat the model's first night, whose rows an earlier release did not "
+            "record, and it would replace all later nights"}});
+    }
     // Fewer of its files are a new start.
-    const bool as_many = upgrade::ListedFiles(night) <= train_->files.size();
-    if (!known.all || !(as_many || known.same_night)) continue;
+    if (!known.all || std::cmp_greater(night.files_size(), train_->files.size())) continue;
     const absl::Status sound = VerifyChecksums(out, *replaced_);
     if (is_last && absl::IsDataLoss(sound)) continue;
     NJ_RETURN_IF_ERROR(SuggestRollback(sound, out));
@@ -188,13 +190,26 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
   return std::nullopt;
 }
 
-absl::Status NightlyInput::CheckParentKnowsItsRows(const pb::JobSpec& parent, Findings& findings) {
-  NJ_ASSIGN_OR_RETURN(std::optional<std::string> lack,
-                      SupplyFingerprints(parent, MayReadToCompare(request_->job), history_));
+// InvalidArgument if the parent had some of the rows under other columns.
+absl::StatusOr<std::vector<Obstacle>> NightlyInput::CompareWithSeries() {
+  const JobOptions& options = request_->job;
+  NJ_ASSIGN_OR_RETURN(
+      std::vector<Obstacle> obstacles,
+      FindUncomparedNights(*train_, options.init, parent_ ? &parent_->input() : nullptr, history_));
   // A replayed night has been added to this very parent before.
-  if (history_.nights().empty() && !request_->replayed) lack = "it has no record of them";
-  if (lack) findings.Add(Check::kUncompared, kWouldGoUnnoticed + *lack);
-  return absl::OkStatus();
+  if (parent_ && history_.nights().empty() && !request_->replayed) {
+    obstacles.push_back(
+        {"the model has no record of its earlier nights, so a repeat of their rows "
+         "would go unnoticed. Accept this once"});
+  }
+  NJ_ASSIGN_OR_RETURN(
+      const AcrossColumns across,
+      CompareAcrossColumns(*train_, options.init, MayReadToCompare(options), history_));
+  if (across.known) {
+    return absl::InvalidArgumentError(DescribeOverlap(options.init, train_->files, *across.known));
+  }
+  obstacles.insert(obstacles.end(), across.obstacles.begin(), across.obstacles.end());
+  return obstacles;
 }
 
 absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
@@ -204,23 +219,19 @@ absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
   for (const InputSurvey* input : {train_, &eval}) {
     CheckEmptyFolders(*input, options.may_be_empty, now, findings);
   }
-  const bool compares = train_->estimated_rows > 0 && !AcceptsOverlap(options);
-  if (parent_ && compares) NJ_RETURN_IF_ERROR(CheckParentKnowsItsRows(*parent_, findings));
+  NJ_RETURN_IF_ERROR(CheckFirstIds(*train_, findings));
   if (parent_) NoteChangeOfColumns(parent_->input(), train_->spec, history_);
-  if (parent_ && compares) {
-    NJ_ASSIGN_OR_RETURN(
-        const AcrossColumns across,
-        CompareAcrossColumns(*train_, options.init, MayReadToCompare(options), history_));
-    if (across.known.any()) {
-      return absl::InvalidArgumentError(DescribeOverlap(options.init, train_->files, across.known));
-    }
-    findings.Complete({Check::kUncompared});
-    for (const AcrossColumns::Obstacle& obstacle : across.obstacles) {
-      findings.LiftColumns(plan, train_->spec, obstacle.spec);
+  if (AcceptsOverlap(options) && !MayReadToCompare(options)) {
+    ForgetSamplesWithoutIds(train_->spec, history_);
+  }
+  const bool is_series = parent_ || options.first_night;
+  if (is_series && train_->estimated_rows > 0 && !AcceptsOverlap(options)) {
+    NJ_ASSIGN_OR_RETURN(const std::vector<Obstacle> obstacles, CompareWithSeries());
+    if (parent_) findings.Complete({Check::kUncompared});
+    for (const Obstacle& obstacle : obstacles) {
+      if (!obstacle.columns.empty()) findings.LiftColumns(plan, train_->spec, obstacle.spec);
       if (HasAcceptedLossOf(obstacle.columns, plan, findings)) continue;
-      findings.Add(
-          Check::kUncompared, obstacle.columns,
-          kWouldGoUnnoticed + ("these files cannot be read as those were: " + obstacle.reason));
+      findings.Add(Check::kUncompared, obstacle.columns, obstacle.reason);
     }
   }
   const std::vector<Refusal> refusals = findings.Settle(plan);
@@ -268,9 +279,9 @@ absl::StatusOr<bool> IsInputUnchanged(const pb::JobSpec& job, const Manifest& ve
   if (IsTransient(history.status())) return history.status();
   KnownFiles known;
   if (history.ok() && !history->nights().empty()) {
-    const NightList entries = upgrade::EntriesOfNight(*history, history->nights_size() - 1);
-    NJ_ASSIGN_OR_RETURN(known, FindKnownFiles(entries, train));
-    if (known.all) NJ_RETURN_IF_ERROR(ProveUnchanged(entries, train, known));
+    const NightList last{NightsOf(*history).back()};
+    known = FindKnownFiles(last, train.files);
+    if (known.all) NJ_RETURN_IF_ERROR(ProveUnchanged(last, train, known));
   } else {
     known.unproven.resize(train.files.size());
     std::iota(known.unproven.begin(), known.unproven.end(), 0);

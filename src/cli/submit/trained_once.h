@@ -5,6 +5,7 @@
 #include "cli/submit/option_table.h"
 #include "data/input/plan/planner.h"
 #include "registry/gate/findings.h"
+#include "registry/gate/uncompared.h"
 #include "registry/model_io/input_history.h"
 
 namespace nightjar {
@@ -25,8 +26,9 @@ class NightlyInput {
   // their stamps are new. It is slow, and only for a night that the master will not get to see.
   absl::StatusOr<std::optional<pb::JobSpec>> FindHolderOfRows() const;
 
-  // Makes the checks `empty-folder` and `uncompared`, and looks for rows that the parent had under
-  // other columns. InvalidArgument for a refusal. Call after AdmitJob.
+  // Makes the checks `empty-folder` and `uncompared`, tries --id on the first rows, and looks for
+  // rows that the parent had under other columns. InvalidArgument for a refusal. Call after
+  // AdmitJob.
   absl::Status Admit(const InputSurvey& eval, pb::GatePlan& plan);
 
   pb::InputSummary Summary(const InputSurvey& eval) const;
@@ -41,7 +43,7 @@ class NightlyInput {
 
   absl::StatusOr<KnownFiles> FindIn(NightList nights) const;
   absl::StatusOr<std::optional<pb::JobSpec>> FindSameJobInOut() const;
-  absl::Status CheckParentKnowsItsRows(const pb::JobSpec& parent, Findings& findings);
+  absl::StatusOr<std::vector<Obstacle>> CompareWithSeries();
 
   const JobRequest* request_;
   const InputSurvey* train_;

@@ -158,7 +158,7 @@ absl::StatusOr<InputSurvey> RowsNewTo(const std::string& folder, const Manifest&
                                       Findings& findings) {
   const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(folder, previous);
   if (IsTransient(history.status())) return history.status();
-  NJ_ASSIGN_OR_RETURN(InputSurvey rest, HeldOutNewTo(history.value_or(pb::InputHistory()), eval));
+  InputSurvey rest = HeldOutNewTo(history.value_or(pb::InputHistory()), eval);
   if (rest.estimated_rows > 0) return rest;
   job.no_worse() ? findings.Add(Check::kHeldOutOverlap, kPreviousSawHeldOut)
                  : spdlog::warn(kPreviousSawHeldOut);

@@ -1,5 +1,7 @@
 #include "registry/gate/other_columns.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <mutex>
 
 #include "data/input/plan/planner.h"
@@ -7,6 +9,7 @@
 #include "io/blob/parallel.h"
 #include "registry/gate/profile.h"
 #include "registry/model_io/fingerprint.h"
+#include "registry/model_io/id_prints.h"
 #include "registry/model_io/versions.h"
 
 namespace nightjar {
@@ -32,6 +35,34 @@ std::vector<std::string> LackingColumns(const pb::InputSpec& before, const pb::I
     }
   }
   return lacking;
+}
+
+// Reads all of `input`. An error that is not transient means that the files do not suit `spec`.
+absl::StatusOr<InputPrints> PrintsUnder(pb::InputSpec spec, const InputSurvey& input) {
+  AdaptToFiles(input, spec);
+  spec.clear_id();
+  for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) {
+    if (WasAlwaysEmpty(encoding)) encoding.set_optional(true);
+  }
+  const pb::InputSummary bounds = SampleBoundsOf(input);
+  NJ_ASSIGN_OR_RETURN(std::vector<pb::Split> splits, CutSplits(input, kUsualThreads));
+  std::mutex mutex;
+  Tallies all;
+  uint64_t records = 0;
+  NJ_RETURN_IF_ERROR(ForEachInParallel(splits.size(), [&](size_t i) -> absl::Status {
+    AdaptToFiles(input, splits[i]);
+    Tallies own;
+    NJ_ASSIGN_OR_RETURN(const uint64_t read,
+                        TallyingReader(spec, splits[i], bounds).ReadToEnd(own));
+    const std::lock_guard lock(mutex);
+    all.Add(own.Serialize());
+    records += read;
+    return absl::OkStatus();
+  }));
+  InputPrints prints(all, input.files, bounds.sample_bound(), 1, spec, bounds.click_bound());
+  // A record that those nights could not have had is new, unless all are written in another way.
+  if (2 * prints.rows() >= records) return prints;
+  return absl::InvalidArgumentError("most rows are written in another way");
 }
 
 // No hash depends on what the label and the weight are called, so they may have new names.
@@ -93,32 +124,6 @@ void AdaptToFiles(const InputSurvey& input, pb::Split& split) {
   }
 }
 
-absl::StatusOr<InputPrints> PrintsUnder(pb::InputSpec spec, const InputSurvey& input) {
-  AdaptToFiles(input, spec);
-  for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) {
-    if (WasAlwaysEmpty(encoding)) encoding.set_optional(true);
-  }
-  const pb::InputSummary bounds = SampleBoundsOf(input);
-  NJ_ASSIGN_OR_RETURN(std::vector<pb::Split> splits, CutSplits(input, kUsualThreads));
-  std::mutex mutex;
-  Tallies all;
-  uint64_t records = 0;
-  NJ_RETURN_IF_ERROR(ForEachInParallel(splits.size(), [&](size_t i) -> absl::Status {
-    AdaptToFiles(input, splits[i]);
-    Tallies own;
-    NJ_ASSIGN_OR_RETURN(const uint64_t read,
-                        TallyingReader(spec, splits[i], bounds).ReadToEnd(own));
-    const std::lock_guard lock(mutex);
-    all.Add(own.Serialize());
-    records += read;
-    return absl::OkStatus();
-  }));
-  InputPrints prints(all, input.files, bounds.sample_bound(), 1, spec, bounds.click_bound());
-  // A record that those nights could not have had is new, unless all are written in another way.
-  if (2 * prints.rows() >= records) return prints;
-  return absl::InvalidArgumentError("most rows are written in another way");
-}
-
 void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonight,
                          pb::InputHistory& history) {
   // A column's first type keeps the hashes, but only the spec can show that to later jobs.
@@ -138,6 +143,9 @@ absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input,
     pb::TrainedNight& night = *history.mutable_nights(index);
     const bool is_recent = history.nights_size() - index <= kFullySampledNights;
     if (!is_recent && night.input().empty()) continue;
+    NightList without_ids = nights;
+    std::erase_if(without_ids, [&](const auto* one) { return HasSameIds(*one, input.spec); });
+    if (without_ids.empty()) break;
     pb::InputSpec spec;
     absl::StatusOr<InputPrints> prints = absl::CancelledError("they were not read");
     if (const absl::Status restored = RestoreSpec(model, index, history); !restored.ok()) {
@@ -151,10 +159,13 @@ absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input,
     if (IsTransient(prints.status())) return prints.status();
     if (!prints.ok()) {
       found.obstacles.push_back(
-          {std::string(prints.status().message()), spec, LackingColumns(spec, input.spec)});
+          {absl::StrCat("rows of the model's earlier nights would go unnoticed from now on, since "
+                        "these files cannot be read as those were: ",
+                        prints.status().message()),
+           spec, LackingColumns(spec, input.spec)});
       night.set_input(kGivenUp);
-    } else if (const InputPrints::Shared shared = prints->FindIn(nights); shared.any()) {
-      found.known = {.some = shared.files, .elsewhere = true};
+    } else if (const InputPrints::Shared shared = prints->FindIn(without_ids); shared.any()) {
+      found.known = KnownFiles{.some = shared.files};
       break;
     }
   }

@@ -5,6 +5,7 @@
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
+#include "data/input/read/tallying_reader.h"
 #include "registry/gate/findings.h"
 #include "registry/gate/model_checks.h"
 #include "registry/gate/refusal.h"
@@ -14,6 +15,7 @@
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/fingerprint.h"
+#include "registry/model_io/id_prints.h"
 #include "registry/model_io/metrics.h"
 #include "registry/model_io/upgrade/upgrade.h"
 
@@ -23,11 +25,19 @@ namespace {
 constexpr uint64_t kToyRows = 20;  // So few may be both trained and held out by chance.
 constexpr uint64_t kUnknownDigest = 1;
 
+void CheckIdsDiffer(const IdPrints& ids, std::span<const BlobInfo> files, Findings& findings) {
+  const std::optional<std::string> duplicates = ids.DescribeDuplicates(files);
+  if (!duplicates) return;
+  findings.Add(Check::kCopies, *duplicates +
+                                   ". Either rows were delivered twice, or --id does not name a "
+                                   "single row and needs another column");
+}
+
 // One job's rows against each other and against the nights before it.
 class RepeatJudge {
  public:
   RepeatJudge(pb::JobSpec& job, pb::InputPlan& input, pb::InputHistory& history)
-      : job_(job), input_(input), tonight_(*history.mutable_nights()->rbegin()) {
+      : job_(job), input_(input), history_(history), tonight_(*history.mutable_nights()->rbegin()) {
     earlier_ = NightsOf(history);
     earlier_.pop_back();
   }
@@ -48,7 +58,10 @@ class RepeatJudge {
   // Adds the fingerprint to tonight's entry of the history.
   absl::Status CheckTrainingRows(const pb::Publication& publication) {
     tonight_.mutable_rows();
-    if (upgrade::IsOldJob(job_)) return CheckFilesOfOldJob();
+    if (upgrade::IsOldJob(job_)) {
+      CheckOldJob();
+      return absl::OkStatus();
+    }
     const pb::ModelPart& keeper = publication.parts(kTallyKeeper);
     NJ_ASSIGN_OR_RETURN(const Tallies tallies, ReadTallies(job_, keeper));
     NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> planned, FilesOf(input_.train()));
@@ -76,12 +89,22 @@ class RepeatJudge {
     prints.StoreIn(tonight_);
     // A file without tallies may have been read under an older release, and so need not be empty.
     if (!counts_agree_) std::ranges::replace(*tonight_.mutable_file_digests(), 0U, kUnknownDigest);
+    if (!job_.input().id().empty()) {
+      ids_.emplace(tallies, files, job_.inputs().sample_bound(), epochs);
+      ids_->StoreIn(*tonight_.mutable_ids());
+    }
     has_watched_rows_ = TrainedOnWatchedRows(job_, tallies);
     if (!tonight_.accepts_overlap()) CheckOverlap(prints, files);
     if (verdict_.held()) return absl::OkStatus();
     CheckUnweighedClicks(job_, tallies, findings_);  // The gate's later checks see no tallies.
     if (tonight_.accepts_copies()) return absl::OkStatus();
-    if (const auto copy = prints.FindCopy()) RefuseCopy(files[copy->first], files[copy->second]);
+    if (ids_) {
+      CheckIdsDiffer(*ids_, files, findings_);
+    } else if (const auto copy = prints.FindCopy()) {
+      findings_.Add(Check::kCopies,
+                    absl::StrCat(PublicUrl(files[copy->first].url), " and ",
+                                 PublicUrl(files[copy->second].url), " hold the same rows"));
+    }
     return absl::OkStatus();
   }
 
@@ -112,9 +135,7 @@ class RepeatJudge {
     const bool is_parent = job_.baseline().model().job().id() == job_.init_job();
     const NightList previous = is_parent ? earlier_ : NightsOf(replaced_);
     // The comparison has left these out already.
-    NJ_ASSIGN_OR_RETURN(const KnownFiles known,
-                        FindKnownFiles(previous, SurveyOfFiles(job_.input(), files)));
-    for (const size_t index : known.some) files[index].url.clear();
+    for (const size_t index : FindKnownFiles(previous, files).some) files[index].url.clear();
     if (!find_in(previous).any()) return absl::OkStatus();
     job_.no_worse() ? findings_.Add(Check::kHeldOutOverlap, kPreviousSawHeldOut)
                     : spdlog::warn(kPreviousSawHeldOut);
@@ -133,17 +154,13 @@ class RepeatJudge {
   }
 
  private:
-  absl::Status CheckFilesOfOldJob() {
-    NJ_ASSIGN_OR_RETURN(const upgrade::RepeatedFiles repeated,
-                        upgrade::CompleteOldNight(job_, input_, earlier_, tonight_));
-    verdict_.set_overlap(repeated.overlap);
-    if (repeated.copies) RefuseCopy(repeated.copies->front(), repeated.copies->back());
-    return absl::OkStatus();
-  }
-
-  void RefuseCopy(const BlobInfo& a, const BlobInfo& b) {
-    findings_.Add(Check::kCopies,
-                  absl::StrCat(PublicUrl(a.url), " and ", PublicUrl(b.url), " hold the same rows"));
+  // Release 0.2.0 compared only a sample of a night of over 1,000 files before training, and left
+  // the rest to its master.
+  void CheckOldJob() {
+    if (job_.init().empty() || tonight_.accepts_overlap()) return;
+    findings_.Add(Check::kUncompared,
+                  "release 0.2.0 began this job, whose files can no longer be compared with the "
+                  "earlier nights");
   }
 
   // The order of TrainedNight.files. The plan lacks those that can hold no row.
@@ -158,33 +175,71 @@ class RepeatJudge {
     return files;
   }
 
+  // Ids alone decide for a night that has the same --id. Any other is compared by its features.
+  InputPrints::Shared FindShared(const InputPrints& prints, const NightList& nights) const {
+    NightList by_ids;
+    NightList by_features;
+    for (const pb::TrainedNight* night : nights) {
+      (HasSameIds(*night, job_.input()) ? by_ids : by_features).push_back(night);
+    }
+    InputPrints::Shared shared = prints.FindIn(by_features);
+    if (ids_) ids_->FindIn(by_ids, tonight_, shared);
+    return shared;
+  }
+
+  // Ratings need no --id, unless the same users rate the same items night after night.
+  void CheckRatingsAreNew(const InputPrints& prints) {
+    if (job_.input().format() != pb::InputSpec::RATINGS) return;
+    const auto recurs = [&](const pb::TrainedNight* night) {
+      return !HasSameIds(*night, job_.input()) && prints.SharesMostKeys(*night);
+    };
+    const size_t waived = ids_ ? std::min<size_t>(history_.waived_nights(), earlier_.size()) : 0;
+    if (std::ranges::none_of(std::span(earlier_).subspan(waived), recurs)) return;
+    history_.set_waived_nights(earlier_.size());
+    findings_.Add(
+        Check::kUncompared,
+        absl::StrCat("most pairs of user and item were in an earlier night too, so a repeated "
+                     "rating cannot be told from a new one. ",
+                     ids_ ? "That night had no such --id. Accept this once"
+                          : "Name the columns that identify a row across all nights, with a line "
+                            R"(such as id = ["user", "item", "timestamp"] in the job file)"));
+  }
+
   void CheckOverlap(const InputPrints& prints, std::span<const BlobInfo> files) {
-    const InputPrints::Shared shared = prints.FindIn(earlier_);
+    const InputPrints::Shared shared = FindShared(prints, earlier_);
     // A fingerprint that may be partial can refuse a night, but must not skip it.
     if (shared.all && counts_agree_ && job_.init() == job_.out()) return verdict_.set_held(true);
     const auto refuse = [&](const std::string& model, const NightList& nights,
                             const InputPrints::Shared& found) {
       const KnownFiles known{.some = found.files,
                              .changed = AtKnownPlaces(nights, files, found.partly)};
-      verdict_.set_overlap(DescribeOverlap(model, files, known));
+      const char* const doubt =
+          ids_ ? ". If the rows are new and only their ids recur, add the date's column to --id"
+               : "";
+      verdict_.set_overlap(DescribeOverlap(model, files, known) + doubt);
     };
     if (shared.any()) return refuse(job_.init(), earlier_, shared);
+    CheckRatingsAreNew(prints);
     // To train an earlier night of the model in --out from its start would lose the later ones.
     for (int i = 0; i + 1 < replaced_.nights_size() && !tonight_.may_replace(); ++i) {
       const pb::TrainedNight& night = replaced_.nights(i);
       if (night.settings() != tonight_.settings()) continue;
+      const NightList one{&night};
+      const InputPrints::Shared found = FindShared(prints, one);
+      if (HasSameIds(night, job_.input()) && !found.any()) continue;
       if (counts_agree_ && night.rows().digest() == tonight_.rows().digest())
         return verdict_.set_held(true);
-      const NightList one{&night};
-      if (prints.NearlyEquals(night)) return refuse(job_.out(), one, prints.FindIn(one));
+      if (prints.NearlyEquals(night)) return refuse(job_.out(), one, found);
     }
   }
 
   pb::JobSpec& job_;
   pb::InputPlan& input_;
+  pb::InputHistory& history_;
   pb::TrainedNight& tonight_;
   NightList earlier_;
   pb::InputHistory replaced_;
+  std::optional<IdPrints> ids_;  // Tonight's, if the job has --id.
   bool has_watched_rows_ = false;
   bool counts_agree_ = true;  // The tallies have as many rows as the steps.
   Findings findings_;
@@ -204,10 +259,24 @@ std::optional<std::string> FindHeldOutFile(const InputSurvey& train, const Input
   return std::nullopt;
 }
 
-absl::StatusOr<InputSurvey> HeldOutNewTo(const pb::InputHistory& history, const InputSurvey& eval) {
-  NJ_ASSIGN_OR_RETURN(const KnownFiles seen, FindKnownFiles(NightsOf(history), eval));
+absl::Status CheckFirstIds(const InputSurvey& train, Findings& findings) {
+  constexpr uint64_t kRecords = 4096;
+  if (train.spec.id().empty()) return absl::OkStatus();
+  const auto files = std::span(train.files).first(std::min<size_t>(train.files.size(), 4));
+  pb::InputSummary all_ids;
+  all_ids.set_sample_bound(UINT64_MAX);
+  Rows rows;
+  Tallies tallies;
+  NJ_RETURN_IF_ERROR(TallyingReader(train.spec, WholeFiles(files), all_ids)
+                         .Read(kRecords, rows, tallies)
+                         .status());
+  CheckIdsDiffer(IdPrints(tallies, files, UINT64_MAX, 1), files, findings);
+  return absl::OkStatus();
+}
+
+InputSurvey HeldOutNewTo(const pb::InputHistory& history, const InputSurvey& eval) {
+  const KnownFiles seen = FindKnownFiles(NightsOf(history), eval.files);
   InputSurvey rest{.spec = eval.spec};
-  if (seen.elsewhere) return rest;
   if (seen.some.empty()) return eval;
   for (size_t i = 0; i < eval.files.size(); ++i) {
     if (std::ranges::binary_search(seen.some, i)) continue;

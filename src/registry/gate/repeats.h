@@ -5,6 +5,7 @@
 #include "cluster/records/records.pb.h"
 #include "data/input/plan/planner.h"
 #include "job/publication.pb.h"
+#include "registry/gate/findings.h"
 #include "registry/model_io/input_history.h"
 
 namespace nightjar {
@@ -12,8 +13,12 @@ namespace nightjar {
 // Says which held-out file is a training file too, if one is.
 std::optional<std::string> FindHeldOutFile(const InputSurvey& train, const InputSurvey& eval);
 
+// Reads the first rows of the input by its --id, so that a wrong choice of columns is refused
+// before training.
+absl::Status CheckFirstIds(const InputSurvey& train, Findings& findings);
+
 // The held-out input without the files that a model of this history was trained on.
-absl::StatusOr<InputSurvey> HeldOutNewTo(const pb::InputHistory& history, const InputSurvey& eval);
+InputSurvey HeldOutNewTo(const pb::InputHistory& history, const InputSurvey& eval);
 
 inline constexpr char kPreviousSawHeldOut[] =
     "the previous model was trained on the held-out rows, so the new one cannot be compared with "

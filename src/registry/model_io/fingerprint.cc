@@ -7,7 +7,6 @@
 
 #include "base/numbers.h"
 #include "data/input/read/tallying_reader.h"
-#include "registry/model_io/recurring_totals.h"
 
 namespace nightjar {
 namespace {
@@ -18,7 +17,6 @@ constexpr uint64_t kFewestSampledRows = 16'384;
 constexpr uint64_t kMostSampledRows = 65'536;
 constexpr uint64_t kSampledClicks = 256;
 constexpr uint64_t kMostRowsForClicks = 64;  // Times the sample, in case clicks are underestimated.
-constexpr size_t kMostStoredHashes = 1 << 18;  // In case the rows were underestimated.
 constexpr size_t kMostStoredClicks = 1024;
 constexpr uint64_t kMostListedTimes = 3;
 constexpr int kLeastVariety = 16;    // Bits, which takes about 20 different rows.
@@ -28,8 +26,6 @@ constexpr double kManyRows = 0.2;
 constexpr double kTellingClicks = 10;
 constexpr double kMostRows = 2.0 / 3;  // Even a copy lacks the runs that span two of its pieces.
 constexpr double kNearlyAllRows = 0.9;
-
-uint64_t DigestOfRows(uint64_t rows, uint64_t sum) { return rows == 0 ? 0 : Mix64(rows) + sum; }
 
 std::span<const uint64_t> HashesOf(const pb::Fingerprint& print) {
   return {print.sample().data(), static_cast<size_t>(print.sample_size())};
@@ -244,17 +240,19 @@ double UnexplainedShare(const pb::Fingerprint& night, double kept, double change
   return std::max(0.0, 1 - each * (std::max(changed, 0.0) + 1) / kept);
 }
 
+// Compares two samples of keys, in the bits of `mask`.
+CommonHashes CompareKeys(const pb::Fingerprint& a, const pb::Fingerprint& b, uint64_t mask) {
+  const auto sample = [&](const pb::Fingerprint& print) {
+    std::vector<uint64_t> hashes;
+    for (const uint64_t key : print.keys()) hashes.push_back(key & mask);
+    return HashSample(hashes, 0, std::min(a.key_bound(), b.key_bound()));
+  };
+  return sample(a).CompareWith(sample(b));
+}
+
 // Of the equal totals that two nights share beyond chance. 0 if either has no sample of keys.
 double UnexplainedShare(const pb::Fingerprint& a, const pb::Fingerprint& b) {
-  const uint64_t bound = std::min(a.key_bound(), b.key_bound());
-  const auto compare = [&](uint64_t mask) {
-    const auto sample = [&](const pb::Fingerprint& print) {
-      std::vector<uint64_t> hashes;
-      for (const uint64_t key : print.keys()) hashes.push_back(key & mask);
-      return HashSample(hashes, 0, bound);
-    };
-    return sample(a).CompareWith(sample(b)).BeyondChance();
-  };
+  const auto compare = [&](uint64_t mask) { return CompareKeys(a, b, mask).BeyondChance(); };
   const double kept = compare(UINT64_MAX);
   return UnexplainedShare(a, kept, compare(~kOutcomeBits) - kept);
 }
@@ -286,6 +284,8 @@ uint64_t ListHashes(const std::map<uint64_t, uint64_t>& counts, uint64_t bound, 
 }
 
 }  // namespace
+
+uint64_t DigestOfRows(uint64_t rows, uint64_t sum) { return rows == 0 ? 0 : Mix64(rows) + sum; }
 
 uint64_t SampleBound(uint64_t wanted, uint64_t rows) {
   return rows <= wanted ? UINT64_MAX : UINT64_MAX / rows * wanted;
@@ -390,8 +390,7 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
   for (const File& file : files_) listed[file.digest] = false;
   // Of nights with other columns. With the same ones, another folder makes other rows.
   absl::flat_hash_set<uint64_t> listed_bare;
-  // Files that equal an earlier one but for the columns that only some of its night's files had.
-  // Outside key=value folders, those are the columns that its bare digest leaves out.
+  // Files that equal an earlier one, but for the key=value folders that it lay in.
   absl::flat_hash_set<uint64_t> stripped;
   std::vector<bool> overlaps(files_.size());
   for (const pb::TrainedNight* night : nights) {
@@ -431,7 +430,6 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
         overlaps[i] = true;
     }
   }
-  if (totals_ && least == Least::kFew) shared.regrouped |= RepeatsRecurringTotals(whole_, nights);
   listed[0] = true;
   shared.all |= std::ranges::all_of(files_, [&](const File& file) { return listed[file.digest]; });
   for (size_t i = 0; i < files_.size(); ++i) {
@@ -452,6 +450,17 @@ bool KeepsAllRows(const pb::TrainedNight& later, const pb::TrainedNight& earlier
   const RowsAndRuns before(HashesOf(earlier.rows()), bound);
   // Where rows are of few kinds, any night has all of another's by chance.
   return before.rows.IsWithin(now.rows) && before.Shares(now, kMostRows, kMostRows);
+}
+
+bool InputPrints::SharesMostKeys(const pb::TrainedNight& night) const {
+  const auto has_first_outcome = [&](uint64_t key) {
+    return ((key ^ whole_.keys(0)) & kOutcomeBits) == 0;
+  };
+  // Where all rows have one outcome, as in a list of who played what, no test could do better.
+  if (std::ranges::all_of(whole_.keys(), has_first_outcome)) return false;
+  const CommonHashes common = CompareKeys(whole_, night.rows(), ~kOutcomeBits);
+  return common.both.once >= kLeastVariety &&
+         common.both.once > std::min(common.here.once, common.there.once);
 }
 
 bool InputPrints::NearlyEquals(const pb::TrainedNight& night) const {

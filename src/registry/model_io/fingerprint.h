@@ -9,6 +9,11 @@
 
 namespace nightjar {
 
+constexpr size_t kMostStoredHashes = 1 << 18;  // Of a night, in case its rows were underestimated.
+
+// Of so many rows, whose hashes have this sum. 0 for no rows.
+uint64_t DigestOfRows(uint64_t rows, uint64_t sum);
+
 // The bound below which about `wanted` of so many rows hash.
 uint64_t SampleBound(uint64_t wanted, uint64_t rows);
 
@@ -44,6 +49,10 @@ class InputPrints {
   };
   enum class Least : uint8_t { kFew, kAFifth };  // Of the smaller of two sets of rows, to count.
   Shared FindIn(std::span<const pb::TrainedNight* const> nights, Least least = Least::kFew) const;
+
+  // For ratings and totals: whether most of these rows have the features of one of the night's,
+  // with any outcome. Many then equal that night's by chance, which can hide a repeat.
+  bool SharesMostKeys(const pb::TrainedNight& night) const;
 
   // Whether this and the night have nearly the same rows, as after a correction.
   bool NearlyEquals(const pb::TrainedNight& night) const;

@@ -26,14 +26,21 @@ absl::Status ReadList(const std::string& url, const char* what,
   return absl::DataLossError(absl::StrCat(url, ", the list of files ", what, ", is damaged"));
 }
 
-void ThinSample(pb::Fingerprint& print, int hashes) {
+// For a Fingerprint or RowIds.
+void ThinHashes(auto& print, int hashes) {
+  if (print.sample_size() <= hashes) return;
+  print.set_bound(print.sample(hashes));
+  print.mutable_sample()->Truncate(hashes);
+}
+
+void ThinSample(pb::TrainedNight& night, int hashes) {
+  pb::Fingerprint& print = *night.mutable_rows();
   if (print.keys_size() > hashes) {
     print.set_key_bound(print.keys(hashes));
     print.mutable_keys()->Truncate(hashes);
   }
-  if (print.sample_size() <= hashes) return;
-  print.set_bound(print.sample(hashes));
-  print.mutable_sample()->Truncate(hashes);
+  ThinHashes(print, hashes);
+  if (night.has_ids()) ThinHashes(*night.mutable_ids(), hashes);
 }
 
 }  // namespace
@@ -51,7 +58,7 @@ uint64_t DigestSettings(const std::map<std::string, std::string>& options,
                         const std::string& parent) {
   std::string text = parent;
   for (const auto& [name, value] : options) {
-    const bool is_about_checks = name == "accept" || name == "may-be-empty";
+    const bool is_about_checks = name == "accept" || name == "may-be-empty" || name == "id";
     if (IsAboutPublishing(name) || name == "data" || is_about_checks) continue;
     absl::StrAppend(&text, "\n", name, "=", value);
   }
@@ -64,20 +71,19 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
   for (int i = history.nights_size() - 1; i >= 0; --i) {
     pb::TrainedNight& earlier = *history.mutable_nights(i);
     const int age = history.nights_size() - i;
-    if (age >= kFullySampledNights) ThinSample(*earlier.mutable_rows(), 8192);
+    if (age >= kFullySampledNights) ThinSample(earlier, 8192);
     if (age >= kWellSampledNights) {
-      ThinSample(*earlier.mutable_rows(), 256);
+      ThinSample(earlier, 256);
       earlier.mutable_rows()->clear_click_bound();
       earlier.mutable_rows()->clear_clicks();
       earlier.clear_input();
-      upgrade::DropSample(earlier);
     }
-    listed += upgrade::ListedFiles(earlier);
+    listed += earlier.files_size();
     if (listed <= most_listed) continue;
     earlier.clear_files();
     earlier.clear_file_digests();
     earlier.clear_bare_digests();
-    upgrade::DropFileLists(earlier);
+    if (earlier.has_ids()) earlier.mutable_ids()->clear_file_digests();
   }
   *history.add_nights() = std::move(night);
 }
@@ -86,56 +92,31 @@ NightList NightsOf(const pb::InputHistory& history) {
   return {history.nights().pointer_begin(), history.nights().pointer_end()};
 }
 
-absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights, const InputSurvey& input) {
-  const std::vector<BlobInfo>& files = input.files;
+KnownFiles FindKnownFiles(const NightList& nights, std::span<const BlobInfo> files) {
+  enum class Match : uint8_t { kNone, kWithoutRows, kWithRows };
   absl::flat_hash_map<uint64_t, size_t> indexes;
   for (size_t i = 0; i < files.size(); ++i) indexes[IdentifyFile(files[i])] = i;
-  std::vector<FileMatch> matches(files.size());
+  std::vector<Match> matches(files.size());
   NightList overlapping;
   for (const pb::TrainedNight* night : nights) {
     for (int i = 0; i < night->files_size(); ++i) {
       const auto found = indexes.find(night->files(i));
       if (found == indexes.end()) continue;
       const bool empty = i < night->file_digests_size() && night->file_digests(i) == 0;
-      matches[found->second] = empty ? FileMatch::kQuiet : FileMatch::kRepeated;
+      matches[found->second] = empty ? Match::kWithoutRows : Match::kWithRows;
       if (!empty && (overlapping.empty() || overlapping.back() != night))
         overlapping.push_back(night);
     }
   }
-  KnownFiles known{.all = !files.empty()};
-  for (size_t i = 0; i < files.size(); ++i) {
-    if (matches[i] != FileMatch::kNone) known.by_stamp.push_back(i);
-  }
-  if (std::ranges::count(matches, FileMatch::kNone) > 0) {
-    NJ_ASSIGN_OR_RETURN(const auto old, upgrade::FindOverlap(nights, input));
-    for (size_t i = 0; i < files.size(); ++i) {
-      if (matches[i] == FileMatch::kNone) matches[i] = old.files[i];
-    }
-    known.same_night = old.same_night;
-    known.elsewhere = old.regrouped;
-  }
+  KnownFiles known;
   std::vector<size_t> unknown;
   for (size_t i = 0; i < files.size(); ++i) {
-    const FileMatch match = matches[i];
-    known.all &= match == FileMatch::kRepeated || match == FileMatch::kQuiet;
-    if (match == FileMatch::kNone) unknown.push_back(i);
-    if (match != FileMatch::kNone && match != FileMatch::kQuiet) known.some.push_back(i);
-    if (match == FileMatch::kChanged) known.changed.push_back(i);
-    if (match == FileMatch::kUnproven) known.unproven.push_back(i);
+    (matches[i] == Match::kNone ? unknown : known.by_stamp).push_back(i);
+    if (matches[i] == Match::kWithRows) known.some.push_back(i);
   }
-  // Of a file that was cut up, only the first piece begins alike.
-  known.elsewhere =
-      (known.elsewhere && known.some.empty()) || std::ranges::count(matches, FileMatch::kAlike) > 0;
-  for (const size_t index : AtKnownPlaces(overlapping, files, std::move(unknown))) {
-    known.changed.push_back(index);
-  }
+  known.all = !files.empty() && unknown.empty();
+  known.changed = AtKnownPlaces(overlapping, files, std::move(unknown));
   return known;
-}
-
-InputSurvey SurveyOfFiles(const pb::InputSpec& spec, std::vector<BlobInfo> files) {
-  InputSurvey survey{.spec = spec, .files = std::move(files)};
-  for (const BlobInfo& file : survey.files) survey.bytes += file.size;
-  return survey;
 }
 
 std::vector<size_t> AtKnownPlaces(const NightList& nights, std::span<const BlobInfo> files,

@@ -34,16 +34,6 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history,
 using NightList = std::vector<const pb::TrainedNight*>;
 NightList NightsOf(const pb::InputHistory& history);
 
-// What some nights know of a file.
-enum class FileMatch : uint8_t {
-  kNone,
-  kRepeated,  // A night has trained it.
-  kQuiet,     // The same, but its rows are none, or so few that chance may have repeated them.
-  kChanged,   // It has since grown, or been corrected.
-  kAlike,     // It begins like a night's file, and may not end so.
-  kUnproven,  // It looks the same, but a correction would not show.
-};
-
 // Files are given by their indexes.
 struct KnownFiles {
   bool all = false;              // The nights have every one of the files, untouched since.
@@ -51,18 +41,11 @@ struct KnownFiles {
   std::vector<size_t> changed;   // Others that the same nights read, with another size or stamp.
   std::vector<size_t> by_stamp;  // Those known only by place, size and stamp, which prove nothing.
   std::vector<size_t> unproven;  // Those whose contents cannot be shown to be the same.
-  bool same_night = false;       // One night has exactly these rows, perhaps in more files.
-  bool elsewhere = false;        // Files that are not among `some` may hold known rows too.
 
-  bool any() const {
-    return all || elsewhere || !some.empty() || !changed.empty() || !unproven.empty();
-  }
+  bool any() const { return all || !some.empty() || !changed.empty() || !unproven.empty(); }
 };
-// Reads no file, except as upgrade::FindOverlap does.
-absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights, const InputSurvey& input);
-
-// For FindKnownFiles, where the files have been planned already.
-InputSurvey SurveyOfFiles(const pb::InputSpec& spec, std::vector<BlobInfo> files);
+// Goes by each file's place, size and stamp, and reads none.
+KnownFiles FindKnownFiles(const NightList& nights, std::span<const BlobInfo> files);
 
 // Those of the `chosen` files at whose place one of the nights read a file.
 std::vector<size_t> AtKnownPlaces(const NightList& nights, std::span<const BlobInfo> files,

@@ -3,9 +3,7 @@
 #include <absl/strings/str_cat.h>
 #include <gmock/gmock.h>
 
-#include "data/input/test_files.h"
 #include "registry/model_io/cleaning.h"
-#include "registry/model_io/upgrade/stored_prints.h"
 
 namespace nightjar {
 namespace {
@@ -25,8 +23,8 @@ pb::TrainedNight NightOfFiles(const std::vector<BlobInfo>& files) {
   return night;
 }
 
-KnownFiles KnownOf(const NightList& nights, std::vector<BlobInfo> files) {
-  return FindKnownFiles(nights, {.files = std::move(files)}).value();
+KnownFiles KnownOf(const NightList& nights, const std::vector<BlobInfo>& files) {
+  return FindKnownFiles(nights, files);
 }
 
 TEST(InputHistory, ListsOnlyTheFilesOfTheLatestNights) {
@@ -51,20 +49,6 @@ TEST(InputHistory, OnlyAJobOfAnEarlierReleaseMayHaveAListWithoutAChecksum) {
   EXPECT_EQ(ReadOwnHistory(job).status(), absl::OkStatus());
   job.mutable_inputs()->set_sample_bound(1);
   EXPECT_TRUE(absl::IsDataLoss(ReadOwnHistory(job).status()));
-}
-
-// Of a night above its limit, release 0.2.0 hashed only some blocks.
-TEST(InputHistory, AnOldNightThatWasReadInPartProvesNoFile) {
-  std::string text = "y,a,n\n";
-  for (int row = 0; row < 50'000; ++row) absl::StrAppend(&text, row % 2, ",v", row, ",1\n");
-  TestFolder folder;
-  const InputSurvey input = SurveyOfFiles(SpecOf(pb::InputSpec::CSV), {folder.Write("day", text)});
-  const pb::TrainedNight whole = upgrade::FingerprintFiles(input.files).value();
-  EXPECT_TRUE(FindKnownFiles({&whole}, input)->all);
-  const pb::TrainedNight sampled = upgrade::FingerprintFiles(input.files, text.size() / 3).value();
-  const KnownFiles known = FindKnownFiles({&sampled}, input).value();
-  EXPECT_FALSE(known.all);
-  EXPECT_THAT(known.unproven, ElementsAre(0));
 }
 
 TEST(InputHistory, KnowsAFileByItsPlaceSizeAndStamp) {

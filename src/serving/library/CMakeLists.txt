@@ -5,7 +5,7 @@ set(sources
   io/blob/blob.cc io/blob/kept_heads.cc io/blob/leased_mapping.cc io/blob/local_backend.cc io/blob/open_file.cc
   data/input/encode/column_encoder.cc data/input/encode/column_names.cc data/input/encode/kept_text.cc
   data/input/encode/list_literals.cc data/input/encode/raw_numbers.cc data/input/encode/timestamps.cc
-  data/input/encode/other_spellings.cc
+  data/input/encode/other_spellings.cc data/input/encode/row_id.cc
   data/input/encode/durations.cc data/input/encode/labels.cc data/input/encode/typed_values.cc data/input/encode/values.cc
   registry/model_io/manifest.cc registry/model_io/metrics.cc registry/model_io/part_file.cc
   registry/model_io/report_checksum.cc registry/model_io/table_size.cc

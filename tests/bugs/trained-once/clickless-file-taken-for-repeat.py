@@ -24,7 +24,7 @@ def case():
                 columns["coupon"] = ["spring" * has_coupon] + [""] * (SLOTS - 1)
             rig.write_csv(f"night{night}/{host}.csv", columns)
         words = ["--format=csv", "--label=click", "--model=count", "--init=m", "--out=m"]
-        job = rig.run("train", f"--data=night{night}", *words)
+        job = rig.run("train", f"--data=night{night}", *words, "--accept=uncompared")
         if job.code != 0 and "already holds rows" not in job.err:
             rig.give_up(rig.said(job))
     return job.code != 0, f"the second night exits {job.code}: {job.last}"

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Release 0.1.0 trained Monday, and 0.4.0 continued its model with Tuesday. The list of nights
 begins with Tuesday and does not show that, so Monday is trained again without a word.
 

@@ -1,15 +1,17 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A file comes again with `browser`, which only some files have on both nights. It has had `device` all along. One
 host lacked `device` on the first night and none does on the second, and so the file is trained twice.
 
 --control: it comes again as it was, and the night is refused.
 """
 
+import itertools
+
 import numpy as np
 import rig
 
 ROWS = 4000
+REQUESTS = itertools.count()
 rng = np.random.default_rng(1)
 
 
@@ -19,11 +21,17 @@ def more(*names):
 
 def draw(*names):
     users = rig.named("u", rng.integers(0, 10**6, ROWS))
-    return {"click": (rng.random(ROWS) < 0.2).astype(int), "user": users} | more(*names)
+    requests = [next(REQUESTS) for _ in users]
+    return {
+        "click": (rng.random(ROWS) < 0.2).astype(int),
+        "user": users,
+        "request": requests,
+    } | more(*names)
 
 
 def case():
     words = ["train", "--format=csv", "--label=click", "--model=count", "--init=m", "--out=m"]
+    words += ["--id=request", "--ignore=request"]
     repeated = draw("device")
     rig.write_csv("night0/a.csv", repeated)
     rig.write_csv("night0/b.csv", draw("device", "browser"))

@@ -16,6 +16,7 @@ def case():
     user = np.arange(USERS)
     rate = (0.3 + user % 10 / 20) / (5 if rig.CONTROL else 1)
     words = ["train", "--format=csv", "--label=opened", "--trials=sent", "--init=m", "--out=m"]
+    words.append("--accept=uncompared")
     codes = []
     for day in range(3):
         order = rng.permutation(USERS)

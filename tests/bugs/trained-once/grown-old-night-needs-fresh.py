@@ -38,6 +38,6 @@ with scratch():
             archive.extractall("old", [e for e in archive if e.name.startswith("days/model")])
         os.rename("old/days/model", "model")
     save("mon", 10000)
-    again = run(*job, "--data", HERE + "mon")
+    again = run(*job, "--data", HERE + "mon", "--accept=uncompared")
     code = 0 if again.returncode == 0 else 1 if "already holds" in again.stderr else 2
     end(code, f"the grown files exited {again.returncode}: {said(again)}")

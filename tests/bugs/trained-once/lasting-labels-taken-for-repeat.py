@@ -26,7 +26,7 @@ def case():
                 columns[name] = rig.named("v", rng.poisson(20 + 3 * labels[users]))
             rig.write_csv(f"night{night}/{source}.csv", columns)
         words = ["--format=csv", "--label=paying", "--init=m", "--out=m"]
-        job = rig.run("train", f"--data=night{night}", *words)
+        job = rig.run("train", f"--data=night{night}", *words, "--accept=uncompared")
         if job.code != 0 and "already holds rows" not in job.err:
             rig.give_up(rig.said(job))
     return job.code != 0, f"the second night exits {job.code}: {job.last}"

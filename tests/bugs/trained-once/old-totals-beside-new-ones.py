@@ -12,19 +12,29 @@ PAGES = 10_000
 rng = np.random.default_rng(23)
 
 
-def totals():
+def totals(night):
     page, shown = np.arange(PAGES), rng.integers(1, 3, PAGES)
     click = rng.binomial(shown, 0.1 + page % 10 / 25)
-    return list(zip(click, shown, rig.named("p", page), rig.named("s", page % 10), strict=True))
+    return list(
+        zip(
+            click,
+            shown,
+            rig.named("p", page),
+            rig.named("s", page % 10),
+            [night] * PAGES,
+            strict=True,
+        )
+    )
 
 
 def case():
-    nights = [totals() for _ in range(3)]
-    nights[2] += (totals() if rig.CONTROL else nights[1])[:3000]
+    nights = [totals(night) for night in range(3)]
+    nights[2] += (totals(3) if rig.CONTROL else nights[1])[:3000]
     words = ["train", "--format=csv", "--label=click", "--trials=shown", "--init=m", "--out=m"]
+    words += ["--id=page,night", "--ignore=night"]
     for day, rows in enumerate(nights):
         rng.shuffle(rows)
-        rig.write_rows(f"{day}.csv", ["click", "shown", "page", "site"], rows)
+        rig.write_rows(f"{day}.csv", ["click", "shown", "page", "site", "night"], rows)
         run = rig.run if day == 2 and not rig.CONTROL else rig.must
         job = run(*words, f"--data={day}.csv")
     if job.code != 0 and "already holds" not in job.err:

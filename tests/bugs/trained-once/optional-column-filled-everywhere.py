@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One of the first night's two files lacks a column. On the second night every file has it, and one of them is that
 file again, with the column filled in. It must not be trained twice.
 
@@ -20,6 +19,7 @@ def case():
     write("tue/old.csv", "mon-north", not rig.CONTROL)
     write("tue/north.csv", "tue-north", True)
     words = ["train", "--format=csv", "--label=click", "--model=count", "--init=m", "--out=m"]
+    words.append("--id=user")
     rig.must(*words, "--data=mon")
     job = rig.run(*words, "--data=tue")
     return job.code == 0, f"exit {job.code}: {rig.last_line(job.err)}"

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One of the first night's two files has a further column. The second night has half of that file's
 rows again without the column, and trains them twice, though no job had any `--accept`.
 
@@ -20,6 +19,7 @@ def case():
     write("tue/east.csv", "tue-east", True)
     write("tue/old.csv", "mon-east", False, count=2500)
     words = ["train", "--format=csv", "--label=click", "--model=count", "--init=m", "--out=m"]
+    words.append("--id=user")
     rig.must(*words, "--data=mon")
     job = rig.run(*words, "--data=tue")
     times = rig.counts("m")[rig.key("user", "mon-eastu0")]

@@ -19,6 +19,7 @@ def case():
     write("tue/east.csv", "tue-east", True)
     write("tue/old.csv", "mon-east", False)
     words = ["train", "--format=csv", "--label=click", "--model=count", "--init=m", "--out=m"]
+    words.append("--id=user")
     rig.must(*words, "--data=mon")
     job = rig.run(*words, "--data=tue")
     times = rig.counts("m")[rig.key("user", "mon-eastu0")]

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """As optional-column-hides-partial-repeat.py, but with --weight.
 
 --control: both files of the first night have the column.
@@ -19,6 +18,7 @@ def case():
     write("tue/east.csv", "tue-east", True)
     write("tue/old.csv", "mon-east", False, count=2500)
     words = ["train", "--format=csv", "--label=click", "--model=count", "--init=m", "--out=m"]
+    words.append("--id=user")
     words.append("--weight=n")
     rig.must(*words, "--data=mon")
     job = rig.run(*words, "--data=tue")

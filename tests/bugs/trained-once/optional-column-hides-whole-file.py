@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Only some files of a series have `device` and `browser`. A whole file comes again beside new ones: with `device`
 filled in, with only one of the two, or without both under a key=value folder. It must not be trained twice.
 
@@ -21,6 +20,7 @@ def write(name, first, columns):
 
 def again(out, before, after, folders=("", "", "")):
     words = ["--format=csv", "--label=click", "--model=count", f"--init={out}", f"--out={out}"]
+    words.append("--id=row")
     for day, columns in enumerate([before, before if rig.CONTROL else after]):
         write(f"{out}{day}/{folders[0]}again.csv", 0, columns)
         write(f"{out}{day}/{folders[1]}rich.csv", 10_000 * (day + 1), BOTH)

@@ -32,7 +32,9 @@ def case():
                     columns[name] = rig.named(name, rng.integers(0, 50, USERS))
                 rig.write_csv(f"{model}{night}/{host}.csv", columns)
             words = ["--format=csv", "--label=click", "--model=count", f"--init={model}"]
-            job = rig.run("train", f"--data={model}{night}", *words, f"--out={model}")
+            job = rig.run(
+                "train", f"--data={model}{night}", *words, f"--out={model}", "--accept=uncompared"
+            )
             if job.code != 0:
                 return True, f"{model}, night {night}: {rig.last_line(job.err)}"
     return False, "every night was trained"

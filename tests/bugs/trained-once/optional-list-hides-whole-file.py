@@ -1,21 +1,24 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Only some of each night's files have the list `tags`. A file that lacked it comes again with it on the next night,
 and is trained twice.
 
 --control: it comes again as it was, and the night is refused.
 """
 
+import itertools
+
 import numpy as np
 import rig
 
 ROWS = 4000
+REQUESTS = itertools.count()
 rng = np.random.default_rng(1)
 
 
 def draw():
     users = rig.named("u", rng.integers(0, 10**6, ROWS))
-    return {"click": (rng.random(ROWS) < 0.2).astype(int), "user": users}
+    requests = [next(REQUESTS) for _ in users]
+    return {"click": (rng.random(ROWS) < 0.2).astype(int), "user": users, "request": requests}
 
 
 def tags():
@@ -24,6 +27,7 @@ def tags():
 
 def case():
     words = ["train", "--format=csv", "--label=click", "--model=count", "--init=m", "--out=m"]
+    words += ["--id=request", "--ignore=request"]
     words.append("--list=tags:|")
     repeated = draw()
     rig.write_csv("night0/a.csv", repeated)

@@ -17,13 +17,17 @@ rng = np.random.default_rng(23)
 def case():
     page = np.arange(PAGES)
     shown = rng.integers(1, 3, (3, PAGES))
+    night = np.repeat(np.arange(3)[:, None], PAGES, axis=1)
     click = rng.binomial(shown, 0.1 + page % 10 / 25)
     if not rig.CONTROL:
         shown[2, ::2], click[2, ::2] = shown[1, ::2], click[1, ::2]
+        night[2, ::2] = 1
     words = ["train", "--format=csv", "--label=click", "--trials=shown", "--init=m", "--out=m"]
+    words += ["--id=page,night", "--ignore=night"]
     for day, run in enumerate([rig.must, rig.must, rig.must if rig.CONTROL else rig.run]):
         order = rng.permutation(PAGES)
         names = dict(page=rig.named("p", order), site=rig.named("s", order % 10))
+        names["night"] = night[day, order]
         rig.write_csv(f"{day}.csv", dict(click=click[day, order], shown=shown[day, order], **names))
         job = run(*words, "--data", f"{day}.csv")
     return job.code == 0 and not rig.CONTROL, f"the third night exits {job.code}"

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A warm start that 0.1.0 began is resumed and published by this release. The same command is then
-repeated, as a scheduler may. The control takes the job of 0.2.0."""
+repeated, as a scheduler may. It may be refused, since that release recorded no rows, but must
+not train the night again. The control takes the job of 0.2.0."""
 
 import json
 import shutil
@@ -22,6 +23,6 @@ first = report("model")["version"]
 again = run(*train)
 now = report("model")["version"]
 end(
-    int(again.returncode != 0 or now != first),
+    int(again.returncode not in (0, 2) or now != first),
     f"the resume published version {first}; the repeat exited {again.returncode} with version {now}",
 )

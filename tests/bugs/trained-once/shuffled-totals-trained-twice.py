@@ -26,7 +26,7 @@ def totals():
     click = rng.binomial(shown, rig.sigmoid(site / 10 - 3))
     page = rig.named("p", rng.choice(10**7, 2 * ROWS, replace=False))
     columns = dict(click=click, shown=shown, site=rig.named("s", site), page=page)
-    return columns, ["--format", "csv", "--label", "click", "--trials", "shown"]
+    return columns, ["--format", "csv", "--label", "click", "--trials", "shown", "--id", "page"]
 
 
 def case():

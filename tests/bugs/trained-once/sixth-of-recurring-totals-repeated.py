@@ -15,13 +15,16 @@ rng = np.random.default_rng(23)
 def case():
     page = np.arange(PAGES)
     shown = 1 + rng.poisson(page % 29, (4, PAGES))
+    night = np.repeat(np.arange(4)[:, None], PAGES, axis=1)
     click = rng.binomial(shown, 0.02 + page % 10 / 50)
-    for column in [] if rig.CONTROL else [shown, click]:
+    for column in [] if rig.CONTROL else [shown, click, night]:
         column[3, : PAGES // 6] = column[2, : PAGES // 6]
     words = ["train", "--format=csv", "--label=click", "--trials=shown", "--init=m", "--out=m"]
+    words += ["--id=page,night", "--ignore=night"]
     for day in range(4):
         order = rng.permutation(PAGES)
         names = dict(page=rig.named("p", order), site=rig.named("s", order % 10))
+        names["night"] = night[day, order]
         rig.write_csv(f"{day}.csv", dict(click=click[day, order], shown=shown[day, order], **names))
         run = rig.run if day == 3 and not rig.CONTROL else rig.must
         job = run(*words, f"--data={day}.csv")

@@ -37,7 +37,7 @@ with scratch():
     save("tue/0.csv", "tue", 30000)
     job = ["train", "--format", "csv", "--label", "click", "--model", "count", "--workers", 1]
     job += ["--servers", 2, "--out", HERE + "model", "--state", HERE + "state"]
-    must(*job, "--data", HERE + "tue", "--init", HERE + "model")
+    must(*job, "--data", HERE + "tue", "--init", HERE + "model", "--accept=uncompared")
     before = rows()
     if not CONTROL:
         save("many/5.csv", 5, 31)

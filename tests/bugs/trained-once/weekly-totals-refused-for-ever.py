@@ -17,6 +17,7 @@ def case():
     page = np.arange(PAGES)
     plans = rng.integers(1, 30, (1 if rig.CONTROL else 7, PAGES))
     words = ["train", "--format=csv", "--label=click", "--trials=shown", "--init=m", "--out=m"]
+    words.append("--accept=uncompared")
     for day in range(len(plans) + 2):
         shown = plans[day % len(plans)]
         click = rng.binomial(shown, 0.02 + page % 10 / 100)

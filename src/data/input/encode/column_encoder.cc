@@ -12,6 +12,7 @@
 #include "data/input/encode/durations.h"
 #include "data/input/encode/kept_text.h"
 #include "data/input/encode/list_literals.h"
+#include "data/input/encode/row_id.h"
 #include "data/input/encode/timestamps.h"
 #include "data/input/encode/values.h"
 
@@ -117,6 +118,7 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       return EncodeItemCount(items);
     }
     case ColumnEncoding::TEXT: {
+      if (encoding_.of_id()) return HashIdValue(text);
       if (encoding_.raw_label()) return EncodeRawLabel(text);
       if (encoding_.raw_number()) {
         return std::bit_cast<Feature>(ReadNumber(text, encoding_.comma()).value_or(NAN));

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "data/input/encode/feature_hash.h"
+#include "data/input/encode/kept_text.h"
 
 namespace nightjar {
 namespace {
@@ -32,6 +33,13 @@ pb::InputSpec ReadPassingColumns(pb::InputSpec spec,
   return spec;
 }
 
+pb::InputSpec WithIdColumns(pb::InputSpec spec, const Names& ids) {
+  for (const std::string& name : ids) {
+    spec.mutable_encodings(AddTextColumn(name, /*optional=*/false, spec))->set_of_id(true);
+  }
+  return spec;
+}
+
 // Now every bit has the label.
 uint64_t Labelled(uint64_t hash) { return hash * (2 * (hash & kClickedBit) + 1); }
 
@@ -45,15 +53,26 @@ Tally BareTotals(uint64_t file, std::span<const uint64_t> hashes) {
 
 uint64_t FileKey(std::string_view url) { return HashText(0, url); }
 
-TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound)
+Names IdColumns(const pb::InputSpec& spec) {
+  Names names(spec.id().begin(), spec.id().end());
+  std::ranges::sort(names, {}, FoldName);
+  return names;
+}
+
+TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound,
+                               const Names& ids)
     : bound_(bound),
       spec_(spec),
       hasher_(spec),
-      source_(ReadPassingColumns(spec, passing_), std::move(split)) {}
+      source_(WithIdColumns(ReadPassingColumns(spec, passing_), ids), std::move(split)),
+      ids_(ids.size()) {}
+
+TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound)
+    : TallyingReader(spec, std::move(split), bound, {}) {}
 
 TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split,
                                const pb::InputSummary& inputs)
-    : TallyingReader(spec, std::move(split), inputs.sample_bound()) {
+    : TallyingReader(spec, std::move(split), inputs.sample_bound(), IdColumns(spec)) {
   click_bound_ = inputs.click_bound();
   for (const uint64_t hash : inputs.watched()) {
     watched_[hash] = 0;
@@ -64,7 +83,7 @@ TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split,
 
 absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tallies& tallies) {
   const size_t first = rows.size();
-  NJ_ASSIGN_OR_RETURN(const uint64_t read, source_.Read(records, rows));
+  NJ_ASSIGN_OR_RETURN(const uint64_t read, ReadWithIds(records, rows));
   for (const DamagedRecord& record : source_.damaged()) {
     if (bound_ == 0 || record.lost_weight == LostWeight::kNone) continue;
     tallies.Add({.file = kUnweighedLines,
@@ -98,6 +117,7 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
     }
     if (piece.totals.count == 0) touched_.push_back(origin.piece);
     Add(std::span(hashes_).subspan(row - first, end - row), piece, tallies);
+    if (!ids_.empty()) AddIds(IdFileKey(piece.totals.file), row, end, tallies);
     if (BareHashes* const bare = piece.bare) {
       if (bare->of_read.empty()) bare->hasher.Hash(rows, first, bare->of_read);
       tallies.Add(
@@ -123,6 +143,33 @@ absl::StatusOr<uint64_t> TallyingReader::ReadToEnd(Tallies& tallies) {
   }
 }
 
+absl::StatusOr<uint64_t> TallyingReader::ReadWithIds(uint64_t records, Rows& rows) {
+  if (ids_.empty()) return source_.Read(records, rows);
+  const int place = PlainColumns(spec_);
+  auto& columns = rows.columns;
+  columns.resize(spec_.columns_size());
+  for (std::vector<Feature>& column : ids_) column.resize(rows.size());
+  columns.insert(columns.begin() + place, std::move_iterator(ids_.begin()),
+                 std::move_iterator(ids_.end()));
+  absl::StatusOr<uint64_t> read = source_.Read(records, rows);
+  const auto begin = columns.begin() + place;
+  std::move(begin, begin + std::ssize(ids_), ids_.begin());
+  columns.erase(begin, begin + std::ssize(ids_));
+  return read;
+}
+
+void TallyingReader::AddIds(uint64_t file, size_t begin, size_t end, Tallies& tallies) const {
+  Tally totals{.file = file, .count = end - begin};
+  for (size_t row = begin; row < end; ++row) {
+    uint64_t id = 0;
+    for (const std::vector<Feature>& column : ids_) id = HashWord(id, column[row]);
+    id = std::max<uint64_t>(id, 1);  // 0 stands for the totals.
+    totals.sum += id;
+    if (id < bound_) tallies.Add({file, id, 1});
+  }
+  tallies.Add(totals);
+}
+
 void TallyingReader::AddKeyedRows(const Rows& rows, size_t first, Tallies& tallies) {
   hasher_.Hash(rows, first, keys_, /*with_outcome=*/false);
   for (size_t i = 0; i < keys_.size(); ++i) {
@@ -142,14 +189,10 @@ TallyingReader::BareHashes* TallyingReader::BareHashesFor(std::string_view url) 
   };
   const auto [entry, is_new] = bare_.try_emplace(keys);
   std::optional<BareHashes>& bare = entry->second;
-  const bool has_keys = is_new && std::ranges::any_of(spec_.encodings(), is_hashed_key);
-  const auto is_left_out = [&](const pb::ColumnEncoding& encoding) {
-    return has_keys ? is_hashed_key(encoding) : IsHashed(encoding) && encoding.optional();
-  };
-  if (is_new && std::ranges::any_of(spec_.encodings(), is_left_out)) {
+  if (is_new && std::ranges::any_of(spec_.encodings(), is_hashed_key)) {
     pb::InputSpec without = spec_;
     for (pb::ColumnEncoding& encoding : *without.mutable_encodings()) {
-      if (is_left_out(encoding)) encoding.set_dropout(true);
+      if (is_hashed_key(encoding)) encoding.set_dropout(true);
     }
     bare = BareHashes{RowHasher(without)};
   }

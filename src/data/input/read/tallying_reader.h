@@ -21,15 +21,20 @@ static_assert(kUnweighedLines > kKeyedRows);
 
 uint64_t FileKey(std::string_view url);  // For Tally::file.
 // Likewise, for the totals of its rows without the columns that come from key=value folders.
-// For a file that has none, it is without the columns that only some files have.
 inline uint64_t BareFileKey(uint64_t file_key) { return ~file_key; }
+// Likewise, for the totals and the sample of its rows' ids.
+inline uint64_t IdFileKey(uint64_t file_key) { return file_key + 1; }
+
+// The columns of --id, in the order in which they are hashed, whatever order the user gave.
+Names IdColumns(const pb::InputSpec& spec);
 
 // Not thread-safe.
 class TallyingReader {
  public:
   // Lists the rows and the runs of rows that hash below `bound`. If that is 0, it tallies nothing.
   TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound);
-  // For training rows. It also lists the rare clicks and the watched rows that `inputs` asks for.
+  // For training rows. It also lists their ids, and the rare clicks and the watched rows that
+  // `inputs` asks for.
   TallyingReader(const pb::InputSpec& spec, pb::Split split, const pb::InputSummary& inputs);
 
   // Like SplitReader::Read.
@@ -59,6 +64,11 @@ class TallyingReader {
     BareHashes* bare = nullptr;  // Unless they would be the same.
   };
 
+  TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound, const Names& ids);
+
+  absl::StatusOr<uint64_t> ReadWithIds(uint64_t records, Rows& rows);
+  void AddIds(uint64_t file, size_t begin, size_t end, Tallies& tallies) const;
+
   BareHashes* BareHashesFor(std::string_view url);
 
   void Add(std::span<const uint64_t> hashes, PieceState& piece, Tallies& tallies) const;
@@ -75,6 +85,8 @@ class TallyingReader {
   RowHasher hasher_;
   std::map<Names, std::optional<BareHashes>> bare_;  // By the keys of a file's folders.
   SplitReader source_;
+  // The columns of --id, which `source_` reads after the plain ones and callers never see.
+  std::vector<std::vector<Feature>> ids_;
   std::vector<uint64_t> hashes_;
   std::vector<uint64_t> keys_;
   absl::flat_hash_map<const pb::Piece*, PieceState> pieces_;

@@ -225,6 +225,9 @@ absl::Status RequireTargets(std::span<const BlobInfo> files, const std::vector<H
       if (name.empty()) continue;
       NJ_RETURN_IF_ERROR(InFile(files[header.first_file], index.Require(name).status()));
     }
+    for (const std::string& name : spec.id()) {
+      NJ_RETURN_IF_ERROR(InFile(files[header.first_file], index.Require(name).status()));
+    }
   }
   return absl::OkStatus();
 }
