@@ -26,8 +26,9 @@ struct ReplayOptions {
   uint32_t version = 0;
   std::vector<std::string> corrections;  // Jobs that were no nights of their own.
   std::vector<std::string> shortened;    // Jobs whose nights may have lost files.
-  std::vector<std::string> passed_on;    // To each `train`.
-  OptionTexts given;                     // The same options, by name.
+  std::vector<std::string> late;  // Jobs that were the first to read late files of earlier nights.
+  std::vector<std::string> passed_on;  // To each `train`.
+  OptionTexts given;                   // The same options, by name.
   // How to read doubtful input, for each night that was trained without that option.
   std::map<std::string, std::string> fallbacks;
 };
@@ -258,15 +259,19 @@ absl::Status CheckNoFileHasGone(const ReplayOptions& options, const pb::TrainedN
 
 // `later.now`, without the files that have since come into a folder which both nights name.
 // Where a file has gone, a new one may be that file under another name, so none counts as late.
-pb::TrainedNight WithoutLateFiles(const ReplayedNight& earlier, const ReplayedNight& later) {
+// A file that the later night has read counts only if it `had_late_files`, by the user's word,
+// since an inbox that has gained the later night's own files leaves the same history.
+pb::TrainedNight WithoutLateFiles(const ReplayedNight& earlier, const ReplayedNight& later,
+                                  bool had_late_files) {
   if (earlier.HasLostAPlace() || later.HasLostAPlace()) return later.now;
   std::set<uint64_t> late = PlacesOf(earlier.now);
-  for (const pb::TrainedNight* night : {&earlier.then, &later.then}) {
-    for (const uint64_t place : PlacesOf(*night)) late.erase(place);
-  }
+  for (const uint64_t place : PlacesOf(earlier.then)) late.erase(place);
   // A file that has the rows of an old one is no late file either.
   std::set<uint64_t> known(earlier.then.file_digests().begin(), earlier.then.file_digests().end());
-  known.insert(later.then.file_digests().begin(), later.then.file_digests().end());
+  if (!had_late_files) {
+    for (const uint64_t place : PlacesOf(later.then)) late.erase(place);
+    known.insert(later.then.file_digests().begin(), later.then.file_digests().end());
+  }
   pb::TrainedNight rest;
   for (int i = 0; i < std::min(later.now.files_size(), later.now.file_digests_size()); ++i) {
     const uint64_t digest = later.now.file_digests(i);
@@ -290,15 +295,21 @@ absl::Status CheckNoNewOverlap(const ReplayOptions& options,
   for (size_t age = 1; age < std::min(nights.size(), all.size()); ++age) {
     const ReplayedNight earlier{*nights[nights.size() - 1 - age], *all[all.size() - 1 - age]};
     const ReplayedNight last{*nights.back(), *all.back()};
-    if (CountSharedFiles(earlier.now, WithoutLateFiles(earlier, last)) <=
-        CountSharedFiles(earlier.then, last.then)) {
-      continue;
-    }
-    return absl::InvalidArgumentError(
-        absl::StrCat("the paths of job ", earlier.then.job(), " now hold files of job ",
-                     nights.back()->job(), ", which candidate ", candidate.number,
-                     " has twice, so the current model stays. Roll back to version ",
-                     options.version, ", and train each later night from its own files"));
+    const auto shares_more = [&](bool had_late_files) {
+      return CountSharedFiles(earlier.now, WithoutLateFiles(earlier, last, had_late_files)) >
+             CountSharedFiles(earlier.then, last.then);
+    };
+    const std::string& job = last.then.job();
+    if (!shares_more(std::ranges::count(options.late, job) > 0)) continue;
+    const std::string advice =
+        shares_more(true)
+            ? "Roll"
+            : absl::StrCat("If those files came late, and belong to both nights, add --late-files ",
+                           job, ". Otherwise roll");
+    return absl::InvalidArgumentError(absl::StrCat(
+        "the paths of job ", earlier.then.job(), " now hold files of job ", job,
+        ", which candidate ", candidate.number, " has twice, so the current model stays. ", advice,
+        " back to version ", options.version, ", and train each later night from its own files"));
   }
   return absl::OkStatus();
 }
@@ -380,6 +391,11 @@ void AddReplayCommand(CLI::App& app) {
   command
       ->add_option("--fewer-files", options->shortened,
                    "A job whose night is to be trained although some of its files have gone")
+      ->type_name("JOB")
+      ->allow_extra_args(false);
+  command
+      ->add_option("--late-files", options->late,
+                   "A job that read files which came too late for an earlier night that names them")
       ->type_name("JOB")
       ->allow_extra_args(false);
   for (const OptionInfo& info : OptionTable()) {

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Each night trains its own folder and the one before, with --accept overlap. A file comes late into a day's
-folder, between the two nights that name it, so only the second reads it. `replay` must train the nights again.
+folder, between the two nights that name it, so only the second reads it. An inbox that grows looks the same, so
+`replay` must name the option that says which it is, and with that option train the nights again.
 
 --control: the file comes after both nights.
 """
 
 import os
+import re
 
 import rig
 from rig import CONTROL, last_line, main
@@ -28,6 +29,8 @@ def case():
         if day == (3 if CONTROL else 2):
             write("d2/part-1.csv", 100)
     code, said = rig.outcome("replay", "m", 1)
+    if advice := re.search(r"--late-files \w+", said):
+        code, said = rig.outcome("replay", "m", 1, *advice[0].split())
     rows = rig.rows("m")
     return (
         code != 0 or rows != 6200,
