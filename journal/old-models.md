@@ -4,7 +4,7 @@
 
 | Option | Outcome |
 | --- | --- |
-| Stop comparing rows with 0.2.0's nights, and ask the user once | It saves about 1,000 lines, but a copy of an old night would be trained twice. Not taken. |
+| Stop comparing rows with 0.2.0's nights, and ask the user once | It saves about 1,000 lines, but a copy of an old night would be trained twice. Not taken then, but [taken later](row-ids.md#nights-that-old-releases-did-not-record). |
 | Convert an old night's hashes to today's fingerprint | Impossible without its files, which may be gone. |
 | **Keep them, behind `registry/model_io/upgrade/upgrade.h`** | Reports and jobs are converted as they are opened. For old nights, the input is hashed in the old way too, and the answer comes back in today's terms. No other code names a field of 0.2.0. |
 

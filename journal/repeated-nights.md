@@ -2,6 +2,8 @@
 
 A night must not be trained twice into the published model, and a new night must not be taken for a repeat.
 
+[A later decision](row-ids.md) added `--id`, and removed the rules below for recurring totals, optional columns and the nights of 0.2.0.
+
 ## The problem
 
 Release 0.2.0 tried to decide this before training, without reading the night. Each way of looking at part of it had a hole, and each hole got another hash.

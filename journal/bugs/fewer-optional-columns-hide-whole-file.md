@@ -4,6 +4,8 @@
 
 **Cause.** The further column changes every row's hash. Leaving out each night's optional columns does not help, since the two nights then hash different columns.
 
-**Still open.** [The attempt for all optional columns](optional-column-hides-whole-file.md) missed this case, and was undone.
+**What stayed open.** [The attempt for all optional columns](optional-column-hides-whole-file.md) missed this case, and was undone.
 
-**Test.** `tests/bugs/trained-once/fewer-optional-columns-hide-whole-file.py`, which is expected to fail.
+**Test.** `tests/bugs/trained-once/fewer-optional-columns-hide-whole-file.py`, which failed until then.
+
+**Later fix.** Such a series is now refused until it [gives `--id`](../row-ids.md), which makes a repeat certain.

@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/trained-once/grown-old-night-needs-fresh.py`, which failed before.
 
 What stays is shown by `test_a_first_night_that_has_grown_by_half_replaces_the_series`, which is expected to fail. The script's control passes with the same growth. No stored night of 0.2.0 has over 256 MiB, so that case has no test of its own.
+
+**Later.** That fix was replaced by [one refusal for all nights that old releases did not record](../row-ids.md#nights-that-old-releases-did-not-record).

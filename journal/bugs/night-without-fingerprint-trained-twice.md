@@ -12,4 +12,6 @@
 
 **Test.** `tests/bugs/trained-once/night-without-fingerprint-trained-twice.py`, and `test_a_model_that_lists_no_nights_takes_one_only_when_told` in `test_released.py`. Both failed before.
 
-What stays is shown by `tests/bugs/trained-once/continued-first-release-trains-twice.py`, which is expected to fail.
+What stayed is shown by `tests/bugs/trained-once/continued-first-release-trains-twice.py`.
+
+**Later.** That fix was replaced by [one refusal for all nights that old releases did not record](../row-ids.md#nights-that-old-releases-did-not-record).

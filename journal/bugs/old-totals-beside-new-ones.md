@@ -9,3 +9,5 @@
 **Cost.** Not measured.
 
 **Test.** `tests/bugs/trained-once/old-totals-beside-new-ones.py`, which failed before.
+
+**Later fix.** Such a series is now refused until it [gives `--id`](../row-ids.md), which makes a repeat certain.

@@ -11,3 +11,5 @@ Parts of a file, and files that keep another such column, are [still open](optio
 **Cost.** Such nights hash their rows twice. Not measured.
 
 **Test.** `tests/bugs/trained-once/optional-column-hides-repeat.py`, which failed before.
+
+**Later fix.** Such a series is now refused until it [gives `--id`](../row-ids.md), which makes a repeat certain.

@@ -4,6 +4,8 @@
 
 **Cause.** `HashRows` adds the items of every list, also to a hash that is to leave optional columns out.
 
-**Still open.** [The attempt for all optional columns](optional-column-hides-whole-file.md) missed this case, and was undone.
+**What stayed open.** [The attempt for all optional columns](optional-column-hides-whole-file.md) missed this case, and was undone.
 
-**Test.** `tests/bugs/trained-once/optional-list-hides-whole-file.py`, which is expected to fail.
+**Test.** `tests/bugs/trained-once/optional-list-hides-whole-file.py`, which failed until then.
+
+**Later fix.** Such a series is now refused until it [gives `--id`](../row-ids.md), which makes a repeat certain.

@@ -17,8 +17,10 @@ A second night has no earlier pair, so 0.15 counts as usual.
 
 That finds a quarter of a night. Rows with clicks are equal less often, so their share is compared too, and may be 1.5 times the usual, and 0.1 more. In a like simulation of 11 nights, it was at most 0.07 under Poisson traffic, or 0.13 with one trial a page. Under fixed trials it was 0.00 to 0.31, and one series' highest and lowest differed by up to 0.2. The share among the rarest eighth of outcomes was tried too, but reached 0.43 under Poisson traffic.
 
-**Still open.** A repeat of under about an eighth of a night is within the drift, and under fixed trials one of about a third. With one or two trials a page, a twentieth raises the share of equal rows from about 25% to 29%, as slightly steadier traffic would. The rows have nothing else to tell them by. A column with the date has.
+**What stayed open.** A repeat of under about an eighth of a night is within the drift, and under fixed trials one of about a third. With one or two trials a page, a twentieth raises the share of equal rows from about 25% to 29%, as slightly steadier traffic would. The rows have nothing else to tell them by. A column with the date has.
 
 **Cost.** A series with fixed trials looks like a repeat on its second night, and needs `--accept overlap` once.
 
-**Test.** `tests/bugs/trained-once/recurring-totals-partly-repeated.py`, and `RecurringTotalsTest`. Beside that script, `sixth-of-recurring-totals-repeated.py` failed without the second measure, and `few-recurring-totals-repeated.py` is expected to fail.
+**Test.** `tests/bugs/trained-once/recurring-totals-partly-repeated.py`, and `RecurringTotalsTest`. Beside that script, `sixth-of-recurring-totals-repeated.py` failed without the second measure, and `few-recurring-totals-repeated.py` failed until then.
+
+**Later fix.** Such a series is now refused until it [gives `--id`](../row-ids.md), which makes a repeat certain.

@@ -8,3 +8,5 @@
 - **Cost:** Before that one publication, the master reads both ends of each file and a sample between them. The model then has a night that is known by 0.2.0's rules: in renamed files, but not in rewritten ones.
   A model that 0.1.0 itself published still has no list.
 - **Test:** `tests/bugs/trained-once/resumed-old-job-trained-again.py`, and `test_a_resumed_job_is_not_trained_again` in `tests/cluster/test_released.py`. Both fail without the fix.
+
+**Later.** That fix was replaced by [one refusal for all nights that old releases did not record](../row-ids.md#nights-that-old-releases-did-not-record).

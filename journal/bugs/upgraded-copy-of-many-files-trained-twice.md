@@ -11,3 +11,5 @@
 **Cost.** Two small reads of each file before training, while the model has a night of 0.2.0.
 
 **Test.** `test_a_copy_of_many_files_is_known` in `tests/cluster/test_old_nights.py`, which trained again before the fix.
+
+**Later.** That fix was replaced by [one refusal for all nights that old releases did not record](../row-ids.md#nights-that-old-releases-did-not-record).

@@ -11,3 +11,5 @@
 **Cost.** The same.
 
 **Test.** `test_a_night_is_known_after_a_move_to_s3` and its opposite in `tests/cluster/test_old_nights.py`. Both trained again before the fix.
+
+**Later.** That fix was replaced by [one refusal for all nights that old releases did not record](../row-ids.md#nights-that-old-releases-did-not-record).

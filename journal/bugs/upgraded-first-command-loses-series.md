@@ -9,3 +9,5 @@
 **Cost.** A retraining from nothing on such a window needs `--fresh` once.
 
 **Test.** `tests/bugs/trained-once/upgraded-first-command-loses-series.py`, which fails without the fix.
+
+**Later.** That fix was replaced by [one refusal for all nights that old releases did not record](../row-ids.md#nights-that-old-releases-did-not-record).

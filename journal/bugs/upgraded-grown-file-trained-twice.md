@@ -14,3 +14,5 @@ It is stricter in two ways. A copy counts as a plain repeat only if a hash cover
 The refusals of 0.2.0 also hold against its nights, such as for a large file that begins with the same 64 rows as one of theirs.
 
 **Test.** `tests/cluster/test_old_nights.py`, on models that 0.2.0 wrote. Each case failed before the fix, most by training again with exit 0.
+
+**Later.** That fix was replaced by [one refusal for all nights that old releases did not record](../row-ids.md#nights-that-old-releases-did-not-record).

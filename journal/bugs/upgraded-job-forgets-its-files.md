@@ -11,3 +11,5 @@
 **Cost.** Such a job reads the ends of its files, and up to 256 MiB between them, at its end.
 
 **Test.** The two tests of a resumed job in `tests/cluster/test_old_nights.py`. Before the fix, each repeat was trained with exit 0.
+
+**Later.** That fix was replaced by [one refusal for all nights that old releases did not record](../row-ids.md#nights-that-old-releases-did-not-record).

@@ -11,3 +11,5 @@
 **Cost.** A correction in the first rows of such a file is found only by the rows that the nights share. A night of over 1,000 files has no such hashes, and is refused as before.
 
 **Test.** `test_new_rows_under_a_long_header_are_trained` in `tests/cluster/test_old_nights.py`. Before the fix, its last job exited 2.
+
+**Later.** That fix was replaced by [one refusal for all nights that old releases did not record](../row-ids.md#nights-that-old-releases-did-not-record).

@@ -9,3 +9,5 @@
 **Cost.** Such a series needs `--accept overlap` on its eighth night, and on more of that week's if its weekdays differ much. In such a series, a night whose repeat was accepted can be repeated as far again.
 
 **Test.** `tests/bugs/trained-once/weekly-totals-refused-for-ever.py`, which failed before, and `RecurringTotalsTest`.
+
+**Later fix.** Such a series is now refused until it [gives `--id`](../row-ids.md), which makes a repeat certain.

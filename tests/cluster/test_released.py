@@ -117,9 +117,13 @@ def test_a_resumed_job_is_not_trained_again(lab, release, kind):
         # As success does with a default state folder.
         shutil.rmtree(lab.folder / "state", ignore_errors=True)
         done = lab.run("train", *flags(**options | change), check=False)
-        # A night without a fingerprint cannot be shown to be the same, so it may be refused.
-        assert done.returncode in ((0, 2) if release <= "0.2.0" else (0,)), done.stderr
-        assert (lab.folder / "model/report.json").read_text() == report
+        now = (lab.folder / "model/report.json").read_text()
+        if release > "0.2.0":
+            assert (done.returncode, now) == (0, report), done.stderr
+        else:
+            # Such a night has no fingerprint. It is refused, or replaces its own model.
+            assert done.returncode in (0, 2), done.stderr
+            assert json.loads(now).get("parent") == json.loads(report).get("parent")
 
 
 @pytest.mark.parametrize("release", EARLIER)
