@@ -1,4 +1,4 @@
-"""With --id, a repeated row is certain. A series whose rows cannot be told apart is refused without it."""
+"""With --id, a repeated row is certain. Series whose rows look alike are refused without it."""
 
 import json
 import subprocess

@@ -36,7 +36,7 @@ with scratch():
     before = effect()
     if before < 0.4:
         end(2, f"could not judge: 0.2.0's log odds differ by {before:.2f}")
-    must("train", *OPTIONS, "--init", "m", "--data", "1.csv")
+    must("train", *OPTIONS, "--init", "m", "--data", "1.csv", "--accept", "uncompared")
     after = effect()
     end(
         int(after < 0.4), f"the log odds differ by {before:.2f}, then {after:.2f}; the truth is 0.8"

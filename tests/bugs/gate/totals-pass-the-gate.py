@@ -35,6 +35,7 @@ with scratch():
         "clicks",
         "--trials",
         "impressions",
+        "--accept=uncompared",
         "--init",
         "m",
         "--out",

@@ -43,7 +43,7 @@ with scratch():
         else:
             os.rename(release, "m")
         before = weights_in_use()
-        accept = "volume,uncompared" if release == "0.1.0" else "volume"  # The changelog's step.
+        accept = "volume,uncompared" if release <= "0.2.0" else "volume"  # The changelog's step.
         must("train", *OPTIONS, "--init", "m", "--accept", accept, "--data", "2027-01-02.csv")
         counts[release] = before, weights_in_use()
         shutil.rmtree("m")
