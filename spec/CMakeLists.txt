@@ -54,3 +54,10 @@ check_model(task_leaves holds)
 foreach(flaw BEFORE_THE_FENCE ON_ONE_ANSWER BY_THE_CURSOR WITHOUT_SUCCESSOR)
   check_model(${flaw} fails -D${flaw})
 endforeach()
+
+set(model continuation)
+check_model(continuation holds)
+foreach(flaw SWAP_WITHOUT_CLAIM PUBLISH_WITHOUT_CLAIM SWAP_WHILE_PUBLISHING START_BEFORE_THE_END
+        VERSION_BY_OWN_ID)
+  check_model(${flaw} fails -D${flaw})
+endforeach()

@@ -1,4 +1,4 @@
-# Two rolled-back disks lose acknowledged updates (open)
+# Two rolled-back disks lose acknowledged updates
 
 **Found by** a model. It was a known issue before it had a script.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Two disks count as proof that nothing later was acknowledged.
 
-**Why it is open.** A rule that refused them [would also refuse an ordinary outage](../losses-beyond-one-fault.md#two-disks-that-are-both-rolled-back) with one lost machine.
+**Why it stays.** A rule that refused them [would also refuse an ordinary outage](../losses-beyond-one-fault.md#two-disks-that-are-both-rolled-back) with one lost machine. The manual states it as an assumption about disks.
 
-**Test.** `tests/bugs/replicas/two-rolled-back-disks-lose-updates.py`, which is expected to fail.
+**Test.** `tests/bugs/replicas/two-rolled-back-disks-lose-updates.py` shows that the steps are lost and taken again, and that the model holds each once.

@@ -94,7 +94,7 @@ class _Relay(http.server.BaseHTTPRequestHandler):
     def relay(self) -> None:
         self.close_connection = True
         length = int(self.headers.get("Content-Length", 0))
-        body = self.rfile.read(length)
+        body = self.body = self.rfile.read(length)
         if len(body) < length:
             return None
 

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 from harness import is_alive, parent_of, wait_until
@@ -34,7 +35,8 @@ def test_a_ring_that_comes_back_empty_publishes_nothing(lab, etcd, counted, eras
     """An agent that has lost its whole folder is a new machine, so the old one may yet return."""
     lab.agent(etcd.url, "hub", roles="master,worker")
     agents = start_ring(lab, etcd)
-    job = lab.train(**counted.slow_options(store=etcd.url, agents=4, **ENDLESS))
+    options = counted.slow_options(store=etcd.url, agents=4, give_up_after="never", **ENDLESS)
+    job = lab.train(**options)
     pids = [server["pid"] for server in job.wait_for_progress()["servers"]]
     for agent in agents:
         agent.kill()
@@ -49,3 +51,44 @@ def test_a_ring_that_comes_back_empty_publishes_nothing(lab, etcd, counted, eras
         job.wait_for(lambda now: "--fresh" in now["explanation"], "an explanation")
     assert not (job.out / "report.json").exists()
     counted.check(lab.train("--fresh", **counted.options(store=etcd.url, agents=4)))
+
+
+def test_two_rolled_back_disks_leave_each_row_counted_once(brake, lab, etcd, counted):
+    """They lack only steps that were acknowledged while the store was down, so nobody notices."""
+    hub = lab.agent(etcd.url, "hub", roles="master,worker")
+    agents = [hub, *start_ring(lab, etcd)]
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=4))
+    status = job.wait_for_progress()
+    servers = [server["pid"] for server in status["servers"]]
+    disks = [lab.folder / f"machine-{index}/servers" for index in range(2)]
+
+    def log_bytes():
+        return sum(len(file.read_bytes().rstrip(b"\0")) for file in disks[0].rglob("shard-0.*"))
+
+    etcd.members[0].signal(signal.SIGSTOP)
+    time.sleep(2)  # The master's last save has been sent by now.
+    for pid in servers:
+        os.kill(pid, signal.SIGSTOP)
+    for disk in disks:
+        shutil.copytree(disk, disk.with_suffix(".old"))
+    old_bytes = log_bytes()
+    for pid in servers:
+        os.kill(pid, signal.SIGCONT)
+    # The tasks are in lockstep, so a log grows by this much only if its steps are acknowledged.
+    wait_until(lambda: brake.allow_run_up() or log_bytes() > old_bytes + 20_000, "more steps")
+    for agent in agents:
+        agent.kill()
+    pids = [status["master"]["pid"], *servers, *(task["pid"] for task in status["tasks"])]
+    wait_until(lambda: not any(map(is_alive, pids)), "the processes to end")
+    etcd.members[0].signal(signal.SIGCONT)
+
+    for disk in disks:
+        shutil.rmtree(disk)
+        disk.with_suffix(".old").rename(disk)
+        lab.agent(etcd.url, disk.parent.name, roles="server")
+    lab.agent(etcd.url, "hub", roles="master,worker")
+    job.wait_for(lambda now: all(shard["serving"] for shard in now["shards"]), "two disks to lead")
+    lab.agent(etcd.url, "machine-2", roles="server")
+    job.wait_for(lambda now: "that the primary lacks" in str(now["timeline"]), "the third disk")
+    counted.check(job)
+    assert job.finish()["continuations"] == []

@@ -68,6 +68,20 @@ void ProgressDisplay::ShowCrash(const pb::JobStatus& status) {
                 words);
 }
 
+void ProgressDisplay::ShowContinuations(const pb::JobRecord& job) {
+  while (shown_continuations_ < job.continuations_size()) {
+    const pb::Continuation& shown = job.continuations(shown_continuations_++);
+    const std::string& next = shown_continuations_ < job.continuations_size()
+                                  ? job.continuations(shown_continuations_).continues()
+                                  : job.continuation_id();
+    absl::FPrintF(stderr,
+                  "%sJob %s has failed: %s. Job %s continues it from the beginning, and trains %d "
+                  "rows again.\n",
+                  terminal_ ? kClearLine : "", shown.continues(), shown.cause(), next,
+                  shown.rows_trained_again());
+  }
+}
+
 void AnnounceJob(const Submission& submission) {
   const pb::JobSpec& job = submission.job;
   if (submission.kind == Submission::kHeld) {

@@ -24,6 +24,8 @@ class ProgressDisplay {
   void ShowPage(const std::string& url);
   // Likewise the last words of a worker that has crashed, unless the job's failure will quote them.
   void ShowCrash(const pb::JobStatus& status);
+  // Likewise each continuation of the job's chain that has not been shown.
+  void ShowContinuations(const pb::JobRecord& job);
 
  private:
   const bool terminal_;
@@ -31,6 +33,7 @@ class ProgressDisplay {
   Time next_;
   bool shown_ = false;
   std::string page_url_;
+  int shown_continuations_ = 0;
   std::set<std::string> shown_crashes_;  // By last line, since paths differ between machines.
 };
 

@@ -8,7 +8,7 @@
 #include "cli/submit/cluster_lists.h"
 #include "cli/submit/cluster_view.h"
 #include "cli/submit/option_table.h"
-#include "cluster/records/earlier_jobs.h"
+#include "cluster/records/continuations.h"
 #include "cluster/status/status_json.h"
 #include "cluster/status/status_text.h"
 #include "cluster/store/state_folder.h"
@@ -70,7 +70,7 @@ bool ShowStatusFromReport(std::string state, bool json) {
   status.set_longest_stall_seconds(report.value("longest_stall_seconds", 0.0));
   status.set_attempts_replaced(report.value("attempts_replaced", 0U));
   status.set_explanation(absl::StrCat("its model is version ", number, " in ", folder->url()));
-  std::cout << (json ? StatusJson(status, latest.job().id(), "", JobList::array())
+  std::cout << (json ? StatusJson(status, latest.job().id(), "", "", JobList::array())
                      : ProgressLine(status))
             << '\n';
   return true;
@@ -102,7 +102,10 @@ absl::Status ShowStatus(const ClusterArguments& arguments) {
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus status,
                       job->ended() ? view.Outcome(*job) : view.AskStatus(*job));
   const std::string page = view.PageUrl(*job);
-  std::cout << (arguments.json ? StatusJson(status, id, page, jobs) + '\n'
+  if (!arguments.json && !job->continues().empty()) {
+    std::cout << "Job " << id << " continues job " << job->continues() << ".\n";
+  }
+  std::cout << (arguments.json ? StatusJson(status, id, job->continues(), page, jobs) + '\n'
                                : StatusText(status, page));
   return absl::OkStatus();
 }
@@ -150,6 +153,8 @@ absl::Status Cancel(const ClusterArguments& arguments) {
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       view.Cancel(job, arguments.store.empty() ? 2s : kCancelPatience));
   if (arguments.discard && outcome.state() != pb::JobStatus::SUCCEEDED) {
+    NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
+    if (const pb::CurrentJob* last = FindEndOfChain(current, job)) job = last->job();
     NJ_RETURN_IF_ERROR(view.Discard(job, outcome));
     if (!arguments.state.empty()) {
       // A local cluster has no agent that stays to do it. Its servers hold the lock until they end.

@@ -13,7 +13,7 @@
 #include "cli/roles/spawn.h"
 #include "cli/submit/cluster_view.h"
 #include "cli/submit/paths.h"
-#include "cluster/records/earlier_jobs.h"
+#include "cluster/records/continuations.h"
 #include "cluster/sharing/loans.h"
 #include "cluster/status/status_text.h"
 #include "cluster/store/etcd_outage.h"
@@ -62,17 +62,18 @@ absl::StatusOr<pb::JobStatus> FinalOutcome(const ClusterView& view, const pb::Jo
   return view.Outcome(now != nullptr && now->run() == ended.run() ? *now : ended);
 }
 
-// Nothing while the job runs. `local` is null when the agents are not ours.
+// Nothing while the job runs. `local` is null when the agents are not ours. `followed` is the id of
+// the job or of its last continuation, as far as the command has seen.
 absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const pb::JobSpec& job,
-                                                  LocalCluster* local, ProgressDisplay& display,
-                                                  TrainGuard& guard) {
+                                                  std::string& followed, LocalCluster* local,
+                                                  ProgressDisplay& display, TrainGuard& guard) {
   const bool agent_runs = local != nullptr && local->IsRunning();
   const absl::Status disk = local != nullptr ? local->WatchDisk() : absl::OkStatus();
   absl::StatusOr<pb::CurrentJob> stored = view.Current();
   if (!stored.ok()) NJ_RETURN_IF_ERROR(disk);
   if (absl::IsNotFound(stored.status())) stored = pb::CurrentJob();
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, std::move(stored));
-  const pb::CurrentJob* record = FindJobRecord(current, job.id());
+  const pb::CurrentJob* record = FindEndOfChain(current, job.id());
   if (record == nullptr) {
     // The cluster has forgotten it. If it has published, its folder will show that.
     pb::JobStatus outcome;
@@ -81,6 +82,11 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
                                 ? OutdatedBecause("it has no record of this job")
                                 : "another job has taken this one's place");
     return outcome;
+  }
+  if (record->job() != followed) {
+    NJ_ASSIGN_OR_RETURN(const pb::JobRecord continuation, view.store().ReadJob(record->job()));
+    display.ShowContinuations(continuation);
+    followed = record->job();
   }
   if (!record->ended() && record->deadline_unix_ms() != 0) {
     guard.SetDeadline(record->deadline_unix_ms());
@@ -110,12 +116,13 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
 }
 
 absl::StatusOr<pb::JobStatus> Follow(const ClusterView& view, const pb::JobSpec& job,
-                                     LocalCluster* local, TrainGuard& guard) {
+                                     std::string& followed, LocalCluster* local,
+                                     TrainGuard& guard) {
   const Descriptor signals = CatchSignals({SIGCHLD});
   guard.OnJobStarted();
   ProgressDisplay display;
   do {
-    const auto outcome = Look(view, job, local, display, guard);
+    const auto outcome = Look(view, job, followed, local, display, guard);
     const absl::Status& error = outcome.status();
     if (error.ok()) {
       if (const std::optional<pb::JobStatus>& ended = *outcome) {
@@ -139,7 +146,7 @@ absl::StatusOr<pb::JobStatus> Follow(const ClusterView& view, const pb::JobSpec&
 absl::Status NoteReported(const JobStore& store, const pb::JobSpec& job) {
   if (!HasCustomWorker(job.model())) return absl::OkStatus();
   const absl::Status noted = store.UpdateCurrent([&](pb::CurrentJob& current) {
-    pb::CurrentJob* record = FindJobRecord(current, job.id());
+    pb::CurrentJob* record = FindEndOfChain(current, job.id());
     if (record == nullptr || !record->unreported()) return false;
     record->clear_unreported();
     return true;
@@ -159,10 +166,11 @@ absl::Status TrainOnAgents(const JobRequest& request, TrainGuard& guard) {
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, std::nullopt));
   AnnounceJob(submission);
   if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
+  std::string job = submission.job.id();
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
-                      Follow(ClusterView(store), submission.job, nullptr, guard));
+                      Follow(ClusterView(store), submission.job, job, nullptr, guard));
   const Conclusion conclusion = Conclude(request, submission.job, outcome);
-  if (conclusion.refused) store.Discard(submission.job.id()).IgnoreError();
+  if (conclusion.refused) store.Discard(job).IgnoreError();
   return conclusion.status.ok() ? NoteReported(store, submission.job) : conclusion.status;
 }
 
@@ -177,9 +185,9 @@ absl::Status RunInFolder(const JobRequest& request, const StateFolder& folder, T
   AnnounceJob(submission);
   if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
   has_job = true;
-  const std::string& job = submission.job.id();
+  std::string job = submission.job.id();
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
-                      Follow(ClusterView(store), submission.job, &cluster, guard));
+                      Follow(ClusterView(store), submission.job, job, &cluster, guard));
   const Conclusion conclusion = Conclude(request, submission.job, outcome);
   if (outcome.state() == pb::JobStatus::SUCCEEDED ||
       (conclusion.refused && store.Discard(job).ok())) {

@@ -13,6 +13,7 @@
 #include "cli/submit/ask.h"
 #include "cluster/agent/member.h"
 #include "cluster/records/cluster_frames.h"
+#include "cluster/records/job_records.h"
 #include "io/os/files.h"
 
 namespace nightjar {
@@ -101,7 +102,7 @@ CodeSupply::Command CodeSupply::Fetch(const pb::CurrentJob& job) {
   lock.unlock();
   std::shuffle(delegates.begin(), delegates.end(), absl::BitGen());
   pb::CodeQuestion question;
-  question.set_job(job.job());
+  question.set_job(FirstJobOf(job));
   std::string chunks;
   for (bool last = false; !last; question.set_chunk(question.chunk() + 1)) {
     NJ_ASSIGN_OR_RETURN(const pb::CodeChunk chunk, FetchChunk(question, delegates));

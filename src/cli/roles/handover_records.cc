@@ -102,7 +102,7 @@ std::vector<pb::AgentReport> FindRecipients(const pb::JobSpec& job, const pb::Ma
   for (const pb::AgentRecord& agent : roster.ours) {
     const std::set<ServerId>& held = servers_on[agent.machine().name()];
     if (!search.for_twin || !held.contains(server)) continue;
-    least_disk = std::max(least_disk, 2 * BytesOfJob(agent.machine(), job.id()) / held.size());
+    least_disk = std::max(least_disk, 2 * BytesOfJob(agent.machine(), state.job()) / held.size());
   }
   std::set<std::string> beside_peer;
   std::map<std::string, int> peers_in;  // By domain.
@@ -119,7 +119,7 @@ std::vector<pb::AgentReport> FindRecipients(const pb::JobSpec& job, const pb::Ma
     if (machine.disk_bytes() < least_disk || machine.memory_bytes() <= search.outgrown_memory)
       continue;
     // The servers that it has are counted below, so their files must not be counted too.
-    machine.set_disk_bytes(machine.disk_bytes() + BytesOfJob(machine, job.id()));
+    machine.set_disk_bytes(machine.disk_bytes() + BytesOfJob(machine, state.job()));
     if (servers_on[name].size() < needs.ServersOn(machine) &&
         !HoldsShardOf(job, state, search, name)) {
       recipients.push_back(machine);

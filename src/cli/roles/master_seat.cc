@@ -1,5 +1,6 @@
 #include "cli/roles/master_seat.h"
 
+#include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -7,7 +8,7 @@
 #include "io/os/open_file_limit.h"
 
 #include "cluster/agent/heartbeat.h"
-#include "cluster/records/earlier_jobs.h"
+#include "cluster/records/continuations.h"
 #include "job/shape.h"
 #include "learn/models/finishing.h"
 
@@ -18,6 +19,24 @@ const absl::Status& StatusOf(const absl::Status& status) { return status; }
 template <typename T>
 const absl::Status& StatusOf(const absl::StatusOr<T>& result) {
   return result.status();
+}
+
+// Nightjar cannot tell whether a custom worker may do its steps twice, so the user has to say so.
+ContinuationPolicy PolicyOf(const pb::CurrentJob& job, const pb::JobSpec& spec) {
+  const uint32_t after_ms = job.give_up_after_ms();
+  if (after_ms == kNeverGiveUp || (after_ms == 0 && spec.model() == pb::JobSpec::CUSTOM)) {
+    return {.advice =
+                "If their files can return, the same command resumes the job. Otherwise start over "
+                "with --fresh. With --give-up-after 60s, a job starts over by itself"};
+  }
+  if (!MayBeContinued(job)) {
+    return {.advice = absl::StrCat(
+                job.publishing()
+                    ? "It had begun to publish"
+                    : absl::StrCat("It has had ", kMostContinuations, " continuations"),
+                ", so no continuation takes over. The same command tries again")};
+  }
+  return {.allowed = true, .after = after_ms == 0 ? std::optional<Duration>() : after_ms * 1ms};
 }
 
 }  // namespace
@@ -48,6 +67,7 @@ absl::StatusOr<MasterSetup> MasterSeat::TakeOver() {
   NJ_ASSIGN_OR_RETURN(setup.saved, log_->State());
   if (setup.saved) AdoptStoredCalibration(*setup.saved);
   setup.job = ShapeOf(job_record_.spec());
+  setup.job.set_id(job_);
   setup.description = job_record_.spec().SerializeAsString();
   setup.plan = PlanWork(job_record_.spec(), plan_);
   setup.attempt = attempt_;
@@ -57,6 +77,7 @@ absl::StatusOr<MasterSetup> MasterSeat::TakeOver() {
     setup.job.set_start_timeout_ms(own->start_timeout_ms());
     setup.agents = own->agents();
     setup.run = own->run();
+    setup.continuation = PolicyOf(*own, job_record_.spec());
   }
   // The wall clock may have been set back since.
   const double saved_seconds = setup.saved ? setup.saved->summary().seconds() : 0;
@@ -96,6 +117,31 @@ absl::Status MasterSeat::Written(const absl::Status& status) const {
 }
 
 absl::Status MasterSeat::Beat(const std::function<void(pb::CurrentJob&)>& change) const {
+  return UnderClaim([&](pb::CurrentJob& /*current*/, pb::CurrentJob& own) { change(own); });
+}
+
+// A master that dies before the swap leaves a record that no job uses, and that a later job
+// removes. Its successor finds the decision in the saved state, and begins again here.
+absl::Status MasterSeat::Continue(const pb::Continuation& continuation,
+                                  const std::function<void(pb::CurrentJob&)>& end) const {
+  for (bool has_ended = false; !has_ended;) {
+    NJ_ASSIGN_OR_RETURN(const auto seen, Retry([&] { return beats_.ReadCurrent(); }));
+    const std::string next = NewJobId(std::max(NewestJob(seen.record), job_));
+    NJ_RETURN_IF_ERROR(
+        Retry([&] { return beats_.WriteContinuation(job_record_, next, continuation); }));
+    NJ_RETURN_IF_ERROR(UnderClaim([&](pb::CurrentJob& current, pb::CurrentJob& own) {
+      // A job that has started meanwhile with a higher id may have removed the new record.
+      has_ended = next > NewestJob(current);
+      if (!has_ended) return;
+      end(own);
+      if (MayBeContinued(own)) StartContinuation(current, job_, next, continuation.agents());
+    }));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status MasterSeat::UnderClaim(
+    const std::function<void(pb::CurrentJob& current, pb::CurrentJob& own)>& change) const {
   const std::lock_guard lock(mutex_);
   return Retry([&] {
     bool deleted = false;
@@ -104,7 +150,7 @@ absl::Status MasterSeat::Beat(const std::function<void(pb::CurrentJob&)>& change
       pb::CurrentJob* own = RenewClaim(current, job_, attempt_);
       if (own == nullptr) return false;
       last_beat_ = current;
-      change(*own);
+      change(current, *own);
       return true;
     });
     const bool tampered = deleted || absl::IsUnauthenticated(status);

@@ -31,6 +31,11 @@ class MasterSeat {
   // Shows the agents that this master works, and applies `change` to its job's record.
   absl::Status Beat(const std::function<void(pb::CurrentJob&)>& change) const;
 
+  // Takes the place of the last beat of a job that has given up. It applies `end` to the job's
+  // record, and in the same swap starts the continuation.
+  absl::Status Continue(const pb::Continuation& continuation,
+                        const std::function<void(pb::CurrentJob&)>& end) const;
+
   // Makes calls that wait for the store give up.
   void Leave() { leaving_ = true; }
 
@@ -42,6 +47,9 @@ class MasterSeat {
   template <typename Call>
   auto Retry(Call call) const;
   absl::Status Fence();
+  // Swaps the cluster's record, if this master still holds the claim of its job, `own`.
+  absl::Status UnderClaim(
+      const std::function<void(pb::CurrentJob& current, pb::CurrentJob& own)>& change) const;
   absl::Status Written(const absl::Status& status) const;
   absl::Status RestoreCurrent() const;
 

@@ -43,11 +43,17 @@ Report MakeReport(const pb::JobRecord& job, const InputWatch& input,
                 .longest_stall_seconds = status.longest_stall_seconds(),
                 .attempts_replaced = status.attempts_replaced(),
                 .replacements = TimelineJson(status)};
+  for (const pb::Continuation& continuation : job.continuations()) {
+    report.cpu_seconds += continuation.cpu_seconds();
+    report.longest_stall_seconds =
+        std::max(report.longest_stall_seconds, continuation.longest_stall_seconds());
+  }
   if (!publication.eval().totals().empty()) report.eval = Summarize(publication.eval());
   gate.plan = JudgeModel(input.job(), input.plan(), publication, report);
   gate.refusals = report.refusals;
   gate.judged = true;
   auto details = nlohmann::ordered_json::parse(report.details);
+  details["continuations"] = ContinuationsJson(job);
   details["phases"] = PhasesJson(status, report.wall_seconds);
   details["time_spent"] = TimeSpentJson(status);
   details["stage_times"] = StageTimesJson(status);
@@ -269,14 +275,16 @@ class MasterShell : public Node, public MasterHost {
     if (master_) AdvertisePage(beat.news);
     // Sparse tables grow, and the scheduler must leave them room.
     if (needs_) *beat.news.mutable_demand() = DemandOf(shape_, *needs_);
-    InBackground(
-        kBeatLane, [this, beat] { return seat_.Beat(std::bind_front(&Beat::ApplyTo, beat)); },
-        [this, news = beat.news](const absl::Status& status) {
-          Finish(status);
-          if (news.ended()) loop_->Stop();
-          if (status.ok()) heartbeat_.OnWritten();
-          if (!news.address().empty() && announced_) std::exchange(announced_, nullptr)();
-        });
+    const auto write = [this, beat] {
+      const auto apply = std::bind_front(&Beat::ApplyTo, beat);
+      return beat.continuation ? seat_.Continue(*beat.continuation, apply) : seat_.Beat(apply);
+    };
+    InBackground(kBeatLane, write, [this, news = beat.news](const absl::Status& status) {
+      Finish(status);
+      if (news.ended()) loop_->Stop();
+      if (status.ok()) heartbeat_.OnWritten();
+      if (!news.address().empty() && announced_) std::exchange(announced_, nullptr)();
+    });
   }
 
   absl::Status PublishPatiently(pb::Publication publication) {

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "cli/submit/ask.h"
-#include "cluster/records/earlier_jobs.h"
+#include "cluster/records/continuations.h"
 #include "cluster/status/access.h"
 #include "cluster/status/status_text.h"
 #include "cluster/store/state_folder.h"
@@ -106,7 +106,11 @@ absl::StatusOr<pb::JobStatus> ClusterView::Outcome(const pb::CurrentJob& current
     // It published after it had been ended without its master: see JobStore::NotePublished.
     status.set_state(pb::JobStatus::SUCCEEDED);
     status.clear_explanation();
-  } else if (!HasEnded(status.state())) {
+  } else if (!current.continued_by().empty()) {
+    status.set_explanation(absl::StrCat(status.continuation().cause(), ". Job ",
+                                        current.continued_by(), " continues it"));
+  } else if (!HasEnded(status.state()) ||
+             (status.has_continuation() && !current.abandoned().empty())) {
     const bool cancelled = current.abandoned() == kCancelledWithoutMaster;
     status.set_state(cancelled ? pb::JobStatus::CANCELLED : pb::JobStatus::FAILED);
     status.set_explanation(current.abandoned());
@@ -136,11 +140,10 @@ absl::Status ClusterView::RecordForgotten(const pb::CurrentJob& before,
 
 absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Duration patience) const {
   pb::Control question;
-  question.mutable_cancel()->set_job(job);
   const Time deadline = Time::clock::now() + patience;
   for (bool is_unanswered = false;;) {
     NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, Current());
-    const pb::CurrentJob* record = FindJobRecord(current, job);
+    const pb::CurrentJob* record = FindEndOfChain(current, job);
     if (record == nullptr) {
       return absl::NotFoundError(
           absl::StrCat("there is no job ", job, "; `nightjar jobs` lists them"));
@@ -171,6 +174,7 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
       NJ_RETURN_IF_ERROR(store_.Cancel(job));
       continue;
     }
+    question.mutable_cancel()->set_job(record->job());
     const absl::Status asked = Ask(*record, question).status();
     if (!asked.ok() && !absl::IsUnavailable(asked)) return asked;
     is_unanswered = !asked.ok() && Time::clock::now() >= deadline;

@@ -30,7 +30,8 @@ class ClusterView {
   // Adds to the history the jobs that `before` lists and `after` does not.
   absl::Status RecordForgotten(const pb::CurrentJob& before, const pb::CurrentJob& after) const;
   // Returns the outcome, which is another one if the job ended first. Waits up to `patience` for a
-  // master, and then ends the job without one, as it does a suspended job at once.
+  // master, and then ends the job without one, as it does a suspended job at once. A job that
+  // has been continued stands for its continuation.
   absl::StatusOr<pb::JobStatus> Cancel(const std::string& job, Duration patience) const;
   // Gives up an ended job's replicas, so that it cannot be resumed.
   absl::Status Discard(const std::string& job, const pb::JobStatus& outcome) const;

@@ -13,6 +13,7 @@
 #include "cli/submit/job_file.h"
 #include "cli/submit/option_values.h"
 #include "cli/submit/paths.h"
+#include "cluster/records/continuations.h"
 #include "cluster/records/names.h"
 #include "cluster/store/job_store.h"
 #include "core/protocol/utf8.h"
@@ -186,6 +187,18 @@ Apply Timeout(uint32_t JobRequest::*milliseconds) {
   };
 }
 
+// A new master may take several seconds to hear from a healthy machine.
+absl::Status SetGiveUpAfter(const std::string& text, JobRequest& request) {
+  constexpr uint32_t kLeastMs = 10'000;
+  request.give_up_after_ms = kNeverGiveUp;
+  if (text == "never" || (Timeout(&JobRequest::give_up_after_ms)(text, request).ok() &&
+                          request.give_up_after_ms >= kLeastMs)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrCat("must be like 90s, 10m or 2h, from 10s to 1000h, or never, not '", text, "'"));
+}
+
 absl::Status AddParam(const std::string& text, JobRequest& request) {
   constexpr size_t kMostBytes = 16 << 10;  // They travel with every launch.
   const size_t equals = text.find('=');
@@ -300,6 +313,10 @@ std::vector<OptionInfo> MakeTable() {
        kValue, SetMaxCores},
       {kWhereGroup, "deadline", "TIME",
        "Fail if not done in this time, such as 3h, waiting included", kValue, SetDeadline},
+      {kWhereGroup, "give-up-after", "TIME|never",
+       "Wait so long for a lost shard, and then start the job over (60s or 5m; with a custom "
+       "worker, never)",
+       kValue, SetGiveUpAfter},
       {kWhereGroup, "fresh", "", "Discard your unfinished job instead of resuming it", kFlag,
        SetFresh},
       {kWhereGroup, "keep-code", "",

@@ -57,11 +57,12 @@ uint64_t OutgrownMemory(const pb::MasterState& state, const Roster& roster,
   return std::ranges::any_of(roster.ours, stays_with_no_more) ? outgrown : 0;
 }
 
-absl::Status LeaveOutgrownMachines(const JobStore& store, const pb::JobSpec& job,
+absl::Status LeaveOutgrownMachines(const JobStore& store, const pb::JobRecord& stored,
                                    const std::function<absl::Status()>& still_wanted) {
+  const pb::JobSpec& job = stored.spec();
   std::set<std::string> asked;
   for (const Time start = Time::clock::now();; std::this_thread::sleep_for(300ms)) {
-    NJ_ASSIGN_OR_RETURN(const MasterLog master, store.ReadMaster(job.id()));
+    NJ_ASSIGN_OR_RETURN(const MasterLog master, store.ReadMaster(OwnIdOf(stored)));
     NJ_ASSIGN_OR_RETURN(const std::optional<pb::MasterState> state, master.State());
     if (!state) return absl::OkStatus();
     NJ_ASSIGN_OR_RETURN(const std::set<std::string> outgrown, FindOutgrown(store, job, *state));
@@ -76,7 +77,7 @@ absl::Status LeaveOutgrownMachines(const JobStore& store, const pb::JobSpec& job
     if (asked.empty()) std::cerr << "Moving the job's files to machines with more memory.\n";
     if (std::exchange(asked, outgrown) == outgrown) continue;
     NJ_RETURN_IF_ERROR(store.UpdateCurrent([&](pb::CurrentJob& current) {
-      pb::CurrentJob* record = FindJobRecord(current, job.id());
+      pb::CurrentJob* record = FindJobRecord(current, OwnIdOf(stored));
       if (record == nullptr || !record->ended()) return false;
       record->mutable_outgrown()->Assign(outgrown.begin(), outgrown.end());
       return true;

@@ -15,7 +15,7 @@ uint64_t OutgrownMemory(const pb::MasterState& state, const Roster& roster,
                         const std::string& agent);
 
 // Blocks while agents hand the files of this ended job to larger machines, if there are any.
-absl::Status LeaveOutgrownMachines(const JobStore& store, const pb::JobSpec& job,
+absl::Status LeaveOutgrownMachines(const JobStore& store, const pb::JobRecord& stored,
                                    const std::function<absl::Status()>& still_wanted);
 
 }  // namespace nightjar

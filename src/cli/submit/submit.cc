@@ -20,7 +20,7 @@
 #include "cli/submit/same_out.h"
 #include "cli/submit/trained_once.h"
 #include "cli/submit/vector_options.h"
-#include "cluster/records/earlier_jobs.h"
+#include "cluster/records/continuations.h"
 #include "cluster/store/etcd_outage.h"
 #include "core/master/master.h"
 #include "data/input/parquet/arrow_client.h"
@@ -104,7 +104,7 @@ class Submitter {
     // --fresh would not mend a folder that has lost its report.
     NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(request_.job.out));
     const Manifest* sole = folder.SoleUnreportedVersion();
-    if (sole != nullptr && sole->job().id() != own_->job()) {
+    if (sole != nullptr && sole->job().id() != FirstJobOf(*own_)) {
       NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), request_.job.out));
     }
     return absl::FailedPreconditionError(absl::StrCat(
@@ -149,7 +149,7 @@ class Submitter {
   absl::StatusOr<std::optional<Submission>> Attach() const {
     if (request_.deadline_unix_ms != 0) {
       NJ_RETURN_IF_ERROR(store_.UpdateCurrent([&](pb::CurrentJob& current) {
-        pb::CurrentJob* job = FindJobRecord(current, own_->job());
+        pb::CurrentJob* job = FindEndOfChain(current, own_->job());
         if (job != nullptr) job->set_deadline_unix_ms(request_.deadline_unix_ms);
         return job != nullptr;
       }));
@@ -158,6 +158,10 @@ class Submitter {
         request_.start_timeout_ms != own_->start_timeout_ms()) {
       std::cerr << "The running job keeps its timeouts. To change them, cancel it and repeat this "
                    "command.\n";
+    }
+    if (request_.give_up_after_ms != own_->give_up_after_ms()) {
+      std::cerr << "The running job keeps its --give-up-after. To change that, cancel the job and "
+                   "repeat this command.\n";
     }
     if (request_.max_cores != own_->max_cores() || request_.priority != own_->priority()) {
       std::cerr << "The running job keeps its --max-cores and --priority. To change them, cancel "
@@ -278,8 +282,8 @@ class Submitter {
     NJ_RETURN_IF_ERROR(CheckWebServerSyncs(JoinUrl(request_.job.out, kManifestName)));
     NJ_RETURN_IF_ERROR(CheckRoomFor(stored_.spec()));
     if (!local_ && own_->ended()) {
-      NJ_RETURN_IF_ERROR(LeaveOutgrownMachines(store_, stored_.spec(),
-                                               [&] { return place_->CheckStillWanted(); }));
+      NJ_RETURN_IF_ERROR(
+          LeaveOutgrownMachines(store_, stored_, [&] { return place_->CheckStillWanted(); }));
     }
     NJ_ASSIGN_OR_RETURN(MasterLog master, store_.ReadMaster(own_->job()));
     NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, master.State());
@@ -500,6 +504,7 @@ class Submitter {
     next.set_deadline_unix_ms(request_.deadline_unix_ms);
     next.set_step_timeout_ms(request_.step_timeout_ms);
     next.set_start_timeout_ms(request_.start_timeout_ms);
+    next.set_give_up_after_ms(request_.give_up_after_ms);
     const pb::CurrentJob& seen = current_.record;
     // Planning may have taken minutes, and this asks for the agents again.
     if (!local_) NJ_RETURN_IF_ERROR(place_->room().FindObstacle(seen).status());
@@ -606,7 +611,7 @@ class QueuedSubmitter {
     if (!newest_at_first_) newest_at_first_ = NewestJob(job);
     // A job that has begun since the command was given is fresh enough, if it is the same job.
     // Another has merely had its turn first, so it is waited for and not replaced.
-    if (request_.fresh && own != nullptr && own->job() > *newest_at_first_ && !own->ended()) {
+    if (request_.fresh && own != nullptr && FirstJobOf(*own) > *newest_at_first_ && !own->ended()) {
       NJ_ASSIGN_OR_RETURN(std::optional<Submission> same, AttachIfSame(current));
       if (same || !may_start) return same;
     }

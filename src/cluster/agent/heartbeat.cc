@@ -74,6 +74,7 @@ std::optional<Beat> Heartbeat::Poll(Time now, const std::optional<pb::JobStatus>
   beat.news.set_isolated(++lonely_beats_ > kLonelyBeats + report_interval_ / kBeatInterval);
   beat.news.set_ended(said_ended_);
   beat.news.set_succeeded(outcome && outcome->state() == pb::JobStatus::SUCCEEDED);
+  if (outcome && outcome->has_continuation()) beat.continuation = outcome->continuation();
   return beat;
 }
 

@@ -22,6 +22,7 @@ struct Beat {
   pb::CurrentJob news;
   bool settled = false;
   bool healthy = false;  // It has outlived masters that crash by themselves.
+  std::optional<pb::Continuation> continuation;  // To start in the same swap that ends the job.
 
   void ApplyTo(pb::CurrentJob& current) const;
 };

@@ -73,11 +73,19 @@ pb::CurrentJob NextRun(pb::CurrentJob job) {
   job.set_run((job.ended() ? LastRunWithoutCommand(job) : job.run()) + 1);
   // Only a master that has ended the job itself is known to have stopped publishing.
   if (job.ended() && job.abandoned().empty()) job.clear_publishing();
+  if (job.ended()) job.clear_continuations();
   job.clear_ended();
   job.clear_abandoned();
   job.clear_suspended();
   job.clear_starts_since_end();
   TakeAgentsAway(job);
+  ForgetMasters(job);
+  return job;
+}
+
+void ForgetMasters(pb::CurrentJob& job) {
+  ReleaseMaster(job);
+  job.clear_page();
   job.clear_fruitless_claims();
   job.clear_stranded();
   job.clear_exposed();
@@ -86,7 +94,6 @@ pb::CurrentJob NextRun(pb::CurrentJob job) {
   job.clear_silent();
   job.clear_copiers();
   job.clear_outgrown();
-  return job;
 }
 
 void ReleaseMaster(pb::CurrentJob& job) {

@@ -28,6 +28,8 @@ pb::CurrentJob NextRun(pb::CurrentJob job);
 // command starts beyond them, so a cancellation can bar them all from publishing.
 uint32_t LastRunWithoutCommand(const pb::CurrentJob& job);
 
+// Clears what the job's masters and agents have noted about its last run.
+void ForgetMasters(pb::CurrentJob& job);
 // Ends the master's claim, so that the job's agents elect another at once.
 void ReleaseMaster(pb::CurrentJob& job);
 // Takes a running job's agents and master away.

@@ -16,12 +16,23 @@ inline std::vector<pb::CurrentJob> JobRecords(const pb::CurrentJob& current) {
   return jobs;
 }
 
+// The job's own id, unless it is a continuation: see cluster/records/continuations.h.
+inline const std::string& FirstJobOf(const pb::CurrentJob& job) {
+  return job.first_job().empty() ? job.job() : job.first_job();
+}
+
+// The id under which the store, the agents and status know the job.
+inline const std::string& OwnIdOf(const pb::JobRecord& job) {
+  return job.continuation_id().empty() ? job.spec().id() : job.continuation_id();
+}
+
 inline bool IsRunning(const pb::CurrentJob& job) {
   return !job.job().empty() && !job.ended() && !job.suspended();
 }
 inline bool IsSuspended(const pb::CurrentJob& job) { return !job.ended() && job.suspended(); }
 
-// Records within the current one: the highest priority first, and then the oldest.
+// Records within the current one: the highest priority first, and then the oldest. A
+// continuation is as old as its first job.
 using JobsByRank = std::vector<const pb::CurrentJob*>;
 
 inline JobsByRank RankJobs(const pb::CurrentJob& current, bool (*counts)(const pb::CurrentJob&)) {
@@ -31,7 +42,8 @@ inline JobsByRank RankJobs(const pb::CurrentJob& current, bool (*counts)(const p
     if (counts(job)) jobs.push_back(&job);
   }
   std::ranges::sort(jobs, [](const pb::CurrentJob* a, const pb::CurrentJob* b) {
-    return a->priority() != b->priority() ? a->priority() > b->priority() : a->job() < b->job();
+    return a->priority() != b->priority() ? a->priority() > b->priority()
+                                          : FirstJobOf(*a) < FirstJobOf(*b);
   });
   return jobs;
 }

@@ -115,7 +115,8 @@ absl::StatusOr<pb::CurrentJob> MakeRoom(const pb::CurrentJob& before, pb::Curren
     const pb::CurrentJob& last = *RunningJobs(after).back();
     const pb::CurrentJob* was = FindJobRecord(before, after.job());
     const bool made_way = was != nullptr && IsSuspended(*was) &&
-                          after.priority() == last.priority() && after.job() < last.job();
+                          after.priority() == last.priority() &&
+                          FirstJobOf(after) < FirstJobOf(last);
     if (last.exposed() || !(made_way || Outranks(after.priority(), after.out(), last))) {
       return absl::ResourceExhaustedError(obstacle);
     }

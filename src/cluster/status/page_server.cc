@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cluster/records/job_records.h"
 #include "cluster/status/access.h"
 #include "cluster/status/http_server.h"
 #include "cluster/status/metrics.h"
@@ -31,9 +32,7 @@ constexpr char kPage[] =
 class PageServerImpl final : public PageServer {
  public:
   PageServerImpl(const std::string& secret, pb::JobRecord job, Query query)
-      : job_(std::move(job)),
-        token_(PageToken(secret, job_.spec().id())),
-        query_(std::move(query)) {}
+      : job_(std::move(job)), token_(PageToken(secret, OwnIdOf(job_))), query_(std::move(query)) {}
 
   ~PageServerImpl() override {
     io_.stop();
@@ -172,7 +171,7 @@ absl::StatusOr<std::unique_ptr<PageServer>> PageServer::Start(const pb::ListenSp
                                                               const std::string& secret,
                                                               pb::JobRecord job, Query query) {
   if (!socket) {
-    NJ_ASSIGN_OR_RETURN(socket, OpenPageSocket(listen, job.spec().id()));
+    NJ_ASSIGN_OR_RETURN(socket, OpenPageSocket(listen, OwnIdOf(job)));
   }
   auto server = std::make_unique<PageServerImpl>(secret, std::move(job), std::move(query));
   server->Serve(listen, std::move(socket));

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "cluster/records/job_records.h"
 #include "cluster/status/status_text.h"
 #include "cluster/status/times.h"
 #include "core/protocol/step_times.h"
@@ -133,7 +134,9 @@ Json JobJson(const pb::JobRecord& record) {
   Json matrices = Json::array();
   for (const pb::MatrixSpec& matrix : job.matrices()) matrices.push_back(matrix.name());
   const auto data = record.options().find("data");
-  return {{"id", job.id()},
+  const auto& chain = record.continuations();
+  return {{"id", OwnIdOf(record)},
+          {"continues", chain.empty() ? Json() : Json(chain.rbegin()->continues())},
           {"model", absl::AsciiStrToLower(pb::JobSpec::Model_Name(job.model()))},
           {"data", data == record.options().end() ? "" : data->second},
           {"out", job.out()},
@@ -150,15 +153,31 @@ std::string Dump(const Json& json) {
 }  // namespace
 
 std::string StatusJson(const pb::JobStatus& status, const std::string& job,
-                       const std::string& page_url, const JobList& jobs) {
+                       const std::string& continues, const std::string& page_url,
+                       const JobList& jobs) {
   Json json = CommonJson(status);
   json["job"] = job;
+  json["continues"] = continues.empty() ? Json() : Json(continues);
   json["page"] = page_url.empty() ? Json() : Json(page_url);
   json["jobs"] = jobs;
   return Dump(json);
 }
 
 std::string TimelineJson(const pb::JobStatus& status) { return Dump(ReplacementsJson(status)); }
+
+Json ContinuationsJson(const pb::JobRecord& job) {
+  Json list = Json::array();
+  for (const pb::Continuation& continuation : job.continuations()) {
+    if (!list.empty()) list.back()["job"] = continuation.continues();
+    list.push_back({{"job", OwnIdOf(job)},
+                    {"continues", continuation.continues()},
+                    {"seconds", continuation.seconds()},
+                    {"cause", continuation.cause()},
+                    {"save_point", nullptr},  // It starts from the job's beginning.
+                    {"rows_trained_again", continuation.rows_trained_again()}});
+  }
+  return list;
+}
 
 std::string PageJson(const pb::JobStatus& status, const pb::JobRecord& job, const JobList& jobs) {
   Json json = CommonJson(status);

@@ -5,7 +5,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
-#include "cluster/records/earlier_jobs.h"
+#include "cluster/records/continuations.h"
 #include "cluster/records/names.h"
 #include "cluster/store/etcd_outage.h"
 #include "cluster/store/record_upgrade.h"
@@ -126,7 +126,7 @@ absl::Status JobStore::UpdateCurrent(const std::function<bool(pb::CurrentJob&)>&
 absl::Status JobStore::EndJob(const std::string& job,
                               const std::function<std::string(const pb::CurrentJob&)>& why) const {
   const absl::Status updated = UpdateCurrent([&](pb::CurrentJob& current) {
-    pb::CurrentJob* record = FindJobRecord(current, job);
+    pb::CurrentJob* record = FindEndOfChain(current, job);
     if (record == nullptr || record->ended()) return false;
     record->set_abandoned(why(*record));
     record->set_ended(true);
@@ -218,6 +218,16 @@ absl::Status JobStore::WriteJob(pb::JobRecord record, const pb::InputPlan& plan)
   return SwapOnce(*store_, JobKey(job, "spec"), kAbsent, value).status();
 }
 
+absl::Status JobStore::WriteContinuation(const pb::JobRecord& before, const std::string& id,
+                                         const pb::Continuation& continuation) const {
+  pb::JobRecord record;
+  record.mutable_spec()->set_id(before.spec().id());
+  record.set_continuation_id(id);
+  *record.mutable_continuations() = before.continuations();
+  *record.add_continuations() = continuation;
+  return SwapOnce(*store_, JobKey(id, "spec"), kAbsent, EncodeRecord(std::move(record))).status();
+}
+
 absl::StatusOr<pb::JobRecord> JobStore::ReadJob(const std::string& job) const {
   NJ_ASSIGN_OR_RETURN(StoreEntry entry, store_->Get(JobKey(job, "spec")));
   if (entry.version == kAbsent) return LacksKey(JobKey(job, "spec"));
@@ -225,6 +235,11 @@ absl::StatusOr<pb::JobRecord> JobStore::ReadJob(const std::string& job) const {
   // No plain record begins as a zstd frame does.
   if (std::optional<std::string> plain = Decompress(entry.value)) entry.value = *std::move(plain);
   NJ_ASSIGN_OR_RETURN(auto stored, DecodeRecord<pb::JobRecord>(entry));
+  if (!stored.record.continuation_id().empty()) {
+    NJ_ASSIGN_OR_RETURN(pb::JobRecord first, ReadJob(stored.record.spec().id()));
+    first.MergeFrom(stored.record);
+    return first;
+  }
   UpgradeJobRecord(stored.record);
   return std::move(stored.record);
 }
@@ -274,7 +289,8 @@ absl::Status JobStore::RemoveForgottenJobs(const pb::CurrentJob& current) const 
   for (const StoreEntry& entry : entries) {
     const std::string job = entry.key.substr(entry.key.find('/') + 1, kJobIdDigits);
     if (!IsJobId(job) || job > NewestJob(current)) continue;
-    const pb::CurrentJob* listed = FindJobRecord(current, job);
+    // A chain needs its first job's records for as long as its last job needs any.
+    const pb::CurrentJob* listed = FindEndOfChain(current, job);
     if (entry.key == JobKey(job, "spec") &&
         (listed == nullptr || (!NeedsReplicas(*listed) && !listed->code_sha256().empty()))) {
       NJ_RETURN_IF_ERROR(RemoveCode(*store_, job));

@@ -1,7 +1,7 @@
 // A cluster's records in the store:
 //
 //   current            pb::CurrentJob; swapping it starts a job, claims its master or lends agents
-//   jobs/ID/spec       pb::JobRecord
+//   jobs/ID/spec       pb::JobRecord; a continuation uses its first job's plan and code
 //   jobs/ID/plan/N     pb::PlanChunk
 //   jobs/ID/master[/N] pb::MasterRecord
 //   code/ID/N          pb::CodeChunk; apart, so that a list of jobs/ stays small
@@ -60,7 +60,8 @@ class JobStore {
   // Reads, changes and swaps, again if it loses a race or the reply. So `change` may find its own
   // work done. Aborted if it returns false.
   absl::Status UpdateCurrent(const std::function<bool(pb::CurrentJob&)>& change) const;
-  // Ends a running or suspended job without asking its master. Does nothing to any other.
+  // Ends a running or suspended job, or its continuation, without asking the master. Does nothing
+  // to any other.
   absl::Status Abandon(const std::string& job, const std::string& reason) const;
   // Likewise, if that time is past the job's deadline.
   absl::Status EndIfOverdue(const pb::CurrentJob& seen, int64_t unix_ms = UnixMillis()) const;
@@ -76,6 +77,9 @@ class JobStore {
   absl::Status Discard(const std::string& job) const;
 
   absl::Status WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const;
+  // Writes the record of the job `id`, which takes over from the job `before`.
+  absl::Status WriteContinuation(const pb::JobRecord& before, const std::string& id,
+                                 const pb::Continuation& continuation) const;
   absl::StatusOr<pb::JobRecord> ReadJob(const std::string& job) const;
   absl::StatusOr<pb::InputPlan> ReadPlan(const pb::JobRecord& record) const;
   // Call it after WriteJob, by whose record the code is found and removed.

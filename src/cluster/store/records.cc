@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 #include <zstd.h>
 
+#include "cluster/records/job_records.h"
 #include "cluster/records/names.h"
 
 namespace nightjar {
@@ -41,12 +42,15 @@ absl::Status CheckRecordVersion(const std::string& key, uint32_t version) {
 }
 
 bool HasSoundNames(const std::string& /*key*/, const pb::CurrentJob& current) {
-  return IsJobId(current.job()) &&
-         std::ranges::all_of(current.earlier(), IsJobId, &pb::CurrentJob::job);
+  const auto is_sound = [](const pb::CurrentJob& job) {
+    return IsJobId(job.job()) && IsJobId(FirstJobOf(job));
+  };
+  return is_sound(current) && std::ranges::all_of(current.earlier(), is_sound);
 }
 
 bool HasSoundNames(const std::string& key, const pb::JobRecord& job) {
-  return IsJobId(job.spec().id()) && key == JobKey(job.spec().id(), "spec");
+  return IsJobId(job.spec().id()) && key == JobKey(OwnIdOf(job), "spec") &&
+         (job.continuation_id().empty() || job.continuation_id() > job.spec().id());
 }
 
 absl::StatusOr<StoreVersion> SwapOnce(Store& store, const std::string& key, StoreVersion expected,

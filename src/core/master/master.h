@@ -25,6 +25,13 @@
 
 namespace nightjar {
 
+// Whether a job that has lost a shard may be left to a continuation: see safety/giving_up.h.
+struct ContinuationPolicy {
+  bool allowed = false;
+  std::optional<Duration> after;  // The user's wait for lost machines, in place of the default.
+  std::string advice;             // For the failure of a job that may not.
+};
+
 struct MasterSetup {
   pb::JobShape job;
   std::string description;  // For Launch.description.
@@ -36,6 +43,7 @@ struct MasterSetup {
   uint32_t agents = 0;   // How many there were when it was submitted. 0 if unknown.
   uint32_t run = 0;      // As in CurrentJob.
   Duration job_age{};    // How long ago the job was submitted.
+  ContinuationPolicy continuation;
   // The simulator lowers this, so that its small clusters report as seldom as large ones.
   uint32_t reports_per_second = kOtherReportsPerSecond;
 };
@@ -83,7 +91,8 @@ class Master : public Node {
   // Its Publish has hung, and that is saved. Its process should exit, for a new master to try.
   virtual bool hung() const = 0;
   // Set once the job's end is saved. By then every connected agent has been sent Dismiss with
-  // job_ended. The master goes on answering queries and dismissing latecomers.
+  // job_ended. The master goes on answering queries and dismissing latecomers. If the outcome has a
+  // continuation, the host must start that.
   virtual const std::optional<pb::JobStatus>& outcome() const = 0;
 };
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job with two servers loses power, and one of their machines never returns. The other's disk holds every update,
 so the job should go on within 30 s.
 
@@ -11,7 +10,16 @@ import rig
 folder = rig.begin(120)
 toml, worker = rig.ticking_job(folder)
 cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 3, worker)
-cluster.start("run", toml, "--workers=1", "--servers=2", "--agents=4", "--out", folder / "model")
+cluster.start(
+    "run",
+    toml,
+    "--workers=1",
+    "--servers=2",
+    "--agents=4",
+    "--give-up-after=10s",
+    "--out",
+    folder / "model",
+)
 away = cluster.box_at(cluster.await_steps(20)["servers"][0]["host"])
 cluster.crash(cluster.boxes)
 for box in cluster.boxes:

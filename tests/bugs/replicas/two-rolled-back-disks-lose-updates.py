@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A worker reads back ten steps that the store has not heard of. Then the power fails, two disks go back to before
-those steps, and the third stays away. The job may wait, but must not go on without them.
+those steps, and the third stays away. No program can tell that from a power cut before those steps
+(journal/losses-beyond-one-fault.md), so the job takes them again. Its model must hold each step once, also when the
+third disk returns with the first version of them.
 
 --control: the disks stay as they are. Needs root and etcd.
 """
@@ -11,19 +12,20 @@ import signal
 
 import rig
 
-# It takes 20 steps, and 10 more once the file `more` is there. It notes the count that it reads before each.
+# It takes 20 steps, 10 more once the file `more` is there, and the last 10 at `end`. It notes the count that it reads before each.
 WORKER = """
 import pathlib, os, time, numpy, nightjar
 folder, task = pathlib.Path(os.environ["WORK"]), nightjar.join()
 keys = task.route(0, numpy.arange(64, dtype=numpy.uint64))
-while True:
+while not task.retired and task.step < 40:
     (counts,) = task.pull([keys]).wait()
     with open(folder / "seen", "a") as seen:
         print(int(counts.min()), file=seen)
-    while task.step >= (30 if (folder / "more").exists() else 20):
+    while task.step >= (30 if (folder / "more").exists() else 20) and not (folder / "end").exists():
         time.sleep(0.005)
     task.push(keys, numpy.ones(64, dtype=numpy.int64))
     task.commit()
+task.finish()
 """
 
 folder = rig.begin(120)
@@ -54,5 +56,20 @@ for box in [] if rig.CONTROL else returning:
 rig.write("seen", "")
 for box in cluster.boxes[:3]:
     box.boot()
-after = rig.wait_for(seen, 60)
-rig.conclude(bool(after) and after[0] < 29, f"the worker had read 30, and now reads {after[:1]}")
+after = rig.until(seen, 60, "a read")
+cluster.boxes[3].boot()
+
+
+def has_judged_third_disk():
+    now = cluster.status()
+    return now and (now["degraded_shards"] == 0 or "that the primary lacks" in str(now["timeline"]))
+
+
+rig.until(has_judged_third_disk, 60, "the third disk")
+rig.write("end", "")
+rig.until(lambda: rig.report("model"), 60, "the model")
+counts = [int(line.split("\t")[2]) for line in rig.must("dump", "model").out.splitlines()]
+rig.conclude(
+    counts != [40] * 64,
+    f"the worker had read 30, and then read {after[0]}; after 40 steps the counts are {set(counts)}",
+)

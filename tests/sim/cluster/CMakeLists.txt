@@ -28,6 +28,9 @@ else()
   add_test(NAME simulation_rollback COMMAND simulate --seeds 1000 --weather rollback)
   add_test(NAME simulation_one_loss COMMAND simulate --seeds 1500 --weather one-loss)
   add_test(NAME simulation_lasting COMMAND simulate --seeds 500 --weather lasting --demand-probes)
+  add_test(NAME simulation_lost_rings COMMAND simulate --seeds 500 --weather lost-rings --demand-probes)
+  add_test(NAME simulation_lost_elastic_rings COMMAND simulate --seeds 100 --weather lost-rings --elastic)
+  add_test(NAME simulation_patience COMMAND simulate --seeds 300 --weather patience)
   # Expected to fail: see docs/known-issues.md.
   add_test(NAME simulation_slow_repair_open COMMAND simulation_test --gtest_also_run_disabled_tests
                                                     --gtest_filter=SlowRepair.DISABLED_*)

@@ -32,7 +32,10 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
       menu_({&Faults::Kill, &Faults::Pause, &Faults::ResetConnection, &Faults::StoreOutage}),
       mean_gap_(random_.OneOf<Duration>({200ms, 700ms, 2s, 5s})) {
   stage_.on_frame = std::bind_front(&Faults::OnFrame, this);
-  if (stage_.scenario.weather == Weather::kCalm || stage_.scenario.damage) return;
+  if (stage_.scenario.weather == Weather::kCalm || stage_.scenario.weather == Weather::kPatience ||
+      stage_.scenario.damage)
+    return;
+  stage_.on_giving_up = std::bind_front(&Faults::OnGivingUp, this);
   stage_.on_published = std::bind_front(&Faults::OnPublished, this);
   if (stage_.scenario.weather != Weather::kMasterFaults) {
     menu_.insert(menu_.end(),
@@ -42,7 +45,7 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
                   &Faults::SwapDisk, &Faults::DestroyMachine, &Faults::CutFromMaster,
                   &Faults::SlowDisk, &Faults::SlowLink, &Faults::Drain, &Faults::Hang});
   }
-  if (stage_.scenario.two_jobs) {
+  if (stage_.scenario.two_jobs || stage_.scenario.weather == Weather::kLostRings) {
     // These spare the last good disks of the first job only.
     for (const Fault fault :
          {&Faults::FailDisk, &Faults::FlipByte, &Faults::SwapDisk, &Faults::DestroyMachine}) {
@@ -101,6 +104,16 @@ void Faults::OnPublished(Process& master) {
   if (active_ && random_.OneIn(10)) Kill(master);
 }
 
+// The same holds between the decision to give up and the swap that starts the continuation.
+void Faults::OnGivingUp(Process& master) {
+  if (!active_ || !random_.OneIn(3)) return;
+  stage_.audit.probes.Hit(Probe::kStruckInSwap);
+  const Fault fault = random_.OneOf<Fault>({&Faults::Kill, &Faults::Pause, &Faults::LosePower});
+  world_.After(0s, [this, fault, &master] {
+    if (active_ && master.alive()) (this->*fault)(master);
+  });
+}
+
 Process* Faults::AnyProcess() {
   const uint64_t among = random_.OneIn(2) ? stage_.scenario.server_machines : machines_.size();
   const std::vector<Process*> live = machines_[random_.Below(among)].processes();
@@ -125,6 +138,8 @@ void Faults::Heal() {
   stage_.store.up = true;
   EndHangsLikeLongStarts(stage_.first);
   if (stage_.second) EndHangsLikeLongStarts(stage_.second->job);
+  for (const OtherJob& continuation : stage_.continuations)
+    EndHangsLikeLongStarts(continuation.job);
   for (Machine& machine : machines_) {
     machine.CutNoticeShort();
     if (!stage_.scenario.MayStayAway(machine.id()) || random_.OneIn(2)) machine.Boot();
@@ -300,8 +315,8 @@ void Faults::EndHangsLikeLongStarts(const StagedJob& job) {
     const pb::AttemptState& attempt = state.tasks(id).attempt();
     placed += attempt.has_machine() ? 1 : 0;
     for (const Machine& machine : machines_) {
-      const std::string name = absl::StrCat("worker", id, ".", attempt.number(), "@", machine.id(),
-                                            &job == &stage_.first ? "" : " too");
+      const std::string name =
+          absl::StrCat("worker", id, ".", attempt.number(), "@", machine.id(), job.name_suffix);
       for (Process* process : machine.processes()) {
         if (process->hangs > 0 && process->name() == name)
           hung.emplace_back(&state.tasks(id), process);

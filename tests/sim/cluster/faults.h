@@ -33,6 +33,7 @@ class Faults {
   void Schedule();
   void OnFrame(Process& sender, Process& receiver, FrameType type, ByteView payload);
   void OnPublished(Process& master);
+  void OnGivingUp(Process& master);
   void Strike(Process* victim);
   Process* AnyProcess();
   void Later(std::function<void()> undo);

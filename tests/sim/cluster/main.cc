@@ -148,7 +148,9 @@ void AddTrialOptions(CLI::App& app, Overrides& overrides) {
 }
 
 std::pair<Probe, Probe> DemandedProbes(const Overrides& overrides) {
-  if (overrides.weather == Weather::kLasting) return {Probe::kSettledDespiteDamage, Probe::kCount};
+  if (overrides.weather == Weather::kLostRings) return {Probe::kContinued, Probe::kCount};
+  if (overrides.weather == Weather::kLasting)
+    return {Probe::kSettledDespiteDamage, Probe::kContinued};
   if (overrides.two_jobs) return {Probe::kJobsSideBySide, Probe::kSettledDespiteDamage};
   if (overrides.elastic) return {Probe::kTaskJoinedLate, Probe::kStepRedone};
   return {Probe::kStepRedone, overrides.spread ? Probe::kJobsSideBySide : Probe::kBackupDropped};
@@ -175,7 +177,8 @@ int Main(int argc, char** argv) {
       {"calm", Weather::kCalm},         {"master", Weather::kMasterFaults},
       {"storm", Weather::kStorm},       {"beyond", Weather::kBeyondPromise},
       {"rollback", Weather::kRollback}, {"one-loss", Weather::kOneLoss},
-      {"lasting", Weather::kLasting}};
+      {"lasting", Weather::kLasting},   {"lost-rings", Weather::kLostRings},
+      {"patience", Weather::kPatience}};
   app.add_option("--weather", options.overrides.weather, "Which faults")
       ->transform(CLI::CheckedTransformer(weathers));
   const std::map<std::string, LastingDamage> damages = {

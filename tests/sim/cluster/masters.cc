@@ -1,7 +1,7 @@
 #include "sim/cluster/masters.h"
 
 #include "cluster/agent/master_front.h"
-#include "cluster/records/earlier_jobs.h"
+#include "cluster/records/continuations.h"
 #include "sim/cluster/ceiling_check.h"
 
 namespace nightjar::sim {
@@ -42,7 +42,8 @@ class Masters::Host : public Node, public MasterHost {
     if (master_ && master_->hung()) self_.Kill();
     const auto outcome = master_ ? master_->outcome() : std::nullopt;
     if (const std::optional<Beat> beat = heartbeat_.Poll(now, outcome)) {
-      if (outcome) Show(*outcome, *job_.audit.shown());
+      if (outcome) Show(*outcome, *shown_before_end_);
+      if (beat->continuation) stage_.on_giving_up(self_);
       AtStore(beats_client_, kCallsToBeat, [this, beat = *beat] { Write(beat); });
     }
     return std::min(next, heartbeat_.wake(now));
@@ -50,6 +51,9 @@ class Masters::Host : public Node, public MasterHost {
 
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override {
     TraceReplacements(state.summary());
+    if (HasEnded(state.summary().state()) && !shown_before_end_) {
+      shown_before_end_ = job_.audit.shown();
+    }
     ceilings_.OnSave(stage_.world.now(), state, job_.audit);
     std::string bytes = state.SerializeAsString();
     masters_.cost_.largest_state = std::max(masters_.cost_.largest_state, bytes.size());
@@ -127,6 +131,7 @@ class Masters::Host : public Node, public MasterHost {
     const pb::CurrentJob& record = *FindJobRecord(stage_.store.current.job, setup.job.id());
     setup.agents = record.agents();
     setup.run = record.run();
+    if (MayBeContinued(record)) setup.continuation = job_.scenario.continuation;
     if (store.state) {
       setup.saved = masters_.SavedState();
       replaced_ = static_cast<int>(setup.saved->summary().attempts_replaced());
@@ -143,6 +148,7 @@ class Masters::Host : public Node, public MasterHost {
     pb::CurrentJob* own = RenewClaim(current.job, job_.scenario.job.id(), attempt_);
     if (own == nullptr) return Resign();
     beat.ApplyTo(*own);
+    if (beat.continuation) stage_.start_continuation(*beat.continuation);
     ++current.version;
     heartbeat_.OnWritten();
     if (beat.news.ended()) self_.Kill();
@@ -217,6 +223,8 @@ class Masters::Host : public Node, public MasterHost {
   uint64_t version_ = 0;
   Time save_began_ = stage_.world.now();
   int replaced_ = 0;
+  // Its outcome counts as the answer to a query made as it began to save the job's end.
+  std::shared_ptr<const pb::JobStatus> shown_before_end_;
   CeilingCheck ceilings_;
   Tunnel tunnel_{self_};
   std::unique_ptr<Master> master_;  // Null while loading.

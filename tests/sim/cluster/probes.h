@@ -57,6 +57,11 @@ enum class Probe {
   kSchedulerLost,
   kSettledDespiteDamage,  // From here on, only with lasting damage.
   kNoWorkingPlacement,
+  kContinued,  // From here on, mostly where rings are lost.
+  kContinuedAgain,
+  kContinuedInExport,
+  kStruckInSwap,
+  kChainSpent,
   kCount,
 };
 
@@ -107,6 +112,11 @@ constexpr std::array<const char*, static_cast<size_t>(Probe::kCount)> kProbeName
     "the scheduler was killed or paused",
     "a damaged job trained for 30 s without a replacement",
     "damage left no working placement",
+    "a continuation took over",
+    "a continuation was continued",
+    "a job gave up during its export",
+    "a master was killed or paused as it started a continuation",
+    "a job lost a shard after the last continuation",
 };
 
 class Probes {

@@ -6,6 +6,7 @@
 
 #include "sim/cluster/faults.h"
 #include "sim/cluster/lasting_damage.h"
+#include "sim/cluster/long_faults.h"
 #include "sim/cluster/trials.h"
 #include "sim/cluster/two_jobs.h"
 #include "sim/cluster/working_placement.h"
@@ -47,6 +48,10 @@ class Run {
     } else if (stage_.scenario.damage) {
       DemandProgressDespiteDamage();
       stage_.workers_hurry = true;
+    } else if (stage_.scenario.weather == Weather::kLostRings) {
+      LoseRings(stage_, machines_, chain_);
+    } else if (stage_.scenario.weather == Weather::kPatience) {
+      TryPatience(stage_, machines_, chain_);
     } else {
       Await([] { return false; }, stage_.scenario.storm_time);
     }
@@ -54,8 +59,11 @@ class Run {
     faults.Heal();
     if (two_jobs_) {
       two_jobs_->DemandSuccess();
+    } else if (stage_.scenario.weather == Weather::kLostRings) {
+      chain_.DemandSuccess();
     } else {
       stage_.audit.history_holds() ? DemandSuccess(faults) : DemandAnEndOrAReason();
+      if (status().has_continuation()) chain_.DemandSuccess();
     }
     pb::MasterState saved = masters_.SavedState();
     saved.clear_summary();
@@ -207,6 +215,7 @@ class Run {
   Stage stage_;
   std::deque<Machine> machines_;
   Masters masters_;
+  Chain chain_{stage_, machines_, masters_};
   std::optional<TwoJobs> two_jobs_;
   Outcome outcome_;
 };

@@ -131,6 +131,9 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
                                        : draw < 3 ? Weather::kMasterFaults
                                        : draw < 5 ? Weather::kBeyondPromise
                                                   : Weather::kStorm);
+  continuation.allowed = job.seed() % 17 > 3 || weather >= Weather::kLostRings;
+  if (weather == Weather::kLostRings && job.seed() % 17 < 8) continuation.after = 10s;
+  if (weather >= Weather::kLostRings) step_time = std::max<Duration>(step_time, 50ms);
   storm_time = random.Between(3s, 50s);
   world.network_delay = random.OneOf<Duration>({100us, 1ms, 10ms});
   world.work_delay = random.OneOf<Duration>({200us, 3ms, 20ms});
@@ -138,7 +141,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   world.socket_bytes = random.OneOf({0, 4096, 1 << 20});
   store_delay = random.OneOf<Duration>({1ms, 10ms, 40ms});
 
-  one_machine = job.workers() < 100 && random.OneIn(6);
+  one_machine = job.workers() < 100 && random.OneIn(6) && weather != Weather::kLostRings;
   server_machines = one_machine ? 1 : job.servers() + random.Between(0, 2);
   const bool shared = one_machine || (job.workers() < 100 && random.OneIn(2));
   worker_machines = shared ? 0 : random.Between(job.workers() * 3 / 4 + 1, job.workers() + 2);
@@ -250,8 +253,8 @@ void Scenario::SetUpTrial(const Overrides& overrides) {
 
 std::string Scenario::Describe() const {
   constexpr std::array kWeathers = {
-      "calm",     "master faults", "storm",         "beyond the promise",
-      "rollback", "one loss",      "lasting damage"};
+      "calm",           "master faults", "storm",   "beyond the promise", "rollback", "one loss",
+      "lasting damage", "lost rings",    "patience"};
   return absl::StrFormat(
       "%s; %d workers, %d servers, %d copies, %d matrices, staleness %d; %d+%d machines; "
       "%d records in %d splits, %d epochs, %d lanes; steps of %d ms; reports every %d ms; network "

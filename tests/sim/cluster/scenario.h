@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "core/master/master.h"
 #include "core/protocol/shard_map.h"
 #include "core/protocol/worker_range.h"
 #include "core/replica/server.h"
@@ -18,9 +19,11 @@ enum class Weather {
   kMasterFaults,   // Only the master and the store fail. Nobody may be replaced.
   kStorm,          // Anything that the promises cover. The job must succeed.
   kBeyondPromise,  // Saved state is lost. The job must not publish a wrong model.
-  kRollback,  // A storm with many outages from which one old disk returns first. Only on request.
-  kOneLoss,   // One fault strikes all of a shard's replicas, and one machine is lost. Likewise.
-  kLasting,   // The job must go on before its LastingDamage is healed. Likewise.
+  kRollback,   // A storm with many outages from which one old disk returns first. Only on request.
+  kOneLoss,    // One fault strikes all of a shard's replicas, and one machine is lost. Likewise.
+  kLasting,    // The job must go on before its LastingDamage is healed. Likewise.
+  kLostRings,  // A storm in which whole shards are lost. A continuation must succeed. Likewise.
+  kPatience,   // Pauses of 40 s on any machines, or one long absence. No job may give up. Likewise.
 };
 
 // See lasting_damage.cc.
@@ -162,6 +165,7 @@ struct Scenario {
   uint32_t priority = 0;
   uint32_t max_cores = 0;
 
+  ContinuationPolicy continuation;
   Weather weather;
   std::optional<LastingDamage> damage;
   Duration storm_time;

@@ -139,8 +139,8 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     const std::string slot = id.role() == pb::ProcessId::MASTER   ? "master"
                              : id.role() == pb::ProcessId::SERVER ? absl::StrCat("server", id.id())
                                                                   : absl::StrCat("worker", id.id());
-    Process& process = machine_.Spawn(absl::StrCat(slot, ".", id.attempt(), "@", machine_.id(),
-                                                   job_ == &stage_.first ? "" : " too"));
+    Process& process = machine_.Spawn(
+        absl::StrCat(slot, ".", id.attempt(), "@", machine_.id(), job_->name_suffix));
     child->process = &process;
     process.on_pause = process.on_death = [&self = self_] { self.Post([] {}); };
     if (id.role() == pb::ProcessId::MASTER) {

@@ -1,6 +1,8 @@
 // What every part of one run shares.
 #pragma once
 
+#include <deque>
+
 #include "cluster/agent/host.h"
 #include "cluster/records/cluster_frames.h"
 #include "sim/cluster/audit.h"
@@ -46,17 +48,20 @@ struct StagedJob {
   Audit& audit;
   SavedMaster& saved;
   uint32_t first_folder = 0;  // A machine numbers all jobs' servers in one series.
+  std::string name_suffix;    // Tells its processes from those of other jobs.
   // Makes the process a master. It calls `listens` once its address is in the store.
   std::function<void(Process&, AttemptNumber, std::function<void()> listens)> host_master;
   std::map<ServerId, int> starts_without_init;
 };
 
-struct SecondJob {
-  SecondJob(World& world, const StagedJob& first)
-      : scenario(first.scenario.ChooseSecondJob()),
+// A job beside the first, or after it. Its faults are reported to the first one's audit.
+struct OtherJob {
+  OtherJob(World& world, Scenario chosen, const Audit& first, uint32_t first_folder,
+           std::string name_suffix)
+      : scenario(std::move(chosen)),
         audit(world, scenario),
-        job{scenario, audit, saved, ShardMap(first.scenario.job).servers()} {
-    audit.TakeFaultsFrom(first.audit);
+        job{scenario, audit, saved, first_folder, std::move(name_suffix)} {
+    audit.TakeFaultsFrom(first);
   }
 
   const Scenario scenario;
@@ -68,10 +73,17 @@ struct SecondJob {
 struct Stage {
   Stage(uint64_t seed, Scenario chosen)
       : scenario(std::move(chosen)), world(seed, scenario.world), audit(world, scenario) {
-    if (scenario.two_jobs) second = std::make_unique<SecondJob>(world, first);
+    if (!scenario.two_jobs) return;
+    second = std::make_unique<OtherJob>(world, scenario.ChooseSecondJob(), audit,
+                                        ShardMap(scenario.job).servers(), " too");
   }
 
-  StagedJob& JobOf(const std::string& id) { return id == scenario.job.id() ? first : second->job; }
+  StagedJob& JobOf(const std::string& id) {
+    for (OtherJob& continuation : continuations) {
+      if (id == continuation.scenario.job.id()) return continuation.job;
+    }
+    return id == scenario.job.id() ? first : second->job;
+  }
 
   // A process whose frames the probes and the faults get to see.
   Process& Spawn(std::string name, MachineId machine) {
@@ -99,9 +111,13 @@ struct Stage {
   SimStore store;
   FiniteStore store_load{world, scenario, store.up};
   StagedJob first{scenario, audit, store};
-  std::unique_ptr<SecondJob> second;
+  std::unique_ptr<OtherJob> second;
+  std::deque<OtherJob> continuations;  // Of the first job.
+  // The Chain of a run sets this. A staged case has none.
+  std::function<void(const pb::Continuation&)> start_continuation = [](const pb::Continuation&) {};
   std::function<void(Process& sender, Process& receiver, FrameType, ByteView)> on_frame;
   std::function<void(Process& master)> on_published = [](Process&) {};
+  std::function<void(Process& master)> on_giving_up = [](Process&) {};
 };
 
 }  // namespace nightjar::sim

@@ -7,6 +7,7 @@
 
 #include "core/master/judgement/placement.h"
 #include "core/master/reporting/status.h"
+#include "core/master/safety/giving_up.h"
 
 namespace nightjar {
 namespace {
@@ -94,6 +95,21 @@ std::optional<ServerId> AwaitedServer(const Cluster& cluster, const pb::ReplicaR
   return awaited;
 }
 
+// What must return if none of the shard's replicas reports. Empty if enough disks are at hand.
+std::string AwaitedDisks(const Cluster& cluster, ShardId shard) {
+  if (!cluster.draft.opened() || AnyMemberReports(cluster, shard)) return "";
+  const bool one_may_do = cluster.shard(shard).has_commit_bound() ||
+                          std::ranges::all_of(cluster.draft.tasks(), &pb::TaskState::retired);
+  const int at_hand = DisksAtHand(cluster, shard);
+  if (at_hand >= (one_may_do ? 1 : 2)) return "";
+  const char* need =
+      at_hand == 1 ? "one disk alone may be out of date, so it waits for a second"
+      : one_may_do ? "no copy is at hand, so it waits for a disk that has the whole log"
+                   : "no copy is at hand, so it waits for two of their disks, or for a server that "
+                     "is only paused or cut off";
+  return absl::StrCat("; ", need, ". ", DescribeOutlook(cluster, shard));
+}
+
 std::string ShardProblem(const Cluster& cluster, ShardId shard) {
   const pb::ShardConfig& config = cluster.config(shard);
   if (!config.has_primary()) return "has no primary: " + cluster.shards[shard].recovery.obstacle;
@@ -104,18 +120,7 @@ std::string ShardProblem(const Cluster& cluster, ShardId shard) {
   for (const pb::Member& member : config.in_sync()) {
     const std::string hindrance = Hindrance(cluster, Slot::Server(member.server()));
     if (hindrance.empty()) continue;
-    if (cluster.draft.opened() && !AnyMemberReports(cluster, shard) &&
-        DisksAtHand(cluster, shard) == 0) {
-      return absl::StrFormat(
-          "cannot commit: %s; no copy is at hand. Unless one returns within %.0f s of their loss, "
-          "the job fails, and needs --fresh",
-          hindrance, Seconds(kGoneForGood));
-    }
-    const bool needed = cluster.draft.opened() && !cluster.shard(shard).has_commit_bound() &&
-                        !AnyMemberReports(cluster, shard) && DisksAtHand(cluster, shard) == 1;
-    return absl::StrCat(
-        "cannot commit: ", hindrance,
-        needed ? "; one disk alone may be out of date, so it waits for a second" : "");
+    return absl::StrCat("cannot commit: ", hindrance, AwaitedDisks(cluster, shard));
   }
   if (config.in_sync_size() < 2) {
     std::string hindrance = "no other copy is usable";

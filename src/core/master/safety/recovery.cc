@@ -6,13 +6,12 @@
 #include <algorithm>
 
 #include "core/master/reporting/status.h"
+#include "core/master/safety/giving_up.h"
 
 namespace nightjar {
 namespace {
 
-constexpr char kStartOver[] = ". Unless their files can return, start over with --fresh";
-
-// The report of a replica that has read its disk and refuses every earlier primary.
+// The replica's report, once it has read its disk and refuses every earlier primary. Else null.
 const pb::ReplicaReport* SettledReplica(const Cluster& cluster, ShardId shard, ServerId server) {
   const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, server);
   const bool settled = replica != nullptr && cluster.Responsive(cluster.servers[server]) &&
@@ -31,7 +30,7 @@ bool StaysUnreadable(const Cluster& cluster, ShardId shard, ServerId server) {
          cluster.clock.Since(cluster.servers[server].first_heard) >= kAbsentDiskGrace;
 }
 
-// What the replica lacks of all that is known to have been committed.
+// Names something that the store or a worker knows to be committed, and that the replica lacks.
 std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::ReplicaReport& replica) {
   std::vector<const pb::TaskMark*> marks(cluster.workers.size(), &pb::TaskMark::default_instance());
   for (const pb::TaskMark& mark : replica.marks()) {
@@ -65,9 +64,9 @@ bool ProvenWhole(const Cluster& cluster, const pb::ReplicaReport& replica) {
                         cluster.workers.size());
 }
 
-// A process that has run ever since it was in sync holds all that was committed, and has not read
-// that back from any disk. It proves no other replica, since an earlier primary may yet commit more
-// with its help.
+// A withdrawn server has run ever since it was in sync, so its memory holds all that was committed,
+// whatever has happened to its disk. It may lead the shard itself. Its log cannot prove another
+// replica whole, since an earlier primary may yet commit more with its help.
 std::optional<ServerId> WithdrawnReplica(const Cluster& cluster, ShardId shard) {
   for (const ServerId server : cluster.map.ServersOf(shard)) {
     if (cluster.IsWithdrawn(shard, server) && SettledReplica(cluster, shard, server)) return server;
@@ -75,14 +74,20 @@ std::optional<ServerId> WithdrawnReplica(const Cluster& cluster, ShardId shard) 
   return std::nullopt;
 }
 
-// What has become of the disks that held everything committed.
+// What has become of the disks of the shard's last in-sync set, which held everything committed.
 struct Census {
-  int with_data = 0;
-  int coming = 0;          // Its machine is here, and it has not been read yet.
-  std::string unreadable;  // The error of one that is here, and like a damaged one cannot lead.
-  std::vector<std::string> absent;
+  int with_data = 0;       // Disks that have been read, and are not known to lack anything.
+  int coming = 0;          // Disks whose servers are reading them, or are about to.
+  int stuck = 0;           // Disks on machines that report, which no server can read for now.
+  std::string unreadable;  // The error of a disk whose server runs, but cannot read it.
+  std::vector<std::string> absent;        // The other disks that have not been read, by name.
   Duration absent_for = Duration::max();  // The shortest silence of those disks' machines.
-  std::string failure;  // Why one of them, on a machine that reports, cannot be read.
+  std::string failure;  // Why the server of such a disk keeps failing, if its machine reports.
+  std::optional<Duration> away_for;  // The shortest silence of the machines that do not report.
+
+  // Whether only a silent machine, if any, could save the shard. A disk that is full or cannot be
+  // read is not lost: the user may mend it, and a continuation would delete it.
+  bool IsLost() const { return coming == 0 && (away_for ? with_data + stuck < 2 : stuck == 0); }
 
   std::string Awaited() const {
     return absl::StrCat("the disk of ", absl::StrJoin(absent, " or "),
@@ -99,7 +104,8 @@ bool HasData(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk)
          !FindShortfall(cluster, *replica);
 }
 
-// Its server then moves to the twin, which the shard waits for as it would have for this disk.
+// Takes a disk off the shard's list if it is short or unreadable and has a twin at hand. Its server
+// then moves to the twin, which the shard waits for as it would have for this disk.
 void ForgetBadDisksWithTwins(StateEditor& state, ShardId shard) {
   const Cluster& cluster = state.view();
   const auto at_hand = [&](const pb::ReplicaDisk& disk) { return AtHand(cluster, disk); };
@@ -113,7 +119,8 @@ void ForgetBadDisksWithTwins(StateEditor& state, ShardId shard) {
   }
 }
 
-// A server that has failed or fallen silent may be kept for the sake of another shard.
+// A server that has failed or fallen silent may be kept for the sake of another shard. It will then
+// not read this shard's disk.
 bool WillReadDisk(const Cluster& cluster, ShardId shard, ServerId id) {
   const ServerView& server = cluster.servers[id];
   return cluster.attempt(Slot::Server(id)).crashes() == 0 && !cluster.HasFailed(shard, id) &&
@@ -130,6 +137,7 @@ Census CountDisks(const Cluster& cluster, ShardId shard) {
     if (AtHome(cluster, disk) && SettledReplica(cluster, shard, disk.server()) != nullptr) {
       census.with_data += has_data(disk) ? 1 : 0;
     } else if (AtHome(cluster, disk) && StaysUnreadable(cluster, shard, disk.server())) {
+      ++census.stuck;
       census.unreadable = cluster.ReplicaOf(shard, disk.server())->error();
     } else if (cluster.Responsive(machine) && !machine.HasDisk(disk.server())) {
       continue;
@@ -140,7 +148,13 @@ Census CountDisks(const Cluster& cluster, ShardId shard) {
       if (census.failure.empty() && cluster.Responsive(machine)) {
         census.failure = LastFailure(cluster, Slot::Server(disk.server()));
       }
-      census.absent_for = std::min(census.absent_for, cluster.clock.Since(machine.last_heard));
+      const Duration silence = cluster.clock.Since(machine.last_heard);
+      census.absent_for = std::min(census.absent_for, silence);
+      if (cluster.Responsive(machine)) {
+        ++census.stuck;
+      } else {
+        census.away_for = std::min(census.away_for.value_or(silence), silence);
+      }
       census.absent.push_back(
           absl::StrCat("server ", disk.server(), " on ",
                        cluster.draft.machines(static_cast<int>(disk.machine())).host()));
@@ -176,16 +190,34 @@ bool OtherShardsHeard(const Cluster& cluster) {
   return cluster.StoreIsTrusted() || std::ranges::all_of(cluster.shards, heard);
 }
 
-void ChooseLeader(StateEditor& state, ShardId shard, const Census& census) {
+// Fails the job, whose shard has lost its updates. A job that may be continued waits instead while
+// the continuation would have no room.
+void GiveUp(StateEditor& state, const std::string& cause) {
+  const Cluster& cluster = state.view();
+  if (!cluster.continuation.allowed) {
+    state.Fail(absl::StrCat(cause, ". ", cluster.continuation.advice));
+  } else if (ContinuationFits(cluster)) {
+    state.GiveUp(PlanContinuation(cluster, cause));
+  }
+}
+
+// Returns whether a replica is proven to hold everything committed, so that it will lead.
+bool ChooseLeader(StateEditor& state, ShardId shard, const Census& census) {
   const Cluster& cluster = state.view();
   const ShardView& view = cluster.shards[shard];
-  const auto wait = [&](std::string why) { state.SetRecovery(shard, {std::move(why), {}}); };
+  const auto wait = [&](std::string why) {
+    state.SetRecovery(shard, {std::move(why), {}});
+    return false;
+  };
+  const auto awaited = [&] {
+    return census.Awaited() + (census.IsLost() ? ". " + DescribeOutlook(cluster, shard) : "");
+  };
   const std::optional<ServerId> withdrawn = WithdrawnReplica(cluster, shard);
   const std::optional<ServerId> best = withdrawn ? withdrawn : LongestLog(cluster, shard);
   if (!best && census.coming == 0 && !census.unreadable.empty()) return wait(census.unreadable);
   if (!best || census.coming > 0) {
     return wait(census.coming > 0 || census.absent.empty() ? "its copies are reading their disks"
-                                                           : "it waits for " + census.Awaited());
+                                                           : "it waits for " + awaited());
   }
   const Moment known_since = std::max(view.down_since, cluster.servers[*best].first_heard);
   const bool grace_over = cluster.clock.Since(known_since) >= kAbsentDiskGrace;
@@ -198,23 +230,25 @@ void ChooseLeader(StateEditor& state, ShardId shard, const Census& census) {
   const bool vouched = census.absent.empty() || (enough_disks && waited) ||
                        ProvenWhole(cluster, replica) || withdrawn;
   if (!shortfall && vouched) {
+    NJ_CHECK(replica.epoch() >= cluster.shard(shard).down_epoch());
+    NJ_CHECK(replica.last().index() >= cluster.shard(shard).commit_index());
     state.NoteShardHeard(shard);
     const int disks = cluster.shard(shard).in_sync_disks_size();
     const bool witnesses_matter = census.with_data < disks;
-    // It cannot wait for ever for the other shards: their disks may need these servers to move.
+    // The wait for the other shards has an end, as their disks may need these servers to move.
     const bool ready = grace_over || (OtherShardsHeard(cluster) &&
                                       (!witnesses_matter || WitnessesHeard(cluster, shard)));
-    return state.SetRecovery(shard, {"its copies are being compared", ready ? best : std::nullopt});
+    state.SetRecovery(shard, {"its copies are being compared", ready ? best : std::nullopt});
+    return true;
   }
   const std::string lack = shortfall      ? "no copy at hand has " + *shortfall
                            : enough_disks ? "another copy may be newer"
                                           : "one disk alone may be out of date";
-  if (census.absent.empty()) {
-    if (!census.unreadable.empty()) return wait(absl::StrCat(lack, ": ", census.unreadable));
-    wait(lack);
-    return state.Fail(absl::StrCat("all copies of shard ", shard, " are gone: ", lack, kStartOver));
-  }
-  wait(absl::StrCat(lack, ", so it waits for ", census.Awaited()));
+  if (!census.absent.empty()) return wait(absl::StrCat(lack, ", so it waits for ", awaited()));
+  if (!census.unreadable.empty()) return wait(absl::StrCat(lack, ": ", census.unreadable));
+  // Every disk is back and none qualifies, so no wait can help.
+  GiveUp(state, absl::StrCat("all copies of shard ", shard, " are gone: ", lack));
+  return wait(absl::StrCat(lack, ", and a continuation needs more machines"));
 }
 
 // The two disks cannot be read at once: they need one server in two places, or peers in one.
@@ -242,21 +276,35 @@ bool MustYield(const Cluster& cluster, ShardId shard) {
   return false;
 }
 
-void GiveUp(StateEditor& state, ShardId shard) {
-  const Cluster& cluster = state.view();
-  const Census census = CountDisks(cluster, shard);
-  const std::string limit = absl::StrCat(Seconds(kGoneForGood), " s");
+std::string DescribeLoss(const Cluster& cluster, ShardId shard, const Census& census,
+                         Duration waited) {
+  const std::string limit = absl::StrCat(Seconds(waited), " s");
   if (!census.unreadable.empty()) {
-    return state.Fail(absl::StrCat("shard ", shard,
-                                   " has no readable copy that is up to date, after ", limit, ": ",
-                                   census.unreadable));
+    return absl::StrCat("shard ", shard, " has no readable copy that is up to date, after ", limit,
+                        ": ", census.unreadable);
   }
   if (DisksAtHand(cluster, shard) == 0 || census.absent.empty()) {
-    return state.Fail(absl::StrCat("all copies of shard ", shard,
-                                   " are gone: none came back within ", limit, kStartOver));
+    return absl::StrCat("all copies of shard ", shard, " are gone: none came back within ", limit);
   }
-  state.Fail(absl::StrCat("shard ", shard, " has no disk that is known to be up to date, after ",
-                          limit, " of waiting for ", census.Awaited()));
+  return absl::StrCat("shard ", shard, " has no disk that is known to be up to date, after ", limit,
+                      " of waiting for ", census.Awaited());
+}
+
+// For a shard of which no replica is at hand that could lead it.
+void EndWaitIfDue(StateEditor& state, ShardId shard) {
+  const Cluster& cluster = state.view();
+  const Census census = CountDisks(cluster, shard);
+  const Duration waited = cluster.clock.Since(cluster.shards[shard].last_present);
+  if (cluster.continuation.allowed && census.IsLost()) {
+    // Each awaited machine gets the whole time, also one that fell silent after the others.
+    const Duration patience = PatienceWithLostShard(cluster, shard);
+    if (std::min(waited, census.away_for.value_or(waited)) < patience) return;
+    return GiveUp(state, DescribeLoss(cluster, shard, census, patience));
+  }
+  const Duration limit = std::max(kGoneForGood, cluster.continuation.after.value_or(kGoneForGood));
+  if (waited < limit) return;
+  const std::string cause = DescribeLoss(cluster, shard, census, limit);
+  census.IsLost() ? GiveUp(state, cause) : state.Fail(cause);
 }
 
 }  // namespace
@@ -279,7 +327,8 @@ void UpdateCommitBound(StateEditor& state, ShardId shard) {
       state.LowerCommitBound(shard, replica->commit_limit());
     }
   }
-  // One that has ended speaks through its successor.
+  // A dead server cannot report its last synced entry. Its agent keeps that position, and the next
+  // attempt reports it.
   for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
     const pb::ReplicaReport* heir = cluster.ReplicaOf(shard, disk.server());
     if (heir == nullptr || !heir->has_predecessor()) continue;
@@ -299,11 +348,9 @@ void ReviewRecovery(StateEditor& state, ShardId shard) {
   if (!cluster.config(shard).has_primary()) {
     ForgetBadDisksWithTwins(state, shard);
     const Census census = CountDisks(cluster, shard);
-    ChooseLeader(state, shard, census);
-    present |= census.coming > 0;
+    present |= ChooseLeader(state, shard, census) || census.coming > 0;
   }
-  if (present) state.NoteShardPresent(shard);
-  if (cluster.clock.Since(cluster.shards[shard].last_present) >= kGoneForGood) GiveUp(state, shard);
+  present ? state.NoteShardPresent(shard) : EndWaitIfDue(state, shard);
 }
 
 }  // namespace nightjar

@@ -9,7 +9,7 @@ namespace nightjar {
 void UpdateCommitBound(StateEditor& state, ShardId shard);
 
 // Chooses the replica that may lead the shard again, or notes the obstacle to one, or fails the job
-// if none can come.
+// if none can come. giving_up.h says when a continuation then takes over.
 void ReviewRecovery(StateEditor& state, ShardId shard);
 
 }  // namespace nightjar

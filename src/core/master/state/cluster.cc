@@ -26,6 +26,7 @@ Cluster::Cluster(MasterSetup setup, StateStore& store, const Observations& obser
       resumed(setup.saved.has_value()),
       expected_agents(setup.agents),
       reports_per_second(setup.reports_per_second),
+      continuation(std::move(setup.continuation)),
       saved_state(store.saved()),
       draft(store.draft()),
       observed(observations) {}

@@ -125,6 +125,7 @@ struct Cluster {
   const bool resumed;
   const uint32_t expected_agents;
   const uint32_t reports_per_second;
+  const ContinuationPolicy continuation;
   const SavedState saved_state;
   const pb::MasterState& draft;
   const Observations& observed;

@@ -128,6 +128,12 @@ void StateEditor::FailOutdated(const std::string& evidence) {
   Fail(OutdatedBecause(evidence));
 }
 
+void StateEditor::GiveUp(pb::Continuation continuation) {
+  if (cluster_.ending() || draft_.publishing()) return;
+  Fail(continuation.cause() + ". A continuation takes over");
+  *summary().mutable_continuation() = std::move(continuation);
+}
+
 void StateEditor::RecordReplacement(Slot slot, const Verdict& verdict) {
   pb::JobStatus& summary = this->summary();
   observed_.last_repair = cluster_.clock.now();

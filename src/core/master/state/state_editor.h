@@ -43,6 +43,8 @@ class StateEditor {
   void RefuseInput(const std::string& cause);  // A failure that another try would meet again.
   // The cluster knows of a decision that the store does not, so this state must never be resumed.
   void FailOutdated(const std::string& evidence);
+  // Fails the job, so that this continuation can take over.
+  void GiveUp(pb::Continuation continuation);
 
   // Attempts.
 

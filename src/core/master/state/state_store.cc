@@ -122,6 +122,7 @@ void ReopenJob(pb::MasterState& state) {
   const bool has_failed = summary.state() == pb::JobStatus::FAILED;
   summary.set_state(summary.rows_trained() > 0 ? pb::JobStatus::RUNNING : pb::JobStatus::STARTING);
   summary.clear_explanation();
+  summary.clear_continuation();
   summary.clear_last_worker_crash();
   state.clear_publishing();
   state.clear_eval();

@@ -61,6 +61,8 @@ constexpr Duration kCrowdingPerProcess = kMostCrowding / 30;  // For each extra 
 constexpr Duration kLastReplicaLimit = kOneFault;         // Until a silent or hung one goes.
 constexpr Duration kAbsentDiskGrace = kOneFault * 4 / 5;  // Until two disks do without the third.
 constexpr Duration kGoneForGood = 10 * kPromise;          // Until the job fails.
+// Until a continuation takes over, if that costs little. Machines may pause for 40 s.
+constexpr Duration kLongerThanAPause = 2 * kPromise;
 
 // How long new attempts avoid a machine.
 

@@ -1,0 +1,91 @@
+# Continuations: a job that loses a shard starts over by itself
+
+## The problem
+
+Preemptible machines go in batches. A random fifth of 100 servers takes all three replicas of some shard [in 23% of draws](copysets.md#the-odds). Release 0.5.0 then waited 302 s and failed, and the same command only waited again. A person had to add `--fresh`. A power cut with two replicas in sync ended the same way if one machine stayed away, since [a lone disk proves nothing](lone-disk.md).
+Two scripts showed it: `three-lost-machines-lose-shard.py` and `lone-disk-never-goes-on.py`.
+
+[No protocol recovers those updates](losses-beyond-one-fault.md#a-fifth-of-the-machines) from the replicas. But they come from logs that can be read again.
+
+## The options
+
+| Option | What it costs | Verdict |
+| --- | --- | --- |
+| Acknowledge a step only once object storage has it | 4 to 8 GB/s and 1.9 TB a night (calculated). Training stops whenever storage does. | [Rejected](acknowledging-from-an-archive.md) |
+| Restore the lost shard alone from a snapshot | Minutes of acknowledged updates vanish from one shard, with exit code 0. | Breaks promise 2 |
+| Roll all shards back within the same job | Clocks and status go backward, and a read lacks what promise 3 guarantees. | Breaks promises 1, 3 and 4 |
+| Let `train` resubmit with `--fresh` | Nothing happens if `train` has gone, and its machine is preemptible too. It would also plan again, from input that may have changed. | Rejected |
+| **Fail openly, and let the master start a new job with the same plan** | The wait, and the training so far. | Built |
+
+A new id is what keeps the promises honest: no job's clocks fall, and no job loses an acknowledged update and goes on.
+
+## When to give up
+
+Giving up discards acknowledged updates, so a single fault must never cause it. The [manual](../docs/reference/continuations.md#how-long-a-job-waits) has the rules. These are their reasons.
+
+- **60 s** outlasts the pause of 40 s that a job must survive, with 20 s for machines to reconnect. It runs on the master's listening clock, which stands still while the master is paused or deaf.
+- **The time counts from the last awaited machine's silence,** and not only from the shard's. So a continuation implies that each of those machines was silent for 60 s, however several pauses overlap.
+- **Five minutes if half of the machines are silent.** That looks like a power cut, which the manual promises to survive. A machine counts as silent only if it has work, or was heard within 30 s before the loss. Otherwise the dead machines of a long job would outvote the living.
+- **Five minutes if more than five minutes would be redone.** The wait is then cheaper than the mistake.
+- **A full or unreadable disk is not lost.** One full disk holds every replica of a local cluster, so giving up there would be a single fault's doing. The shard counts as lost only if fewer than two of its disks are at hand and a machine is silent, or if all have been read.
+- **Not without room.** The job would give up its chance that the machines return, and gain nothing. It waits without a limit, as it does for any other missing machine.
+- **`--give-up-after` is at least 10 s.** A new master can need 6 s to hear a healthy machine, so with less the loss of a master alone could cause a continuation.
+
+## The swap
+
+The master saves its job as failed, with the continuation's record inside that state. Its last beat then ends the job and starts the continuation in **one** compare-and-swap of the cluster's record, under its claim. A master that finds that state after a takeover does the same, so nothing else has to be repaired.
+
+The first design saved the new id with the decision, and copied the job's plan and code before the swap. Reading the code showed two faults in that:
+
+- A submitter removes the records of unlisted jobs whose ids are below its own. One that started between the copy and the swap would have left the continuation without a plan. Each try now picks an id above the newest, and the swap checks that again.
+- Plan and code can be many megabytes. The agents have been dismissed by then, so the master would soon count as isolated, and its successor would begin the same copy.
+
+So nothing is copied. A continuation's record holds only its id and the chain's history, and points to the first job's. `RemoveForgottenJobs` keeps those while the chain's last job is listed.
+
+`JobSpec.id` stays, because it names the job's files and version in `--out`. So do the holds on a parent, the initial values and the list of trained inputs. The run stays too, because a cancellation's note in `--out` bars runs by number.
+The failed job's exported parts are left to the publication's cleaning. `DeadExports` would withdraw the run, and so bar the continuation.
+
+## The checks
+
+`spec/continuation.pml` has four masters that may pause anywhere, three jobs, and a user who ends and resumes. It holds in 21,271 states, and each of its five switches breaks it.
+**I had expected the claim alone to keep a chain to one publication. It does not.** A master can pause inside its write, a second can fail the job, the user can resume it, and a third can give up. The first master's write then lands beside the continuation's. Only the shared `JobSpec.id` makes them one version (`VERSION_BY_OWN_ID`). Either model holds each row once.
+
+The simulator runs each continuation with an audit of its own.
+
+| Weather | What it demands |
+| --- | --- |
+| Every earlier one | About three seeds in four allow continuations. One may start only if the true machines show a destroyed disk that left a shard with fewer than two, or after a catastrophe. It must then publish an exact model. |
+| `lost-rings` | A storm, in which all machines of a shard and a fifth of the rest are destroyed, up to four times, in the start, the training or the export. A third of the masters that give up are killed or paused before their swap. |
+| `patience` | Three rounds of pauses of 40 s on up to all machines, together or staggered, or one machine away for six minutes. No continuation may start. |
+
+The simulator found one mistake of mine. I first judged room by the shards' measured size, with a quarter to spare. In 9 of 300 seeds, a job then waited for ever for machines larger than those on which it had been running. Room is now judged as for a new job.
+
+`tests/cluster/test_continuations.py` has the cases on real processes, with exact counts.
+
+## What comes next: save points
+
+A continuation from the beginning rescues a short night, and redoes all of a long one. The design for that is not built. Its figures are calculated for 100 shards of 0.75 GB, 70 MB/s for a flow and 6 GB/s from storage.
+
+**A save point is a state that a power cut could have left:** a snapshot of every shard in `--out`, with a copy of the master's state. A continuation keeps its shards, tasks and ledgers, and today's redo heals it. So schedules, optimizers, open windows, tallies and totals go on without new code.
+
+Stopping at equal ledgers would cost seconds, and an open span's rows have reached only one lane. Snapshots at arbitrary moments fail too, because a ledger forgets steps that every shard has acknowledged. A `deep` job whose shards were copied a second apart ended with "shard 0 has lost updates". Copied at one moment, it resumed in mid-span and counted exactly its two million rows. So the *cut* is:
+
+1. The master orders it. Each primary begins a snapshot of its committed state, and answers with each task's mark and oldest remembered step.
+2. The primary goes on committing, but acknowledges no later step until it is released, or for 2 s at most.
+3. Once all have answered, the master copies its saved state, and releases them.
+4. It drops the cut unless every part passes `FindShortfall` against that copy, and remembers every step that another part lacks. Safety rests on this check alone.
+5. Each primary uploads its file, and the master then names the save point in the store.
+
+[`cut.pml`](models/cut.pml) holds, and each of its five switches breaks it.
+
+| What | Calculated |
+| --- | --- |
+| A save point | It has 75 GB, takes 16 s, and comes every 160 s, for under 3% of the speed. |
+| From the loss to the first step | 102 s: 60 to wait, 5 to start, and 37 to read three replicas. |
+| Work redone in a long job | The mean is 96 s, and the worst 176 s. |
+| Work redone in a night of 200 s | The mean is about 40 s, against 100 s without save points. |
+
+Parts would be whole, because a minute of `generate ads` changes most of a shard at speed: 94% on a first night at 60 million rows a second, 32% at 5 million, and 10% at 1 million.
+A *thin* replica, which counts with only the changes since a save point, is sound under the eight rules of [`thin.pml`](models/thin.pml). It pays only for shards over 2 GB of which under a quarter changes between save points.
+
+The code has three places for this. `PlanContinuation` names the save point in `pb::Continuation`, which reaches the new master in its `JobRecord`. `SecondsToRedo` counts from it. A new save point clears `CurrentJob.continuations`, so that a job which advances is never out of continuations.

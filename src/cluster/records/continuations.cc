@@ -1,0 +1,49 @@
+#include "cluster/records/continuations.h"
+
+#include "base/status.h"
+
+namespace nightjar {
+
+// A job that was allowed to publish may have a write on its way to --out.
+bool MayBeContinued(const pb::CurrentJob& job) {
+  return job.give_up_after_ms() != kNeverGiveUp && job.continuations() < kMostContinuations &&
+         !job.publishing();
+}
+
+void StartContinuation(pb::CurrentJob& current, const std::string& ended, const std::string& next,
+                       uint32_t agents) {
+  pb::CurrentJob* before = FindJobRecord(current, ended);
+  NJ_CHECK(before != nullptr && before->ended() && before->abandoned().empty());
+  NJ_CHECK(MayBeContinued(*before) && before->continued_by().empty() && next > NewestJob(current));
+
+  // The continuation keeps what the command gave: the owner, logins, deadline, limits and loans.
+  // It also keeps the run, by which a note in --out bars a cancelled chain from publishing.
+  pb::CurrentJob after = *before;
+  ForgetMasters(after);
+  after.clear_attempt();
+  after.clear_ended();
+  after.set_job(next);
+  after.set_first_job(FirstJobOf(*before));
+  after.set_continues(ended);
+  after.set_continuations(before->continuations() + 1);
+  after.set_agents(agents);
+
+  // Its replicas can never be used again, and the continuation needs their room.
+  before->set_continued_by(next);
+  before->set_discarded(true);
+  before->set_starts_since_end(1);
+  current = PutFirst(std::move(current), std::move(after));
+}
+
+const pb::CurrentJob* FindEndOfChain(const pb::CurrentJob& current, const std::string& job) {
+  const pb::CurrentJob* listed = FindJobRecord(current, job);
+  const std::string& first = listed != nullptr ? FirstJobOf(*listed) : job;
+  const auto is_end = [&](const pb::CurrentJob& each) {
+    return FirstJobOf(each) == first && each.continued_by().empty();
+  };
+  if (is_end(current)) return &current;
+  const auto found = std::ranges::find_if(current.earlier(), is_end);
+  return found == current.earlier().end() ? nullptr : &*found;
+}
+
+}  // namespace nightjar

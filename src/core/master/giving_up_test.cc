@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "core/master/fake_cluster.h"
+
+namespace nightjar {
+namespace {
+
+using testing::HasSubstr;
+
+// A job of three servers and two workers that may be continued.
+class ContinuableCluster : public RunningCluster {
+ public:
+  explicit ContinuableCluster(ContinuationPolicy policy = {.allowed = true}, uint32_t size = 10)
+      : RunningCluster({.workers = 2, .servers = 3, .machines = size}) {
+    StopMaster();
+    for (Machine& machine : machines) {
+      machine.report.set_memory_bytes(uint64_t{4} << 30);
+      machine.report.set_disk_bytes(uint64_t{100} << 30);
+    }
+    setup.continuation = std::move(policy);
+    StartMaster();
+    Run(5s);
+    for (const ServerId id : {0, 1, 2}) ring.push_back(Server(id).machine);
+  }
+
+  void FreezeRing(bool frozen = true) {
+    for (const size_t machine : ring) Freeze(machine, frozen);
+  }
+  bool HasFailed() const { return stored->summary().state() == pb::JobStatus::FAILED; }
+  bool IsContinued() const { return HasFailed() && stored->summary().has_continuation(); }
+  double SecondsUntilFailure() {
+    return std::chrono::duration<double>(RunUntil([this] { return HasFailed(); }, 30min)).count();
+  }
+
+  std::vector<size_t> ring;
+};
+
+TEST(GivingUp, ALostRingGetsAMinute) {
+  ContinuableCluster cluster;
+  cluster.FreezeRing();
+  EXPECT_NEAR(cluster.SecondsUntilFailure(), 62, 2);
+  ASSERT_TRUE(cluster.IsContinued());
+  const pb::Continuation& continuation = cluster.stored->summary().continuation();
+  EXPECT_EQ(continuation.cause(), "all copies of shard 0 are gone: none came back within 60 s");
+  EXPECT_EQ(continuation.rows_trained_again(), cluster.stored->summary().rows_trained());
+  EXPECT_EQ(continuation.agents(), 7);
+}
+
+TEST(GivingUp, OverFiveMinutesOfWorkGetFiveMinutes) {
+  ContinuableCluster cluster;
+  cluster.Run(301s);
+  cluster.FreezeRing();
+  EXPECT_NEAR(cluster.SecondsUntilFailure(), 302, 2);
+  EXPECT_TRUE(cluster.IsContinued());
+}
+
+TEST(GivingUp, TheSilenceOfMostMachinesGetsFiveMinutes) {
+  ContinuableCluster cluster;
+  cluster.FreezeRing();
+  for (size_t machine = 9, frozen = 0; frozen < 2; --machine) {
+    if (std::ranges::count(cluster.ring, machine) > 0) continue;
+    cluster.Freeze(machine);
+    ++frozen;
+  }
+  EXPECT_NEAR(cluster.SecondsUntilFailure(), 302, 2);
+  EXPECT_TRUE(cluster.IsContinued());
+}
+
+TEST(GivingUp, TheUsersWaitTakesThePlaceOfBoth) {
+  for (const int seconds : {10, 900}) {
+    ContinuableCluster cluster({.allowed = true, .after = seconds * 1s});
+    cluster.FreezeRing();
+    EXPECT_NEAR(cluster.SecondsUntilFailure(), seconds + 2, 2);
+    EXPECT_TRUE(cluster.IsContinued());
+  }
+}
+
+TEST(GivingUp, AJobThatMayNotBeContinuedFailsAfterFiveMinutes) {
+  ContinuableCluster cluster({.advice = "Ask for it"});
+  cluster.FreezeRing();
+  EXPECT_NEAR(cluster.SecondsUntilFailure(), 302, 2);
+  EXPECT_FALSE(cluster.IsContinued());
+  EXPECT_THAT(cluster.Status().explanation(), testing::EndsWith("300 s. Ask for it"));
+}
+
+TEST(GivingUp, DisksThatAreAllBackAndEmptyGetNoWait) {
+  ContinuableCluster cluster;
+  for (const size_t machine : cluster.ring) cluster.Reboot(machine, /*keep_disks=*/false);
+  EXPECT_LT(cluster.SecondsUntilFailure(), 5);
+  EXPECT_TRUE(cluster.IsContinued());
+}
+
+TEST(GivingUp, WithoutRoomTheJobWaitsForItsMachines) {
+  ContinuableCluster cluster({.allowed = true}, /*size=*/4);
+  cluster.FreezeRing();
+  cluster.Run(20min);
+  EXPECT_FALSE(cluster.HasFailed());
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("once machines have room"));
+  cluster.FreezeRing(false);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Whole(); }), 30s);
+  cluster.Run(10s);
+  EXPECT_FALSE(cluster.HasFailed());
+}
+
+TEST(GivingUp, DisksThatAreHereAndKeepFailingAreNotGivenUp) {
+  ContinuableCluster cluster;
+  const auto has_failed = [&] {
+    for (FakeCluster::Process& process : cluster.processes) process.disk_failed = true;
+    return cluster.HasFailed();
+  };
+  EXPECT_LT(cluster.RunUntil(has_failed, 10min), 10min);
+  EXPECT_FALSE(cluster.IsContinued());
+}
+
+}  // namespace
+}  // namespace nightjar

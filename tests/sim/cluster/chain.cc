@@ -1,0 +1,96 @@
+#include "sim/cluster/chain.h"
+
+#include "cluster/records/continuations.h"
+#include "core/master/state/timeouts.h"
+
+namespace nightjar::sim {
+
+Chain::Chain(Stage& stage, std::deque<Machine>& machines, Masters& first)
+    : stage_(stage), machines_(machines), first_(first) {
+  stage_.start_continuation = std::bind_front(&Chain::Continue, this);
+}
+
+StagedJob& Chain::last_job() const {
+  return stage_.continuations.empty() ? stage_.first : stage_.continuations.back().job;
+}
+
+bool Chain::HasStopped() const {
+  const pb::JobStatus& status = last_masters().last_answer();
+  return (HasEnded(status.state()) && !status.has_continuation()) ||
+         !stage_.audit.violation().empty();
+}
+
+// By the true machines: some shard is left with fewer than two of its disks.
+bool Chain::HasLostShard() const {
+  const pb::MasterState saved = last_masters().SavedState();
+  const auto exists = [&](const pb::ReplicaDisk& disk) {
+    const std::string& name = saved.machines(static_cast<int>(disk.machine())).name();
+    return std::ranges::count(machines_, name, &Machine::name) > 0;
+  };
+  return std::ranges::any_of(saved.shards(), [&](const pb::ShardState& shard) {
+    const auto left = std::ranges::count_if(shard.in_sync_disks(), exists);
+    return left < 2 && left < shard.in_sync_disks_size();
+  });
+}
+
+void Chain::Continue(const pb::Continuation& continuation) {
+  Audit& audit = stage_.audit;
+  const StagedJob& before = last_job();
+  const std::string& id = before.scenario.job.id();
+  stage_.world.Trace("== a continuation takes over: ", continuation.cause());
+  audit.Require(continuation.continues() == id, "one continuation a job", continuation.continues(),
+                " is continued twice");
+  audit.Require(!before.audit.published() || !audit.history_holds(), "a chain publishes once", id,
+                " has published, and is continued");
+  // No fault but the loss of a machine lasts as long as the default patience.
+  audit.Require(HasLostShard() || stage_.scenario.continuation.after || !audit.history_holds(),
+                "only a lost shard is given up", continuation.cause());
+  audit.probes.Hit(Probe::kContinued);
+  audit.probes.Hit(Probe::kContinuedAgain, !masters_.empty());
+  audit.probes.Hit(Probe::kContinuedInExport,
+                   last_masters().SavedState().summary().milestones().trained() > 0);
+
+  Scenario scenario = before.scenario;
+  scenario.job.set_id(id + "+");
+  const uint32_t first_folder = before.first_folder + ShardMap(scenario.job).servers();
+  OtherJob& next = stage_.continuations.emplace_back(
+      stage_.world, std::move(scenario), stage_.audit, first_folder, before.name_suffix + "+");
+  masters_.emplace_back(stage_, next.job, machines_);
+  StartContinuation(stage_.store.current.job, id, next.scenario.job.id(), continuation.agents());
+  if (masters_.size() == 1) ForwardViolations();
+}
+
+void Chain::ForwardViolations() {
+  for (const OtherJob& job : stage_.continuations) {
+    stage_.audit.Require(job.audit.violation().empty(), "a continuation", job.audit.violation());
+  }
+  stage_.world.After(50ms, [this] { ForwardViolations(); });
+}
+
+void Chain::DemandSuccess() {
+  World& world = stage_.world;
+  Audit& audit = stage_.audit;
+  const Time deadline = world.now() + 2 * stage_.scenario.job_limit;
+  std::string progress;
+  for (Time since; !HasStopped(); world.RunFor(100ms)) {
+    const pb::JobStatus& status = last_masters().last_answer();
+    std::string seen = absl::StrCat(masters_.size(), " ", status.state());
+    for (const pb::ProcessStatus& task : status.tasks()) absl::StrAppend(&seen, " ", task.steps());
+    if (std::exchange(progress, seen) != seen) since = world.now();
+    if (world.now() - since >= kPromise) {
+      audit.Require(HasLostShard(), "progress in 30 s", status.explanation());
+      audit.Require(world.now() - since < kGoneForGood + 2 * kPromise, "a lost shard is given up",
+                    status.explanation());
+    }
+    audit.Require(world.now() < deadline, "job ends", status.explanation());
+  }
+  world.RunFor(100ms);  // For the last job's violations.
+  const pb::JobStatus& status = last_masters().last_answer();
+  const bool has_succeeded =
+      status.state() == pb::JobStatus::SUCCEEDED && last_job().audit.published();
+  const bool is_spent = masters_.size() == kMostContinuations && HasLostShard();
+  audit.probes.Hit(Probe::kChainSpent, !has_succeeded && is_spent);
+  audit.Require(has_succeeded || is_spent, "job succeeds", status.explanation());
+}
+
+}  // namespace nightjar::sim

@@ -1,0 +1,33 @@
+// The continuations that take over from a run's first job. Each has its own masters, store record
+// and audit, since the promises hold within one job.
+#pragma once
+
+#include "sim/cluster/masters.h"
+
+namespace nightjar::sim {
+
+class Chain {
+ public:
+  Chain(Stage& stage, std::deque<Machine>& machines, Masters& first);
+
+  // Whether the last job has ended with none to follow it, or a check has failed.
+  bool HasStopped() const;
+  StagedJob& last_job() const;
+  const Masters& last_masters() const { return masters_.empty() ? first_ : masters_.back(); }
+
+  // Once faults have stopped: some job of the chain must publish an exact model, unless a shard is
+  // lost after the last continuation that a chain may have.
+  void DemandSuccess();
+
+ private:
+  void Continue(const pb::Continuation& continuation);
+  void ForwardViolations();
+  bool HasLostShard() const;
+
+  Stage& stage_;
+  std::deque<Machine>& machines_;
+  Masters& first_;
+  std::deque<Masters> masters_;
+};
+
+}  // namespace nightjar::sim
