@@ -25,8 +25,13 @@ envFrom: []
 volumes: []
 volumeMounts: []
 
+# Where the pods of `serve` and `metrics` listen. This takes IPv4 and IPv6. Give 0.0.0.0 if the nodes'
+# kernels have no IPv6 at all, as with ipv6.disable=1.
+listen: "::"
+
 agents:
   count: 3
+  # A request, such as 4 or 3500m. The agent rounds it up.
   cores: 4
   memory: 8Gi
   # Choose a class of local disks: every update is synced to this volume.
@@ -69,8 +74,10 @@ serve:
   models: {}
   # Pods for each model.
   count: 2
+  # A request, such as 4 or 3500m. There is a thread for each core or part of one.
   cores: 4
-  # Leave room for two versions, unless the model is on a local volume and owned by user 10001.
+  # Leave room for two versions. A pod copies its model, since mapping needs more locked memory than
+  # a stock container runtime allows: see docs/reference/deploy.md.
   memory: 8Gi
   port: 8000
   nodeSelector: {}

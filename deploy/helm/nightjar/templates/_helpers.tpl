@@ -53,6 +53,21 @@ env: {{ concat (index . 1) $values.env | default list | toJson }}
 volumeMounts: {{ concat (index . 2) $values.volumeMounts | default list | toJson }}
 {{- end }}
 
+{{/* An upgrade with --reuse-values may lack the value. */}}
+{{- define "nightjar.listen" -}}
+{{ .Values.listen | default "::" }}
+{{- end }}
+
+{{/* Rounds up a quantity of processors, such as 3.5 or 3500m, for an option that counts threads. */}}
+{{- define "nightjar.wholeCores" -}}
+{{- $text := toString . }}
+{{- $cores := divf (trimSuffix "m" $text) (hasSuffix "m" $text | ternary 1000 1) | ceil | int }}
+{{- if lt $cores 1 }}
+{{- fail (printf "cores must be a positive number such as 4, 3.5 or 3500m, not %s" $text) }}
+{{- end }}
+{{- $cores }}
+{{- end }}
+
 {{- define "nightjar.storeArgs" -}}
 - {{ required "Set store.url to your etcd" .Values.store.url | printf "--store=%s" | quote }}
 - --secret-file=/etc/nightjar/secret

@@ -37,7 +37,7 @@ spec:
             - --state=/var/lib/nightjar
             - --host=$(POD_IP)
             - --ports=7000-7019
-            - --cores={{ .Values.agents.cores }}
+            - --cores={{ include "nightjar.wholeCores" .Values.agents.cores }}
             - --drain-seconds={{ .Values.agents.drainSeconds }}
             {{- if .Values.agents.allowCode }}
             - --allow-code

@@ -17,7 +17,11 @@ spec:
       containers:
         - name: metrics
           {{- include "nightjar.container" (list . list list) | nindent 10 }}
-          command: [nightjar, metrics, --listen=0.0.0.0, --port={{ .Values.metrics.port }}]
+          command:
+            - nightjar
+            - metrics
+            - "--listen={{ include "nightjar.listen" . }}"
+            - --port={{ .Values.metrics.port }}
           args: {{ toJson .Values.metrics.models }}
           ports: [{name: metrics, containerPort: {{ .Values.metrics.port }}}]
           resources:

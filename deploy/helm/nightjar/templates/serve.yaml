@@ -26,8 +26,8 @@ spec:
           command: [nightjar, serve]
           args:
             - {{ quote $model }}
-            - --listen=0.0.0.0:{{ $serve.port }}
-            - --threads={{ $serve.cores }}
+            - --listen=[{{ include "nightjar.listen" $ }}]:{{ $serve.port }}
+            - --threads={{ include "nightjar.wholeCores" $serve.cores }}
           ports: [{name: http, containerPort: {{ $serve.port }}}]
           # It listens once it has loaded the model, which may take long from remote storage.
           startupProbe:
