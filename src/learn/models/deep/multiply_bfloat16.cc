@@ -4,6 +4,7 @@
 
 #if defined(__x86_64__)
 #include <asm/prctl.h>
+#include <cpuid.h>
 #include <immintrin.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -201,6 +202,15 @@ constexpr Multiplier kTileMultiplier{"bfloat16 with AMX",    INFINITY,
                                      PackRightPairs,         PackLeftPairs,
                                      MultiplyOnTiles<false>, &kByteMultiplier};
 
+// A virtual machine may offer AMX's tiles, and yet hide its products of bfloat16 or of bytes.
+bool HasTileProducts() {
+  constexpr unsigned kBfloat16AndBytes = 1U << 22 | 1U << 25;
+  unsigned unused = 0;
+  unsigned edx = 0;
+  return __get_cpuid_count(7, 0, &unused, &unused, &unused, &edx) != 0 &&
+         (edx & kBfloat16AndBytes) == kBfloat16AndBytes;
+}
+
 }  // namespace
 }  // namespace nightjar
 #endif
@@ -215,7 +225,7 @@ const std::vector<const Multiplier*>& Multipliers() {
     // On Intel's vectors, bfloat16 takes 1.7 times as long as float32.
     found.insert(__builtin_cpu_is("intel") ? found.begin() : found.end(), &kVectorMultiplier);
     constexpr int kTileData = 18;  // Linux grants the tiles only to a process that asks for them.
-    if (syscall(SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, kTileData) == 0) {
+    if (HasTileProducts() && syscall(SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, kTileData) == 0) {
       found.push_back(&kTileMultiplier);
     }
 #endif
