@@ -71,4 +71,4 @@ options = onnxruntime.SessionOptions()
 options.intra_op_num_threads = 1
 session = onnxruntime.InferenceSession(sys.argv[2], options)
 assert session.get_modelmeta().custom_metadata_map["nightjar.job"] == job["id"]
-print(*session.run(["prediction"], {"rows": rows, "keys": keys})[0], sep="\n")
+print(*session.run(["prediction"], {"rows": rows, "keys": keys.view(np.int64)})[0], sep="\n")

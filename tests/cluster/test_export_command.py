@@ -6,7 +6,7 @@ import random
 import numpy as np
 import pytest
 import test_torch
-from harness import BUILD, ROOT
+from harness import BUILD, ROOT, flags
 from other_tools import dumped_rows, exported_rows, needs_other_tools, python
 from storage_servers import start_nginx
 from test_released import extract
@@ -131,6 +131,22 @@ def test_it_removes_the_drafts_of_a_killed_export_and_nothing_else(lab):
     export(lab)
     names = {path.name for path in (lab.folder / "tables").iterdir()}
     assert names == others | {"model.json", "users.parquet", "items.parquet"}
+
+
+def test_a_second_export_removes_only_the_tables_of_the_first(lab):
+    extract(lab, "0.3.0", "models/mf")
+    export(lab)
+    (lab.folder / "tables/mine.parquet").touch()
+    options = flags(data=write_night(lab, 1), out="other", **NIGHT)
+    lab.run("train", *options)
+    assert "'mine.parquet', which this export did not" in export(lab, model="other").stderr
+    matrices = json.loads((lab.folder / "tables/model.json").read_text())["model"]["job"][
+        "matrices"
+    ]
+    own = {matrix["name"] + ".parquet" for matrix in matrices}
+    assert {path.name for path in (lab.folder / "tables").glob("*.parquet")} == own | {
+        "mine.parquet"
+    }
 
 
 def test_a_failure_names_its_cause_and_leaves_the_earlier_export(lab):

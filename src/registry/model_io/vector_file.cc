@@ -1,5 +1,6 @@
 #include "registry/model_io/vector_file.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 
 #include "core/table/arithmetic.h"
@@ -15,6 +16,16 @@ constexpr std::string_view kValuesField = "values";
 
 bool HoldsIntegers(const FieldType& type) {
   return type.kind == ValueKind::kSigned || type.kind == ValueKind::kUnsigned;
+}
+
+// A negative number stands for its 64 bits, as it does in a column of int64.
+std::optional<Key> KeyOfDecimal(std::string text) {
+  const size_t point = std::min(text.find('.'), text.size());
+  if (text.find_first_not_of('0', point + 1) != text.npos) return std::nullopt;
+  text.resize(point);
+  if (uint64_t key = 0; absl::SimpleAtoi(text, &key)) return key;
+  if (int64_t key = 0; absl::SimpleAtoi(text, &key)) return static_cast<Key>(key);
+  return std::nullopt;
 }
 
 std::optional<uint32_t> FieldNamed(const ParquetFile& file, std::string_view name) {
@@ -101,7 +112,8 @@ class VectorFile::Decoder {
   void TranslateKeys() {
     const std::optional<ColumnEncoder>& encoder = file_.encoder_;
     if (!encoder) {
-      key_table_.UpdateAll(columns[0], [](const ParquetEntries& entries, std::span<Key> out) {
+      key_table_.UpdateAll(columns[0], [&](const ParquetEntries& entries, std::span<Key> out) {
+        if (entries.type.kind == ValueKind::kDecimal) return TranslateDecimalKeys(entries, out);
         std::ranges::copy(entries.words, out.begin());
       });
     } else if (encoder->type() == pb::ColumnEncoding::LIST) {
@@ -110,6 +122,18 @@ class VectorFile::Decoder {
           [&](std::string_view item) { return encoder->EncodeItem(item).value_or(0); });
     } else {
       EncodeEntries(*encoder, /*held_out=*/true, columns[0], key_table_);
+    }
+  }
+
+  // Spark has no uint64, and writes such a column back as decimal(20, 0).
+  void TranslateDecimalKeys(const ParquetEntries& entries, std::span<Key> out) {
+    SpellingBuffer buffer{};
+    for (uint32_t i = 0; i < out.size(); ++i) {
+      const std::string text(entries.Spell(i, buffer));
+      const std::optional<Key> key = KeyOfDecimal(text);
+      out[i] = key.value_or(0);
+      if (key) continue;
+      key_table_.Refuse(entries.first + i, "its key " + text + " is not an integer of 64 bits");
     }
   }
 
@@ -195,7 +219,8 @@ absl::StatusOr<VectorFile> VectorFile::Open(const BlobInfo& blob, const pb::Matr
     }
     vectors.key_field_ = FieldNamed(file, name).value_or(0);
     const FieldType& type = file.types()[vectors.key_field_];
-    const bool suits = vectors.encoder_ ? type.kind < ValueKind::kNested : HoldsIntegers(type);
+    const bool suits = vectors.encoder_ ? type.kind < ValueKind::kNested
+                                        : HoldsIntegers(type) || type.kind == ValueKind::kDecimal;
     if (suits && !type.is_list) return absl::OkStatus();
     return absl::InvalidArgumentError(absl::StrCat(
         "the column ", Excerpt(name), " must hold ",

@@ -66,7 +66,8 @@ class NetworkGraph {
     const int64_t width = job_.matrices(kEmbeddingMatrix).width();
     const std::string rows = graph_.Input("rows", onnx::TensorProto::FLOAT, {columns, width});
     // Only day levels need the keys. A later night may add those, so every version takes them.
-    const std::string keys = graph_.Input("keys", onnx::TensorProto::UINT64, {columns});
+    // They are signed, since Java has no tensor of uint64.
+    const std::string keys = graph_.Input("keys", onnx::TensorProto::INT64, {columns});
     const float bias = job_.averages().bias();
     std::vector<std::string> terms{
         Network(graph_.Apply("Flatten", {graph_.Slice(rows, 2, 1, width)})),
@@ -124,9 +125,7 @@ class NetworkGraph {
     for (const Feature feature : lister.Column(days, column, 0, levels.size())) {
       day_keys.push_back(static_cast<int64_t>(KeyOfFeature(feature, 0)));
     }
-    // Older runtimes compare only signed integers.
-    const std::string own = graph_.Apply("Cast", {graph_.Slice(keys, 1, column, column + 1)},
-                                         {{"to", onnx::TensorProto::INT64}});
+    const std::string own = graph_.Slice(keys, 1, column, column + 1);
     const std::string matches =
         graph_.Apply("Cast", {graph_.Apply("Equal", {own, graph_.Integers(day_keys)})},
                      {{"to", onnx::TensorProto::FLOAT}});

@@ -2,9 +2,11 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_format.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
+#include "data/input/encode/values.h"
 #include "io/blob/parallel.h"
 #include "registry/model_io/job_files.h"
 #include "registry/model_io/manifest.h"
@@ -30,6 +32,37 @@ std::string FileNameOf(const pb::MatrixSpec& matrix) {
     name += plain ? std::string(1, c) : absl::StrFormat("~%02X", static_cast<uint8_t>(c));
   }
   return name + ".parquet";
+}
+
+std::set<std::string> FileNamesOf(const pb::JobSpec& job) {
+  std::set<std::string> names;
+  for (const pb::MatrixSpec& matrix : job.matrices()) names.insert(FileNameOf(matrix));
+  return names;
+}
+
+// Removes the earlier export's tables that `job` will not replace, and then its report, which must
+// not vouch for a mixture of two versions. The report goes last, since only it names those tables.
+absl::Status RemoveEarlierExport(const pb::JobSpec& job, const std::string& folder) {
+  const std::string report = JoinUrl(folder, kExportedReport);
+  // The folder may be one that cannot be read. WarnOfOtherTables names what is left.
+  const auto earlier = ParseManifest(report, ReadBlob(report).value_or(""));
+  const std::set<std::string> own = FileNamesOf(job);
+  for (const std::string& name : earlier.ok() ? FileNamesOf(earlier->job()) : own) {
+    if (!own.contains(name)) NJ_RETURN_IF_ERROR(RemoveBlob(JoinUrl(folder, name)));
+  }
+  return RemoveBlob(report);
+}
+
+// A table that no report names may be the user's own, so it stays.
+void WarnOfOtherTables(const pb::JobSpec& job, const std::string& folder) {
+  const std::set<std::string> own = FileNamesOf(job);
+  std::vector<std::string> names = ListNames(folder).value_or(std::vector<std::string>());
+  std::erase_if(names, [&](const std::string& name) {
+    return !name.ends_with(".parquet") || own.contains(name);
+  });
+  if (names.empty()) return;
+  spdlog::warn("{} also holds {}{}, which this export did not write", PublicUrl(folder),
+               Excerpt(names[0]), names.size() > 1 ? " and other Parquet files" : "");
 }
 
 // An export that was killed leaves hidden drafts or unfinished uploads, as large as its tables.
@@ -111,7 +144,6 @@ class TablePass {
 // Returns only the faults of the model. Those of the output go to `written`.
 absl::Status ExportVersion(const std::string& model, const Manifest& version,
                            const std::string& folder, absl::Status& written) {
-  const std::string report = JoinUrl(folder, kExportedReport);
   RemoveUnfinishedTables(version.job(), folder);
   for (int first = 0; first < version.job().matrices_size(); first += kMostOpenTables) {
     TablePass pass(model, version.index);
@@ -122,12 +154,12 @@ absl::Status ExportVersion(const std::string& model, const Manifest& version,
         writes.size(), [&](size_t shard) { return pass.CopyPart(shard, writes[shard]); });
     for (const absl::Status& write : writes) written.Update(write);
     if (written.ok() && !read.ok()) return read;
-    // An earlier export's report must not vouch for a mixture of two versions.
-    if (written.ok()) written = RemoveBlob(report);
+    if (written.ok() && first == 0) written = RemoveEarlierExport(version.job(), folder);
     if (written.ok()) written = pass.Commit();
     if (!written.ok()) return absl::OkStatus();
   }
-  written = WriteBlob(report, version.text);
+  written = WriteBlob(JoinUrl(folder, kExportedReport), version.text);
+  if (written.ok()) WarnOfOtherTables(version.job(), folder);
   return absl::OkStatus();
 }
 
