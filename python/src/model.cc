@@ -16,12 +16,18 @@
 #include "serving/predict/live_model.h"
 #include "serving/predict/score_files.h"
 #include "serving/predict/storage_call.h"
+#include "serving/predict/stored_keys.h"
 
 namespace nightjar::python {
 namespace {
 
 using namespace pybind11::literals;
 using Path = std::filesystem::path;
+
+void LogWarning(const std::string& text) {
+  const py::object logger = py::module_::import("logging").attr("getLogger")("nightjar");
+  logger.attr("warning")("%s", py::bytes(text).attr("decode")("utf-8", "replace"));
+}
 
 // A model as Python holds it.
 struct LoadedModel {
@@ -41,12 +47,19 @@ struct LoadedModel {
     if (status == logged && Time::clock::now() < logged_at + 1min) return;
     logged = status;
     logged_at = Time::clock::now();
-    const py::object logger = py::module_::import("logging").attr("getLogger")("nightjar");
-    logger.attr("warning")(
-        "%s", py::bytes(std::string(status.message())).attr("decode")("utf-8", "replace"));
+    LogWarning(std::string(status.message()));
+  }
+
+  // Logs it only once. Needs the GIL.
+  void WarnOfLackedFolders(const NamedValues& values) {
+    if (has_warned_of_folders) return;
+    const std::string warning = LackedFoldersWarning(values.model().job().input(), values.places());
+    has_warned_of_folders = !warning.empty();
+    if (has_warned_of_folders) LogWarning(warning);
   }
 
   std::unique_ptr<LiveModel> live;
+  bool has_warned_of_folders = false;
   absl::Status seen;
   absl::Status logged;
   Time logged_at;
@@ -73,11 +86,25 @@ Array<float> PredictRows(const Model& model, const EncodedRows& rows) {
   return ToArray(std::move(predictions));
 }
 
+// SciPy's own tocsr adds up the entries that a COO matrix repeats.
+py::object CompressWithRepeats(const py::object& matrix) {
+  if (!py::getattr(matrix, "format", py::none()).equal(py::str("coo")))
+    return matrix.attr("tocsr")();
+  const py::module_ numpy = py::module_::import("numpy");
+  const py::object order = numpy.attr("argsort")(matrix.attr("row"), "kind"_a = "stable");
+  const auto rows = matrix.attr("shape")[py::int_(0)].cast<size_t>();
+  return py::module_::import("types").attr("SimpleNamespace")(
+      "indptr"_a =
+          numpy.attr("searchsorted")(matrix.attr("row")[order], numpy.attr("arange")(rows + 1)),
+      "indices"_a = matrix.attr("col")[order], "data"_a = matrix.attr("data")[order]);
+}
+
 // A SciPy matrix, whose column numbers are the LIBSVM indices.
 class SparseMatrix {
  public:
-  explicit SparseMatrix(const py::object& matrix)
-      : compressed_(matrix.attr("tocsr")()),
+  SparseMatrix(const py::object& matrix, const pb::InputSpec& input)
+      : compressed_(input.repeats() == pb::InputSpec::ONCE ? CompressWithRepeats(matrix)
+                                                           : matrix.attr("tocsr")()),
         starts_(py::object(compressed_.attr("indptr"))),
         indices_(py::object(compressed_.attr("indices"))),
         values_(py::object(compressed_.attr("data"))) {
@@ -102,13 +129,14 @@ class SparseMatrix {
 auto WithValues(LoadedModel& loaded, const py::object& data, auto use) {
   if (TypeHas(data, "tocsr")) {
     const std::shared_ptr<const Model> model = loaded.live->current();
-    const SparseMatrix matrix(data);
+    const SparseMatrix matrix(data, model->job().input());
     const WithoutGil gil;
     return use(*ValueOrThrow(ValueScorer::Create(*model, SourceColumns(model->job().input()))),
                matrix.view(), matrix.rows());
   }
   const NamedValues values(*loaded.live, data);
   loaded.WarnIfStale();
+  loaded.WarnOfLackedFolders(values);
   const WithoutGil gil;
   return use(*ValueOrThrow(ValueScorer::AtPlaces(values.model(), values.places())), values,
              values.rows());
@@ -221,7 +249,8 @@ py::array Lookup(LoadedModel& loaded, const std::variant<MatrixId, std::string>&
   py::array values = ExactEncoding(spec) == Encoding::kInt64 ? py::array(NewArray<int64_t>(shape))
                                                              : py::array(NewArray<float>(shape));
   const std::span out(static_cast<float*>(values.mutable_data()), values.nbytes() / sizeof(float));
-  ThrowIfError(model.Read([&] { model.matrix(matrix).Copy(View(keys), out); }));
+  ThrowIfError(
+      model.Read([&] { model.matrix(matrix).Copy(StoredKeys(model, matrix, View(keys)), out); }));
   return values;
 }
 

@@ -18,6 +18,7 @@ namespace {
 
 struct ServeOptions {
   std::string model;
+  std::string name;
   std::string listen = "127.0.0.1:8000";
   uint32_t threads = 0;
 };
@@ -52,7 +53,8 @@ absl::Status ServeModel(const ServeOptions& options) {
   limits.threads = options.threads > 0 ? options.threads : DescribeMachine("/").cores();
   // A model's files are mapped only while under half of the descriptors are in use.
   limits.connections = std::min<size_t>(limits.connections, OpenFileLimit() / 4);
-  const std::string name = ServedName(options.model);
+  const std::string name =
+      options.name.empty() ? ServedName(options.model) : NameInUtf8(options.name);
   ServiceCounts counts;
   InferenceApi api(name, *model, counts);
   asio::io_context io;
@@ -80,6 +82,8 @@ void AddServeCommand(CLI::App& app) {
       ->add_option("--listen", options->listen,
                    "Where to listen (default: " + options->listen + ")")
       ->type_name("HOST:PORT");
+  command->add_option("--name", options->name, "The model's name in paths (default: its folder's)")
+      ->type_name("NAME");
   command
       ->add_option("--threads", options->threads, "Requests to score at once (default: one a core)")
       ->type_name("N")

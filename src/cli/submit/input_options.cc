@@ -62,6 +62,24 @@ absl::Status SetHeader(const std::string& text, JobRequest& request) {
   return absl::OkStatus();
 }
 
+absl::Status SetRepeats(const std::string& text, JobRequest& request) {
+  NJ_ASSIGN_OR_RETURN(const auto repeats,
+                      ParseChoice<pb::InputSpec::Repeats>(
+                          text, {{"sum", pb::InputSpec::SUM}, {"once", pb::InputSpec::ONCE}}));
+  request.job.input.set_repeats(repeats);
+  return absl::OkStatus();
+}
+
+// A series keeps its first night's rule, since its weights and its rows' hashes depend on it.
+absl::Status InheritRepeats(const pb::InputSpec& previous, pb::InputSpec& spec) {
+  if (spec.repeats() == pb::InputSpec::UNSTATED) spec.set_repeats(previous.repeats());
+  const bool was_once = previous.repeats() == pb::InputSpec::ONCE;
+  if (was_once == (spec.repeats() == pb::InputSpec::ONCE)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      std::string("cannot start from the model of --init: it was trained with --repeats ") +
+      (was_once ? "once" : "sum") + ". Another rule needs a new model");
+}
+
 // An empty name keeps its place, and leaves that field out.
 absl::Status AddFieldNames(const std::string& text, JobRequest& request) {
   for (const auto name : absl::StrSplit(text, ',')) {
@@ -138,6 +156,8 @@ std::vector<OptionInfo> InputOptions() {
       {"Input", "share", "A,B",
        "deep: equal values of these columns have one embedding; repeatable", kRepeated,
        Word(&Spec::add_shares)},
+      {"Input", "repeats", "sum|once", "libsvm: how an index counts that a row repeats (sum)",
+       kValue, SetRepeats},
       {"Input", "columns", "A,B", "The columns of files that have no header", kRepeated,
        AddFieldNames},
       {"Input", "header", "yes|no", "Whether the first line of each file is a header", kValue,
@@ -153,6 +173,9 @@ std::vector<OptionInfo> InputOptions() {
 
 absl::Status CheckInputOptions(const pb::InputSpec& input) {
   const auto refuse = [](const char* message) { return absl::InvalidArgumentError(message); };
+  if (input.repeats() != pb::InputSpec::UNSTATED && input.format() != pb::InputSpec::LIBSVM) {
+    return refuse("--repeats is for --format libsvm");
+  }
   if (input.format() == pb::InputSpec::CSV) {
     return input.label().empty() ? refuse("--format csv needs --label") : absl::OkStatus();
   }
@@ -204,6 +227,7 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   }
   const bool overlaps = std::ranges::count(options.accept, "overlap") > 0;
   pb::InputSpec spec = options.input;
+  if (hints.previous != nullptr) NJ_RETURN_IF_ERROR(InheritRepeats(previous.input(), spec));
   const std::vector<std::string> dropped =
       overlaps ? IgnoreDroppedColumns(previous.input(), spec) : std::vector<std::string>();
   NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));

@@ -265,6 +265,8 @@ bool IsLeftOutByName(const pb::InputSpec& before, int column, const pb::InputSpe
     return std::ranges::count(names, before.columns(column)) > 0 ||
            std::ranges::count(names, source, FoldName) > 0;
   };
+  // A folder of times leaves the features once a field is found to repeat it.
+  if (before.encodings(column).dropout() && names_it(tonight.unused_columns())) return true;
   return names_it(tonight.ignore()) ||
          !(tonight.features().empty() || names_it(tonight.features()));
 }

@@ -100,7 +100,7 @@ absl::StatusOr<ExplainedRecord> ExplainRecord(const std::string& url, const Scor
   NJ_ASSIGN_OR_RETURN(const auto predictions, scorer.Predict(both.batches[0].rows));
   NJ_ASSIGN_OR_RETURN(
       Explanation lines,
-      ExplainScanned(scorer, MakeEncoders(both.model->job().input()), both.batches[0], 0));
+      ExplainScanned(scorer, MakeScoringEncoders(both.model->job().input()), both.batches[0], 0));
   return ExplainedRecord{scorer.type(), predictions[0], std::move(lines)};
 }
 
@@ -108,7 +108,7 @@ absl::StatusOr<ColumnShares> ShareEffects(const std::string& url, const ScoredFi
   NJ_ASSIGN_OR_RETURN(const RowsAndModel both, ReadAndLoad(url, files, ReadSample));
   Scorer scorer(*both.model);
   const pb::InputSpec& spec = both.model->job().input();
-  const std::vector<ColumnEncoder> encoders = MakeEncoders(spec);
+  const std::vector<ColumnEncoder> encoders = MakeScoringEncoders(spec);
   // A timestamp's hour and weekday count together.
   absl::flat_hash_map<std::string, std::string> sources;
   for (int column = 0; column < PlainColumns(spec); ++column) {

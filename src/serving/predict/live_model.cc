@@ -437,6 +437,12 @@ std::shared_ptr<const Model> LiveModel::current() const {
   return calls_.went_back.ok() ? current_ : spare_;
 }
 
+std::vector<std::shared_ptr<const Model>> LiveModel::versions() const {
+  const std::lock_guard lock(mutex_);
+  if (spare_ == nullptr) return {current_};
+  return {spare_, current_};
+}
+
 // Without sharing the model, or this thread might be the one to free it.
 uint32_t LiveModel::version() const {
   const std::lock_guard lock(mutex_);

@@ -46,6 +46,8 @@ class LiveModel {
   // The version in use, which is the older one if the latest call got that.
   std::shared_ptr<const Model> current() const;
   uint32_t version() const;
+  // The one or two versions that calls can get, whichever the latest got. The newest is last.
+  std::vector<std::shared_ptr<const Model>> versions() const;
 
   // The version for a call that gives these columns. No later one that needs others is taken up
   // until a call gives those. If one has been already, this call gets an older one.

@@ -120,7 +120,7 @@ absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url, const
   NJ_RETURN_IF_ERROR(chosen);
   if (CheckPredicts(model->job_).ok()) {
     model->formulas_ = std::make_shared<FormulaPool>(model->job_, model->matrices_);
-    model->encoders_ = MakeEncoders(model->job_.input());
+    model->encoders_ = MakeScoringEncoders(model->job_.input());
     for (const ColumnEncoder& encoder : model->encoders_)
       model->plain_encoders_.emplace_back(encoder);
   }

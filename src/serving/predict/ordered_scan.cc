@@ -7,6 +7,7 @@
 #include "data/input/plan/planner.h"
 #include "learn/models/model_kind.h"
 #include "serving/predict/scorer.h"
+#include "serving/predict/value_scorer.h"
 
 namespace nightjar {
 namespace {
@@ -16,6 +17,16 @@ constexpr uint32_t kReaders = 16;
 constexpr int kLoggedDamage = 5;
 // Reading a row of data once more costs about as much as keeping this many of a model's rows.
 constexpr uint64_t kModelRowsPerDataRow = 100;
+
+void WarnIfFilesLackFolders(const InputSurvey& survey) {
+  Places places(survey.spec.encodings_size(), 0);
+  for (size_t column = 0; const ColumnProfile& profile : survey.columns) {
+    if (profile.rows > 0 && profile.empty == profile.rows) places[column].reset();
+    ++column;
+  }
+  const std::string warning = LackedFoldersWarning(survey.spec, places);
+  if (!warning.empty()) spdlog::warn("{}", warning);
+}
 
 }  // namespace
 
@@ -51,6 +62,7 @@ absl::Status OrderedScan::PlanSplits(const pb::JobSpec& job, const ScoredFiles& 
   if (files.max_damaged_share) spec.set_max_damaged_share(*files.max_damaged_share);
   NJ_ASSIGN_OR_RETURN(const InputSurvey survey,
                       SurveyInput(files.paths, spec, labels_, {.cheap_sample = true}));
+  WarnIfFilesLackFolders(survey);
   spec_ = survey.spec;
   first_text_ = PlainColumns(spec_);
   texts_ = 0;

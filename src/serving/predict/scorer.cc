@@ -28,6 +28,9 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
       rows.encodings_size() != model.encodings_size()) {
     return differs("its columns");
   }
+  if ((rows.repeats() == pb::InputSpec::ONCE) != (model.repeats() == pb::InputSpec::ONCE)) {
+    return differs("a repeated index");
+  }
   // These record how an encoding was chosen, or which files it accepts. A custom worker never
   // reads literals, which matters only if its input has some, such as a quoted value with padding.
   const auto essence = [](pb::ColumnEncoding encoding, uint32_t width) {
@@ -63,6 +66,8 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_written_numbers();
     encoding.clear_seen_numbers();
     encoding.clear_has_literals();
+    encoding.clear_seen_null_words();
+    encoding.clear_has_stored_items();
     encoding.clear_reads_literals();
     return encoding.SerializeAsString();
   };

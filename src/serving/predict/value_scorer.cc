@@ -64,6 +64,20 @@ absl::StatusOr<Places> FindPlaces(const pb::InputSpec& spec, Names names) {
   return places;
 }
 
+std::string LackedFoldersWarning(const pb::InputSpec& spec, const Places& places) {
+  Names lacked;
+  for (size_t column = 0; const pb::ColumnEncoding& encoding : spec.encodings()) {
+    const bool is_lacked = !places[column++] && encoding.dropout() && !encoding.passing();
+    if (is_lacked && std::ranges::count(lacked, encoding.source()) == 0) {
+      lacked.push_back(encoding.source());
+    }
+  }
+  if (lacked.empty()) return "";
+  return "the rows lack " + ListNames(lacked) +
+         ", which the model learnt from folders' names, so their scores do not follow that time. "
+         "Give it as a column";
+}
+
 absl::Status ValueScorer::CheckForm(bool sparse) const {
   if (sparse == (spec_.format() == pb::InputSpec::LIBSVM)) return absl::OkStatus();
   return absl::InvalidArgumentError(
@@ -125,6 +139,7 @@ absl::Status ValueScorer::Encode(SparseRows sparse, size_t row) {
     rows_.features.push_back(HashWord(seed, sparse.indices[at]));
     rows_.values.push_back(value);
   }
+  if (spec_.repeats() == pb::InputSpec::ONCE) repeats_.DropFromOpenRow(rows_);
   rows_.row_ends.push_back(rows_.features.size());
   rows_.labels.push_back(0);
   return absl::OkStatus();
@@ -221,7 +236,7 @@ absl::StatusOr<Rows> EncodeValues(const pb::InputSpec& spec, Names names,
                                   ValueScorer::ValueOf value_of, size_t count) {
   const pb::InputSpec with_numbers = WithRawNumbers(spec);
   NJ_ASSIGN_OR_RETURN(const Places places, FindPlaces(with_numbers, std::move(names)));
-  const std::vector<ColumnEncoder> encoders = MakeEncoders(with_numbers);
+  const std::vector<ColumnEncoder> encoders = MakeScoringEncoders(with_numbers);
   Rows rows{.columns = std::vector<std::vector<Feature>>(encoders.size())};
   for (size_t row = 0; row < count; ++row) {
     const auto text = [&](size_t column) {

@@ -3,6 +3,7 @@
 
 #include "data/input/encode/column_encoder.h"
 #include "data/input/encode/column_names.h"
+#include "data/input/encode/repeated_indices.h"
 #include "data/input/encode/typed_values.h"
 #include "data/input/encode/values.h"
 #include "serving/predict/explanation.h"
@@ -26,6 +27,8 @@ struct Misfits {
 // For each of a model's encodings, the place of its column among `names`. Empty if it needs none.
 using Places = std::vector<std::optional<uint32_t>>;
 absl::StatusOr<Places> FindPlaces(const pb::InputSpec& spec, Names names);
+// Says which of the model's folders of times, such as hour=, have no place. Empty if all have one.
+std::string LackedFoldersWarning(const pb::InputSpec& spec, const Places& places);
 
 // For one thread at a time.
 class ValueScorer {
@@ -73,6 +76,7 @@ class ValueScorer {
   ItemEncoder items_{encoders_};
   std::vector<size_t> spelt_columns_;  // Those that pass HasLearntSpelling.
   Places places_;
+  RepeatDropper repeats_;
   Rows rows_;
   std::vector<size_t> sound_;  // For each of `rows_`, its place among the caller's.
 };

@@ -28,6 +28,15 @@ constexpr Duration kSweepPeriod = 100ms;
 
 std::string_view View(boost::beast::string_view text) { return {text.data(), text.size()}; }
 
+// A request's target is a path or, as sent to a proxy, a whole URL. See RFC 9112, section 3.2.
+std::string_view PathOfTarget(std::string_view target) {
+  target = target.substr(0, target.find('?'));
+  const size_t scheme = target.starts_with('/') ? target.npos : target.find("://");
+  if (scheme == target.npos) return target;
+  const size_t path = target.find('/', scheme + 3);
+  return path == target.npos ? "/" : target.substr(path);
+}
+
 ServiceReply Overloaded(std::string_view cause) {
   return ErrorReply(503, fmt::format("the server is overloaded: {}", cause));
 }
@@ -110,6 +119,9 @@ class HttpService::Peer : public std::enable_shared_from_this<Peer> {
   }
 
   void AwaitRequest() {
+    // Empty lines may stand between requests. See RFC 9112, section 2.2.
+    const std::string_view bytes(static_cast<const char*>(buffer_.data().data()), buffer_.size());
+    buffer_.consume(std::min(bytes.find_first_not_of("\r\n"), bytes.size()));
     if (buffer_.size() > 0) return BeginRequest();
     buffer_.shrink_to_fit();
     Enter(Phase::kIdle);
@@ -118,9 +130,8 @@ class HttpService::Peer : public std::enable_shared_from_this<Peer> {
 
   void Handle() {
     const auto& message = parser_->get();
-    const std::string_view target = View(message.target());
     ServiceRequest request{.method = IsHead() ? "GET" : View(message.method_string()),
-                           .path = target.substr(0, target.find('?')),
+                           .path = PathOfTarget(View(message.target())),
                            .body = message.body()};
     for (const auto& field : message) {
       request.headers.emplace_back(View(field.name_string()), View(field.value()));
@@ -197,7 +208,7 @@ class HttpService::Peer : public std::enable_shared_from_this<Peer> {
     if (size < 0 && errno == EAGAIN) return phase_ == Phase::kIdle ? AwaitRequest() : AwaitBytes();
     if (size <= 0) return Close();
     buffer_.commit(size);
-    return phase_ == Phase::kIdle ? BeginRequest() : Parse();
+    return phase_ == Phase::kIdle ? AwaitRequest() : Parse();
   }
 
   void AwaitBytes() { socket_.async_wait(Socket::wait_read, Then(&Peer::OnReadable)); }

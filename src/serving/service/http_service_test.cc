@@ -131,6 +131,7 @@ TEST_F(HttpServiceTest, TakesEveryFormOfRequestOnOneConnection) {
   EXPECT_THAT(client.Receive(), Echoes("cde"));
   EXPECT_EQ(client.Ask(PostHead(1, "Expect: 100-continue\r\n")), "HTTP/1.1 100 Continue\r\n\r\n");
   EXPECT_THAT(client.Ask("f"), Echoes("f"));
+  EXPECT_THAT(client.Ask("\r\n" + PostOf("h") + "\r\n"), Echoes("h"));
   client.Send("HEAD / HTTP/1.1\r\nContent-Length: 1\r\n\r\ng");
   EXPECT_THAT(client.ReceiveHead(), HasSubstr("Content-Length: 1"));
   EXPECT_THAT(client.Ask("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200"));

@@ -229,6 +229,8 @@ absl::StatusOr<const Datatype*> FindDatatype(JsonMembers& input) {
 
 // Under the shape [rows], the rows' arrays may differ in length.
 absl::Status FitToShape(TensorShape shape, InputTensor& tensor) {
+  using enum InputTensor::OneWide;
+  tensor.one_wide = shape.width != 1 ? kNo : tensor.has_lists() ? kArrays : kFlat;
   if (!tensor.has_lists()) return CutIntoRows(shape, tensor);
   if (tensor.list_ends.size() != shape.rows) {
     return Malformed("it has {} rows, but its shape says {}", tensor.list_ends.size(), shape.rows);

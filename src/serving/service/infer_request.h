@@ -28,6 +28,8 @@ struct InputTensor {
   std::vector<std::string_view> texts;         // For kText. A missing value is empty.
   std::vector<std::optional<uint64_t>> words;  // For other kinds, as SpellWord takes them.
   std::vector<uint32_t> list_ends;             // For each row, unless each has just one value.
+  // Under the shape [rows, 1], a value may be a list's text or its only item.
+  enum class OneWide { kNo, kFlat, kArrays } one_wide = OneWide::kNo;
 };
 
 struct InferRequest {

@@ -181,7 +181,7 @@ ServiceReply InferenceApi::Describe(const Model& model) const {
   }
   for (const std::string& name : SourceColumns(spec)) inputs.push_back(tensor(name, "BYTES", 1));
   const Json description{{"name", name_},
-                         {"versions", Json::array({std::to_string(model.version())})},
+                         {"versions", model_.versions()},
                          {"platform", "nightjar"},
                          {"inputs", inputs},
                          {"outputs", Json::array({tensor(kOutputName, "FP32", 1)})}};

@@ -11,12 +11,6 @@ constexpr std::chrono::duration<double> kFolderPoll = 1s;
 // Each order of inputs needs a scorer of its own, and a client may send a new order every time.
 constexpr size_t kMostIdleScorers = 128;
 
-absl::Status CheckIsVersion(const Model& model, std::string_view version) {
-  if (version.empty() || version == std::to_string(model.version())) return absl::OkStatus();
-  return absl::NotFoundError(
-      fmt::format("version {} is not being served; {} is", Excerpt(version), model.version()));
-}
-
 void LogIfUnshared(const Model& model) {
   if (const absl::Status sharing = model.sharing(); !sharing.ok()) {
     spdlog::info("version {} was read into memory, and not mapped: {}", model.version(),
@@ -39,18 +33,33 @@ ServedModel::ServedModel(std::unique_ptr<LiveModel> live)
     : live_(std::move(live)), watcher_([this](const std::stop_token& stop) { Watch(stop); }) {}
 
 absl::StatusOr<std::shared_ptr<const Model>> ServedModel::Find(std::string_view version) const {
-  std::shared_ptr<const Model> model = live_->current();
-  NJ_RETURN_IF_ERROR(CheckIsVersion(*model, version));
-  return model;
+  const auto models = live_->versions();
+  if (version.empty()) return models.back();
+  for (const std::shared_ptr<const Model>& model : models) {
+    if (version == std::to_string(model->version())) return model;
+  }
+  return absl::NotFoundError(fmt::format("version {} is not being served; {} is", Excerpt(version),
+                                         models.back()->version()));
+}
+
+Names ServedModel::versions() const {
+  Names numbers;
+  for (const auto& model : live_->versions()) numbers.push_back(std::to_string(model->version()));
+  return numbers;
 }
 
 absl::StatusOr<ServedModel::Scores> ServedModel::Predict(const InferRequest& request,
                                                          std::string_view version) {
-  std::shared_ptr<const Model> model = live_->VersionFor(request.names);
-  NJ_RETURN_IF_ERROR(CheckIsVersion(*model, version));
+  NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> model,
+                      version.empty() ? live_->VersionFor(request.names) : Find(version));
   const uint32_t used = model->version();
   NJ_ASSIGN_OR_RETURN(std::unique_ptr<TensorScorer> scorer,
                       Borrow(std::move(model), request.names));
+  // A caller that names its version also needs the next one to suit its columns.
+  if (!version.empty()) live_->VersionFor(request.names);
+  if (!scorer->warning().empty() && !has_warned_.exchange(true)) {
+    spdlog::warn("{}", scorer->warning());
+  }
   absl::StatusOr<std::vector<float>> predictions = scorer->Predict(request);
   GiveBack(std::move(scorer));
   NJ_RETURN_IF_ERROR(predictions.status());
@@ -81,11 +90,12 @@ void ServedModel::GiveBack(std::unique_ptr<TensorScorer> scorer) {
 
 // Scorers keep their version in memory, so it is freed here, and not by its last request.
 void ServedModel::DropScorersOfOtherVersions() {
-  const std::shared_ptr<const Model> current = live_->current();
+  const auto kept = live_->versions();
   Scorers dropped;  // Freed after the lock is.
   const std::lock_guard lock(mutex_);
   for (std::unique_ptr<TensorScorer>& scorer : idle_) {
-    if (&scorer->model() != current.get()) dropped.push_back(std::move(scorer));
+    const auto is_own = [&](const auto& model) { return model.get() == &scorer->model(); };
+    if (std::ranges::none_of(kept, is_own)) dropped.push_back(std::move(scorer));
   }
   idle_.remove(nullptr);
 }

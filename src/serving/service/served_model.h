@@ -20,10 +20,13 @@ class ServedModel {
 
   static absl::StatusOr<std::unique_ptr<ServedModel>> Open(const std::string& url);
 
-  // These two give NotFound unless `version` is empty or the one in use.
+  // These two give NotFound unless `version` is empty or among versions(). Without a version, Find
+  // gives the newest, and Predict uses the newest for which the request has all columns.
   absl::StatusOr<std::shared_ptr<const Model>> Find(std::string_view version) const;
   absl::StatusOr<Scores> Predict(const InferRequest& request, std::string_view version);
 
+  Names versions() const;  // The newest is last.
+  // The one that the latest request got.
   uint32_t version() const { return live_->version(); }
   // Whether the folder's current version is not in use, or the folder cannot be read.
   bool IsBehind() const { return !live_->status().ok(); }
@@ -40,6 +43,7 @@ class ServedModel {
   void Watch(const std::stop_token& stop);
 
   const std::unique_ptr<LiveModel> live_;
+  std::atomic<bool> has_warned_ = false;  // Of a request's columns.
   std::mutex mutex_;
   Scorers idle_;          // The latest to be used comes first, since its memory is in cache.
   std::jthread watcher_;  // Last, so that it stops first.

@@ -9,6 +9,33 @@
 #include "serving/predict/given_values.h"
 
 namespace nightjar {
+namespace {
+
+// Whether a value would give other items as a list's text than as one item.
+bool WouldBeSplit(std::string_view text, const ColumnEncoder& encoder) {
+  text = WithoutPadding(text);
+  bool differs = false;
+  encoder.VisitItems(text, [&](std::string_view item) { differs |= item != text; });
+  return differs;
+}
+
+// Whether each value of a tensor of the shape [rows, 1] is a list's only item. Where the logs wrote
+// their lists as plain text, no item can hold the separator, so the values are such texts.
+absl::StatusOr<bool> HasSingleItems(const InputTensor& tensor, const ColumnEncoder& encoder) {
+  using enum InputTensor::OneWide;
+  if (tensor.one_wide == kNo || !encoder.encoding().has_stored_items()) return false;
+  if (tensor.one_wide == kArrays) return true;
+  for (const std::string_view text : tensor.texts) {
+    if (!WouldBeSplit(text, encoder)) continue;
+    return absl::InvalidArgumentError(absl::StrCat(
+        "the input ", Excerpt(encoder.source()), " has the shape [rows, 1], so ", Excerpt(text),
+        " could be one item or a list's text. Pad lists to [rows, 2] with empty values, or send "
+        "their texts as [rows]"));
+  }
+  return false;
+}
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<TensorScorer>> TensorScorer::Create(
     std::shared_ptr<const Model> model, const Names& names) {
@@ -31,21 +58,22 @@ absl::Status TensorScorer::FindColumns() {
   }
   const pb::InputSpec& spec = model_->job().input();
   NJ_ASSIGN_OR_RETURN(const Places places, FindPlaces(spec, names_));
+  warning_ = LackedFoldersWarning(spec, places);
   std::vector<bool> is_read(names_.size());
   for (int i = 0; i < spec.columns_size(); ++i) {
     const std::optional<uint32_t> place = places[i];
     if (!place || is_read[*place]) continue;
     is_read[*place] = true;
-    columns_.push_back({*place, &spec.encodings(i)});
+    columns_.push_back({*place, &model_->encoders()[i]});
   }
   if (!columns_.empty()) return absl::OkStatus();
   return absl::InvalidArgumentError("no input is one of the model's columns, which are " +
                                     ListNames(SourceColumns(spec)));
 }
 
-absl::Status TensorScorer::Spell(const InputTensor& tensor, size_t rows,
+absl::Status TensorScorer::Spell(const InputTensor& tensor, size_t rows, bool as_items,
                                  const pb::ColumnEncoding& encoding, SpeltColumn& column) {
-  if (tensor.has_lists()) NJ_RETURN_IF_ERROR(CheckTakesLists(encoding));
+  if (as_items) NJ_RETURN_IF_ERROR(CheckTakesLists(encoding));
   std::vector<size_t> ends(rows);
   SpellingBuffer buffer;  // NOLINT(*-member-init)
   for (size_t row = 0; row < rows; ++row) {
@@ -56,7 +84,7 @@ absl::Status TensorScorer::Spell(const InputTensor& tensor, size_t rows,
       } else if (const std::optional<uint64_t> word = tensor.words[at]) {
         NJ_ASSIGN_OR_RETURN(text, SpellGivenWord(*word, {tensor.kind}, encoding, buffer));
       }
-      if (tensor.has_lists()) {
+      if (as_items) {
         AppendPackedItem(WithoutPadding(text), column.spelt);
       } else {
         column.spelt += text;
@@ -77,12 +105,15 @@ absl::StatusOr<Misfits> TensorScorer::PredictColumns(const InferRequest& request
   std::deque<SpeltColumn> spelt;  // Not kept, or each idle scorer could hold a huge request's.
   for (const Column& column : columns_) {
     const InputTensor& tensor = request.inputs[column.place];
-    const bool is_text = tensor.kind == ValueKind::kText && !tensor.has_lists();
+    const pb::ColumnEncoding& encoding = column.encoder->encoding();
+    NJ_ASSIGN_OR_RETURN(const bool has_single_items, HasSingleItems(tensor, *column.encoder));
+    const bool as_items = tensor.has_lists() || has_single_items;
+    const bool is_text = tensor.kind == ValueKind::kText && !as_items;
     if (!is_text) {
-      NJ_RETURN_IF_ERROR(Spell(tensor, request.rows, *column.encoding, spelt.emplace_back()));
+      NJ_RETURN_IF_ERROR(Spell(tensor, request.rows, as_items, encoding, spelt.emplace_back()));
     }
     texts_[column.place] = is_text ? tensor.texts : spelt.back().texts;
-    NJ_RETURN_IF_ERROR(CheckIdsAreWhole(texts_[column.place], *column.encoding));
+    NJ_RETURN_IF_ERROR(CheckIdsAreWhole(texts_[column.place], encoding));
   }
   return scorer_->Predict([&](size_t row, size_t place) { return texts_[place][row]; },
                           predictions);

@@ -19,6 +19,7 @@ class TensorScorer {
 
   const Model& model() const { return *model_; }
   const Names& names() const { return names_; }
+  const std::string& warning() const { return warning_; }  // About those names. Mostly empty.
 
   // A value that does not fit its column fails the request, since JSON has no NaN for its row.
   absl::StatusOr<std::vector<float>> Predict(const InferRequest& request);
@@ -27,7 +28,7 @@ class TensorScorer {
   // An input that the model reads.
   struct Column {
     uint32_t place;
-    const pb::ColumnEncoding* encoding;
+    const ColumnEncoder* encoder;
   };
   // An input that did not come as a text for each row.
   struct SpeltColumn {
@@ -40,13 +41,14 @@ class TensorScorer {
 
   bool is_sparse() const { return model_->job().input().format() == pb::InputSpec::LIBSVM; }
   absl::Status FindColumns();
-  static absl::Status Spell(const InputTensor& tensor, size_t rows,
+  static absl::Status Spell(const InputTensor& tensor, size_t rows, bool as_items,
                             const pb::ColumnEncoding& encoding, SpeltColumn& column);
   absl::StatusOr<Misfits> PredictColumns(const InferRequest& request, std::span<float> predictions);
   absl::StatusOr<Misfits> PredictSparse(const InferRequest& request, std::span<float> predictions);
 
   const std::shared_ptr<const Model> model_;
   const Names names_;
+  std::string warning_;
   std::unique_ptr<ValueScorer> scorer_;
   std::vector<Column> columns_;  // For LIBSVM, the indices and then the values.
   std::vector<std::span<const std::string_view>> texts_;  // For each input.

@@ -43,7 +43,8 @@ def case():
         if job.code != 2 or "row 2: its key" not in job.last:
             return True, f"for the key {wrong}, exit {job.code}: {job.last}"
     stored = rig.dump("m")
-    return stored != {(0, key): row for key, row in zip(KEYS, rows, strict=True)}, f"{len(stored)} rows"
+    expected = {(0, key): row for key, row in zip(KEYS, rows, strict=True)}
+    return stored != expected, f"{len(stored)} rows"
 
 
 rig.main(case)

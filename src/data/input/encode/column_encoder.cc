@@ -52,6 +52,16 @@ NJ_VECTORIZED void FoldIn(const Feature* __restrict features, size_t count,
   for (size_t i = 0; i < count; ++i) hashes[i] = HashWord(hashes[i], features[i]);
 }
 
+NJ_VECTORIZED void ReplaceAnyOf(const std::array<Feature, kNullWords.size()> unwanted,
+                                Feature replacement, std::span<Feature> features) {
+  for (Feature& feature : features) {
+    uint64_t matches = 0;
+#pragma GCC unroll 8
+    for (const Feature other : unwanted) matches |= feature == other ? 1 : 0;
+    feature = matches != 0 ? replacement : feature;
+  }
+}
+
 }  // namespace
 
 std::optional<double> ReadNumber(std::string_view text, pb::ColumnEncoding::Comma comma) {
@@ -77,6 +87,17 @@ ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& en
       empty_(HashText(seed_, "")),
       spelt_empty_(HashText(seed_, encoding.empty_spelling())),
       crossed_(std::move(crossed)) {}
+
+void ColumnEncoder::ReadNullWordsAsEmpty() {
+  null_words_ = UnseenNullWords(encoding_);
+  std::ranges::transform(kNullWords, null_features_.begin(), [&](std::string_view word) {
+    return IsNullWord(word) ? HashText(seed_, word) : empty_;
+  });
+}
+
+void ColumnEncoder::ReplaceNullFeatures(std::span<Feature> features) const {
+  ReplaceAnyOf(null_features_, empty_, features);
+}
 
 std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
   if (passing()) return empty_;
@@ -185,6 +206,14 @@ std::optional<Feature> ColumnEncoder::EncodeMisfit(std::string_view text) const 
 
 bool ColumnEncoder::VisitItems(std::string_view text,
                                absl::FunctionRef<void(std::string_view)> visit) const {
+  if (null_words_ == 0) return VisitWrittenItems(text, visit);
+  return VisitWrittenItems(text, [&](std::string_view item) {
+    if (!IsNullWord(item)) visit(item);
+  });
+}
+
+bool ColumnEncoder::VisitWrittenItems(std::string_view text,
+                                      absl::FunctionRef<void(std::string_view)> visit) const {
   const std::string& separator = encoding_.list_separator();
   if (IsPackedList(text)) {
     VisitPackedItems(text, visit);
@@ -256,7 +285,14 @@ std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec) {
       crossed.push_back(std::ranges::find(spec.columns(), name) - spec.columns().begin());
     }
     encoders.emplace_back(spec.columns(i), spec.encodings(i), std::move(crossed));
+    if (spec.dialect().held_out()) encoders.back().ReadNullWordsAsEmpty();
   }
+  return encoders;
+}
+
+std::vector<ColumnEncoder> MakeScoringEncoders(const pb::InputSpec& spec) {
+  std::vector<ColumnEncoder> encoders = MakeEncoders(spec);
+  for (ColumnEncoder& encoder : encoders) encoder.ReadNullWordsAsEmpty();
   return encoders;
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "data/input/encode/feature_hash.h"
+#include "data/input/encode/null_words.h"
 #include "data/input/encode/typed_values.h"
 #include "job/job.pb.h"
 #include "job/leading_zeros.h"
@@ -40,6 +41,9 @@ class ColumnEncoder {
   ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding,
                 std::vector<uint32_t> crossed = {});
 
+  // For scored input: from now on, the words of null_words.h that training never had are empty.
+  void ReadNullWordsAsEmpty();
+
   // The feature of a field without its quotes, or of a typed value as typed_values.h spells it.
   // An empty or absent value of any type gives
   // HashText(seed(), ""). Nothing if the value does not fit the type.
@@ -53,6 +57,10 @@ class ColumnEncoder {
   }
   void MergeEmpty(std::span<Feature> features) const {
     if (has_spelt_empty()) std::ranges::replace(features, spelt_empty_, empty_);
+    MergeNullWords(features);
+  }
+  void MergeNullWords(std::span<Feature> features) const {
+    if (null_words_ != 0) ReplaceNullFeatures(features);
   }
 
   // For a LIST column: appends its items to the sparse part of `rows`, but does not end the row.
@@ -63,7 +71,7 @@ class ColumnEncoder {
   // For a list that comes as items, not as text: an item's feature unless it is empty, and the
   // column's own.
   std::optional<Feature> EncodeItem(std::string_view item) const {
-    return item.empty() ? std::nullopt : std::optional(HashItem(item));
+    return item.empty() || IsNullWord(item) ? std::nullopt : std::optional(HashItem(item));
   }
   Feature EncodeItemCount(size_t items) const {
     return items == 0 ? empty_ : HashNumber(seed_, static_cast<double>(items));
@@ -103,6 +111,12 @@ class ColumnEncoder {
   }
 
  private:
+  bool IsNullWord(std::string_view text) const {
+    return null_words_ != 0 && (BitOfNullWord(text) & null_words_) != 0;
+  }
+  void ReplaceNullFeatures(std::span<Feature> features) const;
+  bool VisitWrittenItems(std::string_view text,
+                         absl::FunctionRef<void(std::string_view)> visit) const;
   std::string_view Respell(std::string_view text, SpellingBuffer& buffer) const;
   Feature HashItem(std::string_view item) const;
   Feature EncodeRespelt(std::string_view text) const;
@@ -114,6 +128,8 @@ class ColumnEncoder {
   bool verbatim_;
   Feature empty_;
   Feature spelt_empty_;
+  uint32_t null_words_ = 0;  // The bits of those that are read as empty.
+  std::array<Feature, kNullWords.size()> null_features_{};  // Theirs, and `empty_` for the others.
   std::vector<uint32_t> crossed_;
 };
 
@@ -127,6 +143,8 @@ std::optional<double> ReadNumber(std::string_view text, pb::ColumnEncoding::Comm
 
 // One for each of the spec's columns.
 std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec);
+// The same for values that are only scored, although the spec is that of training.
+std::vector<ColumnEncoder> MakeScoringEncoders(const pb::InputSpec& spec);
 
 // How many columns are not crosses. They come first.
 int PlainColumns(const pb::InputSpec& spec);

@@ -28,7 +28,9 @@ class PlainEncoder {
       if (!IsPlainCategory(text)) return false;
       feature = text.size() <= kWordBytes ? HashWord(encoder_.seed(), WordOf(text))
                                           : HashText(encoder_.seed(), text);
-      encoder_.MergeEmpty({&feature, 1});
+      if (text.size() <= kLongestNullWord || encoder_.has_spelt_empty()) {
+        encoder_.MergeEmpty({&feature, 1});
+      }
       return true;
     }
     if (!takes_numbers_ || !IsShortNumber(text)) return false;

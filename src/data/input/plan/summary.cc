@@ -1,4 +1,5 @@
 #include "data/input/plan/summary.h"
+#include "data/input/encode/repeated_indices.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
@@ -144,6 +145,18 @@ std::string Notes(const InputSurvey& survey) {
   }
   if (!lacking.empty()) {
     absl::StrAppend(&notes, "Some files lack ", FirstFew(lacking), ", read there as empty.\n");
+  }
+  if (const pb::InputSpec& spec = survey.spec; spec.format() == pb::InputSpec::LIBSVM &&
+                                               spec.repeats() == pb::InputSpec::UNSTATED &&
+                                               !spec.dialect().held_out()) {
+    if (const size_t rows = RowsWithRepeats(survey.sample); rows > 0) {
+      absl::StrAppendFormat(
+          &notes,
+          "Warning: %d of %d sampled rows repeat an index, whose values are added up. "
+          "If the repeats mean nothing, give --repeats once. If they are counts, give --repeats "
+          "sum.\n",
+          rows, survey.sample.size());
+    }
   }
   if (survey.sample.skipped > 0) {
     absl::StrAppendFormat(&notes, "%d of %d sampled lines are damaged.\n", survey.sample.skipped,

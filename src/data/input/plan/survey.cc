@@ -9,6 +9,8 @@
 #include "data/input/plan/cut_input.h"
 #include "data/input/plan/listing.h"
 #include "data/input/plan/sampler.h"
+#include "data/input/schema/scoring_notes.h"
+#include "data/input/schema/time_folders.h"
 #include "data/input/text/parser.h"
 #include "io/blob/parallel.h"
 
@@ -202,10 +204,11 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
   if (!held_out) NJ_RETURN_IF_ERROR(FindColumns(survey.files, hints, survey.spec));
   if (survey.files.empty()) return survey;
   NJ_ASSIGN_OR_RETURN(survey.texts, MeasureTexts(survey.files));
-  NJ_ASSIGN_OR_RETURN(const TextSample text, survey.is_cheap
-                                                 ? SampleText(labels, hints, survey)
-                                                 : SampleThroughArchives(labels, hints, survey));
-  if (!held_out) NJ_RETURN_IF_ERROR(ChooseEncodings(text, hints, survey.spec));
+  NJ_ASSIGN_OR_RETURN(TextSample text, survey.is_cheap
+                                           ? SampleText(labels, hints, survey)
+                                           : SampleThroughArchives(labels, hints, survey));
+  if (!held_out) NJ_RETURN_IF_ERROR(ChooseEncodingsOfFeatures(text, hints, survey.spec));
+  if (!held_out) NoteForScorers(text, hints.previous, survey.spec);
   if (held_out) FindCommas(text, survey.spec);
   if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(ResolveLabels(text, survey.spec));
   NJ_RETURN_IF_ERROR(CheckValuesFit(text, survey.spec));

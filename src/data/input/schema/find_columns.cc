@@ -251,16 +251,17 @@ std::map<std::string, std::set<std::string>> ValuesOfFolders(std::span<const Blo
   return values;
 }
 
+bool NamesDate(const std::string& text) {
+  return ParseTimestamp(text, pb::ColumnEncoding::YYYYMMDD).has_value();
+}
+
 // Whether the values are dates, or hours: numbers up to 23 that reach it or have two digits.
 bool AreTimes(const std::set<std::string>& values) {
-  const auto is_date = [](const std::string& text) {
-    return ParseTimestamp(text, pb::ColumnEncoding::YYYYMMDD).has_value();
-  };
   const auto is_hour = [](const std::string& text) { return ParseNumber(text, 23) >= 0; };
   const auto marks_hours = [](const std::string& text) {
     return text == "23" || (text.size() == 2 && text[0] == '0');
   };
-  return (!values.empty() && std::ranges::all_of(values, is_date)) ||
+  return (!values.empty() && std::ranges::all_of(values, NamesDate)) ||
          (std::ranges::all_of(values, is_hour) && std::ranges::any_of(values, marks_hours));
 }
 
@@ -350,8 +351,9 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
       // Logs are filed by time, but what is scored seldom is. Only a name can show that of day=1.
       const bool is_time =
           AreTimes(folders[name]) || IsTimeName(name) || WasFolderOfTimes(name, hints.previous);
-      optional |= is_time;
       dropout = is_time && hints.infers_types;
+      // A custom model has no average to give a row without its hour. A scored date is new anyway.
+      optional |= dropout || (is_time && std::ranges::all_of(folders[name], NamesDate));
     }
     NJ_RETURN_IF_ERROR(
         FollowStoredType(name, presence[place].types, lists.contains(place), files, hints, spec));

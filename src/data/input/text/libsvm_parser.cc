@@ -7,6 +7,7 @@
 
 #include "data/input/encode/feature_hash.h"
 #include "data/input/encode/labels.h"
+#include "data/input/encode/repeated_indices.h"
 #include "data/input/encode/values.h"
 #include "data/input/text/field_kernels.h"
 
@@ -70,7 +71,8 @@ bool TakeValue(std::string_view& text, float& value) {
 
 class LibsvmParser : public Parser {
  public:
-  LibsvmParser(const pb::InputSpec& spec, Labels labels) : labels_(labels), clicks_(spec) {}
+  LibsvmParser(const pb::InputSpec& spec, Labels labels)
+      : labels_(labels), clicks_(spec), drops_repeats_(spec.repeats() == pb::InputSpec::ONCE) {}
 
   void Parse(std::span<const Record> records, const FileLayout& /*layout*/, Rows& rows,
              std::vector<Rejection>& rejections) override {
@@ -110,6 +112,7 @@ class LibsvmParser : public Parser {
       rows.features.push_back(HashWord(seed_, index));
       rows.values.push_back(value);
     }
+    if (drops_repeats_) repeats_.DropFromOpenRow(rows);
     rows.labels.push_back(*label);
     rows.row_ends.push_back(rows.features.size());
     return {};
@@ -158,6 +161,8 @@ class LibsvmParser : public Parser {
 
   Labels labels_;
   ClickReader clicks_;
+  bool drops_repeats_;
+  RepeatDropper repeats_;
   uint64_t seed_ = ColumnSeed(kLibsvmColumn);
   std::vector<uint32_t> bounds_;
   LoadedFields loaded_{};

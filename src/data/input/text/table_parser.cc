@@ -417,6 +417,10 @@ class TableParser : public Parser {
       }
     }
     HashPlainTexts({plain_texts_.data(), plain}, count_);
+    for (size_t column = 0; held_out_ && column < columns.size(); ++column) {
+      if (shortcuts_[column].kernel != Shortcut::kText) continue;
+      encoders_[column].MergeNullWords(std::span(columns[column]).subspan(first, count_));
+    }
     if (count_ < kBatchRecords) {
       for (std::vector<Feature>& features : columns) features.resize(first + count_);
     }

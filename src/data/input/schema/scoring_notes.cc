@@ -1,0 +1,39 @@
+#include "data/input/schema/scoring_notes.h"
+
+#include "data/input/encode/column_encoder.h"
+#include "data/input/encode/null_words.h"
+#include "data/input/encode/values.h"
+#include "data/input/schema/absent_columns.h"
+
+namespace nightjar {
+
+void NoteForScorers(const TextSample& sample, const pb::InputSpec* previous, pb::InputSpec& spec) {
+  // A column without a type inherits no encoding, and yet keeps its weights.
+  std::map<std::string, uint32_t> seen_before;
+  for (const pb::AbsentColumn& column : KnownColumns(previous)) {
+    seen_before[column.encoding().source()] |= column.encoding().seen_null_words();
+  }
+  std::map<std::string, size_t> first_of_source;
+  for (size_t column = 0; pb::ColumnEncoding & encoding : *spec.mutable_encodings()) {
+    const size_t first = first_of_source.try_emplace(encoding.source(), column++).first->second;
+    const bool is_list = encoding.type() == pb::ColumnEncoding::LIST;
+    if (!is_list && encoding.type() != pb::ColumnEncoding::CATEGORY) continue;
+    const ColumnEncoder encoder("", encoding);
+    uint32_t seen = encoding.seen_null_words() | seen_before[encoding.source()];
+    const auto note_item = [&](std::string_view item) {
+      seen |= BitOfNullWord(item);
+      if (item.find(encoding.list_separator()) != item.npos) encoding.set_has_stored_items(true);
+    };
+    for (const std::string& value : sample.columns[first]) {
+      if (is_list) {
+        encoder.VisitItems(value, note_item);
+        if (IsPackedList(value)) encoding.set_has_stored_items(true);
+      } else {
+        seen |= BitOfNullWord(WithoutPadding(value));
+      }
+    }
+    encoding.set_seen_null_words(seen);
+  }
+}
+
+}  // namespace nightjar
