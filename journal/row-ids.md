@@ -24,6 +24,8 @@ The prototype hashed the id columns in place of the features. We keep both.
 
 The workers read each id column as one more text column, which the reader takes out again before a trainer sees the rows. So an id may be an ignored column, a folder's key, or a further field of a ratings file, and it does not depend on the column's type. Its text is brought to one spelling first. Without that, a move from CSV to Parquet would turn `2027-01-31T05:00:00Z` into another id and hide every repeat. Merging two spellings can only cause a refusal, so the rule errs that way.
 
+On 2.4 million rows of CSV with an ignored id of 24 characters, a whole `lr` job took 1.75, 1.78 and 1.75 CPU-seconds without `--id`, and 1.93, 1.96 and 1.86 with it, run alternately on a loaded machine. That is about 65 ns a row. Ids take the parser's general path, and no effort went into their speed.
+
 ### The bound
 
 A night keeps the ids that hash below a bound, and those are the same ids in every night. With k of the larger night's ids kept and a share r of it repeated, the chance of a miss is (1 - r)^k. For k = 16,384 and r = 0.05%, that is 1 in 3,600. Each file also has a digest of all its ids, so a whole file is never missed. To keep every id would take 8 bytes a row, or 8 GB for each night of a billion rows.

@@ -1,4 +1,4 @@
-"""The logs behind tests/released/0.2.0-nights.tar.xz, which holds only hashes of them.
+"""The logs behind two archives of tests/released, 0.2.0-nights and 0.5.0-series, which lack them.
 
 No byte of them may change.
 """
@@ -53,3 +53,21 @@ def save_many(folder: Path, odd: str = "new") -> None:
         save(folder / f"many/{number}.csv", rows(number, 30))
     lines = {"new": rows(ODD_FILE, 30), "monday": rows(("mon", 0)), "copy": rows(ODD_FILE + 1, 30)}
     save(folder / f"many/{ODD_FILE}.csv", lines[odd])
+
+
+def save_hours(folder: Path, day: int) -> str:
+    """A day in folders of hours, with a column `shown` for --trials. Returns the day's path."""
+    for hour in range(2):
+        file = folder / f"dt=2027-01-0{day}/hour=0{hour}/part.csv"
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text("shown," + HEADER + "".join("2," + row for row in rows((day, hour), 300)))
+    return f"{HERE}dt=2027-01-0{day}"
+
+
+# The options of the series in tests/released/0.5.0-series.tar.xz.
+SERIES = {
+    name: {"format": "csv", "label": "click", "workers": 1, "servers": 2, "weights": 4096}
+    | {"init": HERE + name, "out": HERE + name, "keep": 0}
+    | more
+    for name, more in {"clicks": {"ignore": "shown"}, "totals": {"trials": "shown"}}.items()
+}

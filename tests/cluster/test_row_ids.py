@@ -8,6 +8,8 @@ import pytest
 import test_parquet
 from harness import flags
 from nights import where, write
+from old_logs import SERIES, save_hours
+from test_released import extract
 from test_repeated_rows import HELD
 
 OVERLAP = "already holds rows"
@@ -258,3 +260,26 @@ def test_ids_end_the_false_refusals_of_sorted_nights(lab):
     train(lab, "1.csv", accept="overlap,uncompared")
     train(lab, night(2))
     assert HELD in train(lab, night(0))
+
+
+@pytest.mark.parametrize("ids", [None, "a,b,c,d,e,f,g,h"])
+def test_an_ordinary_series_of_the_last_release_goes_on_and_knows_its_nights(lab, ids):
+    extract(lab, "0.5.0-series", "series")
+    options = SERIES["clicks"] | {"model": "lr", "id": ids}
+    train(lab, save_hours(lab.folder, 3), **options)
+    assert HELD in train(lab, save_hours(lab.folder, 1), **options)
+    half = (lab.folder / "dt=2027-01-01/hour=00/part.csv").read_text().splitlines(True)[:150]
+    data = save_hours(lab.folder, 4)
+    (lab.folder / "dt=2027-01-04/hour=00/again.csv").write_text("".join(half))
+    assert OVERLAP in train(lab, data, 2, **options)
+
+
+def test_a_series_of_totals_of_the_last_release_takes_ids_with_one_accept(lab):
+    extract(lab, "0.5.0-series", "series")
+    options = SERIES["totals"] | {"model": "lr", "ignore": None, "id": "dt,a,b,c,d,e,f,g,h"}
+    data = save_hours(lab.folder, 3)
+    assert 'id = ["page", "date"]' in train(lab, data, 2, **options | {"id": None})
+    assert "Accept this once" in train(lab, data, 2, **options)
+    train(lab, data, **options, accept="uncompared")
+    train(lab, save_hours(lab.folder, 4), **options)
+    assert HELD in train(lab, save_hours(lab.folder, 1), **options)
