@@ -9,3 +9,5 @@
 **Tests.** `tests/bugs/security/other-apostrophes-discard-steps.py` fails without the fix. `LoginsTest.NoApostropheHidesTheEndOfAQuotedUrl` has the other forms.
 
 **Cost.** Not timed. The fix has a regression that is open, without a test: in `'--db='redis://:a',pw@db` the quote before the URL closes, and the password reaches the report. ccdc6057 hid it. The tester also saw two odd quotings stored cut short.
+
+**Later.** This search went when [params stopped being published](../secrets.md), and the script now gives its password with `--secret`.

@@ -10,4 +10,4 @@
 
 **Tests.** `tests/bugs/security/token-with-slash-is-published.py` fails without the fix. `LoginsTest.ATokenWithASlashIsHiddenButAVersionIsNot` has the forms that must stay.
 
-**Still open,** without a test. `wss://Hunter2/x@hub.invalid/t` and `https://Hunter2/x@hub/t` reach the report whole.
+**Later.** `wss://Hunter2/x@hub.invalid/t` and `https://Hunter2/x@hub/t` still reached the report. This search, and its unit tests, went when [params stopped being published](../secrets.md).

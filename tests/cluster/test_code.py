@@ -80,7 +80,7 @@ def test_a_job_file_names_the_code_and_the_model_records_it(lab, code):
     (code / "job.toml").write_text(settings + MATRIX)
     report = lab.train(code / "job.toml", command="run", workers=2, param="amount=5").finish()
     assert counts(lab) == {1: 60}
-    assert report["params"] == {"hold": "a=é, b", "amount": "5"}
+    assert report["params"] == ["amount", "hold"]
     assert report["code"]["command"] == ["./worker.py"] and len(report["code"]["sha256"]) == 64
     assert not copies(lab)
 

@@ -6,7 +6,9 @@ import sys
 from pathlib import Path
 
 import pytest
+import tomllib
 from harness import BUILD, ROOT, SANITIZED, wait_until
+from test_released import extract
 
 if SANITIZED:
     pytest.skip("a sanitized build has no Python module", allow_module_level=True)
@@ -24,9 +26,9 @@ with open(params["folder"] + "/seen.json", "w") as file:
 while os.path.exists(params["folder"] + "/hold"):
     time.sleep(0.05)
 if task.attempt == 1:
-    raise ValueError(params, sys.argv)
+    raise ValueError(params["public"], params["source"], params)
 if os.path.exists(params["folder"] + "/fail"):
-    task.fail(f"cannot reach {params['source']}")
+    task.fail(f"cannot reach {params['public']} as {params['source']}")
 task.finish()
 """
 MODULE = """
@@ -51,14 +53,15 @@ def planted(password):
     return {
         "source": f"postgres://reader:{password}@db.invalid/ads",
         "sink": f"postgres://writer:{password}-2@db.invalid/ads",
-        "public": "postgres://db.invalid/ads",
         "mirrors": f"https://a.invalid/x,https://me:{password}@b.invalid:8/x ftp://u:{password}@c",
         "unescaped": f"https://me:{password}/a?b#c@d.invalid/x",
         "like a port": f"https://me:12/{password}@e.invalid/x",
         "with an at": f"https://me:a@b/{password}@f.invalid/x",
         "token": f"https://{password}@g.invalid/x",
         "lines": f"one\nredis://:{password}@h.invalid\né",
-        "container": "abfss://clicks@account.invalid/day",
+        "query": f"postgres://db.invalid/ads?password={password}",
+        "words": f"host=db.invalid password='{password}\\'s' user=\"ads\"",
+        "bare": password,
     }
 
 
@@ -71,27 +74,32 @@ def project(lab):
 
 def test_planted_passwords_reach_only_the_workers(lab, etcd, project):
     store = etcd.url.replace("//", f"//root:{PASSWORD}@")
-    in_file = f"mysql://me:{PASSWORD}@db.invalid/ads"
     (project / "worker.py").write_text(WORKER)
-    job_file = f'store = "%s"\nparam.file = "{in_file}"\n[[matrix]]\nname = "m"\nrule = "count"\n'
-    (project / "job.toml").write_text(job_file % store)
+    job_file = 'store = "%s"\nsecret.file = "%s"\n[[matrix]]\nname = "m"\nrule = "count"\n'
     for number in range(2):
         lab.agent(etcd.url, f"agent{number}", allow_code=True)
     word = f"--from=https://a.invalid/x,https://me:{PASSWORD}@b.invalid/x"
 
-    def start(params):
-        params = params | {"folder": str(lab.folder)}
+    public = {"folder": str(lab.folder), "public": "postgres://db.invalid/ads"}
+
+    def start(secrets, container="abfss://clicks@account.invalid/day"):
+        (project / "job.toml").write_text(job_file % (store, secrets["source"]))
+        params = public | {"container": container}
         words = [f"--param={key}={value}" for key, value in params.items()]
+        words += [f"--secret={key}={value}" for key, value in secrets.items()]
         words += ["--", sys.executable, "worker.py", word]
         options = {"code": "project", "workers": 1, "agents": 2, "store": store}
         return lab.train("project/job.toml", *words, command="run", **options)
 
-    def assert_arrived(params):
-        assert json.loads((lab.folder / "seen.json").read_text()) == {
-            "params": params | {"folder": str(lab.folder), "file": in_file},
-            "words": [word],
-            "job file": job_file % etcd.url,
+    def assert_arrived(secrets, container="abfss://clicks@account.invalid/day"):
+        seen = json.loads((lab.folder / "seen.json").read_text())
+        assert seen["params"] == secrets | public | {
+            "container": container,
+            "file": secrets["source"],
         }
+        assert seen["words"] == [word]
+        sent = tomllib.loads(seen["job file"])
+        assert sent == {"store": etcd.url, "matrix": [{"name": "m", "rule": "count"}]}
 
     def assert_hidden(job):
         dump = ["etcdctl", "--endpoints", etcd.url.removeprefix("etcd://"), "get", "--prefix", ""]
@@ -114,18 +122,16 @@ def test_planted_passwords_reach_only_the_workers(lab, etcd, project):
     assert_hidden(job)
 
     rotated = planted(PASSWORD + "-new")
-    # Nobody can tell whether the password or the path has changed in these.
-    rotated |= {key: planted(PASSWORD)[key] for key in ("like a port", "with an at")}
     job = start(rotated)
     assert job.process.wait() == 1 and "Resuming job" in job.process.output
     assert_arrived(rotated)
 
     (lab.folder / "fail").unlink()
-    other = rotated | {"container": "abfss://views@account.invalid/day"}
-    job = start(other)
-    assert job.finish()["params"]["source"] == "postgres://db.invalid/ads"
+    other = "abfss://views@account.invalid/day"
+    job = start(rotated, other)
+    assert job.finish()["params"] == ["container", "folder", "public"]
     assert "Starting job" in job.process.output
-    assert_arrived(other)
+    assert_arrived(rotated, other)
     assert_hidden(job)
 
 
@@ -136,6 +142,49 @@ def test_a_module_gets_its_password_and_its_model_does_not(lab, project):
     (lab.folder / "rows.csv").write_text("click,site\n" + rows)
     (lab.folder / "job.toml").write_text('format = "csv"\nlabel = "click"\n')
     source = planted(PASSWORD)["source"]
-    words = ["job.toml", "--param", f"source={source}", "--", TORCH_PYTHON, "module.py", source]
-    job = lab.train(*words, command="run", code="project", data="rows.csv", workers=1)
-    assert PASSWORD not in json.dumps(job.finish())
+
+    def start(option):
+        words = ["job.toml", option, f"source={source}", "--", TORCH_PYTHON, "module.py", source]
+        return lab.train(*words, command="run", code="project", data="rows.csv", workers=1)
+
+    job = start("--param")
+    assert job.process.wait() == 2 and "--secret source=VALUE" in job.process.output
+    assert PASSWORD not in job.process.output
+    assert PASSWORD not in json.dumps(start("--secret").finish())
+
+
+def resume_released(lab, case, *changed):
+    """Repeats the command of an interrupted job of 0.5.0: see tests/released/make_params.py."""
+    extract(lab, "0.5.0-params", case)
+    words = json.loads((lab.folder / "case.json").read_text())
+    program = [TORCH_PYTHON if case == "module" else sys.executable, "worker.py"]
+    said = lab.run("run", *words, *changed, "--", *program).stderr
+    report = (lab.folder / "model/report.json").read_text()
+    assert PASSWORD not in report
+    return "Resuming" in said
+
+
+@pytest.mark.parametrize(
+    ("changed", "resumes"),
+    [
+        ([], True),
+        ([f"--param=db=postgres://ads:{PASSWORD}-new@db.invalid/ads"], True),
+        ([f"--secret=db=postgres://ads:{PASSWORD}-new@db.invalid/ads"], True),
+        (["--param=depth=4"], False),
+    ],
+    ids=["same", "new password", "as a secret", "another param"],
+)
+def test_a_released_job_with_a_password_resumes(lab, project, changed, resumes):
+    assert resume_released(lab, "password", *changed) == resumes
+
+
+@pytest.mark.parametrize("container", ["clicks", "views"])
+def test_a_released_job_resumes_only_with_the_same_name_before_an_at(lab, project, container):
+    param = f"--param=day=abfss://{container}@account.invalid/day"
+    assert resume_released(lab, "container", param) == (container == "clicks")
+
+
+@pytest.mark.skipif(not TORCH_PYTHON.exists(), reason="./dev test fetches PyTorch")
+@pytest.mark.parametrize("option", ["--param", "--secret"])
+def test_a_released_module_with_a_password_resumes(lab, project, option):
+    assert resume_released(lab, "module", f"{option}=db=postgres://ads:{PASSWORD}@db.invalid/ads")

@@ -79,12 +79,12 @@ def _convert(name: str, text: str, kind: Any) -> Any:
         if is_unknown:
             return text
         raise _core.Error(
-            f"--param {name}: '{text}' is no {inspect.formatannotation(kind)}. A param can be a "
-            "bool, int, float, str, Path, Literal or Enum"
+            f"--param {name}: its value is no {inspect.formatannotation(kind)}. A param can be "
+            "a bool, int, float, str, Path, Literal or Enum"
         )
     if is_unknown:
         raise _core.Error(
-            f"--param {name}: nothing says whether '{text}' is meant as text. Give the constructor "
+            f"--param {name}: nothing says whether it is meant as text. Give the constructor "
             f"an argument such as `{name}: bool`, `{name}: int`, `{name}: float` or `{name}: str`"
         )
     return value

@@ -29,8 +29,8 @@ def train(
 ) -> None:
     """Trains the module that `make` returns, in a program that `nightjar run` starts.
 
-    `make` gets each --param as a keyword. The module's `forward` takes a Batch, and returns the log
-    odds of --label and of each further column in `labels`.
+    `make` gets each --param and --secret as a keyword. The module's `forward` takes a Batch, and
+    returns the log odds of --label and of each further column in `labels`.
 
     `loss` takes those outputs and the labels, in the same shape, and returns each row's loss. It is
     log loss by default. `bfloat16` trains under autocast, on processors that are faster so. One
@@ -87,16 +87,16 @@ def _describe(
     make: Maker,
     labels: Sequence[str],
     params: dict[str, str],
-    stored_params: dict[str, str],
+    secrets: dict[str, str],
     seed: int,
 ) -> bytes:
     """Answers src/cli/commands/describe_module.cc."""
     early = program_digests()
-    recipe = Recipe(make, params, labels)
+    recipe = Recipe(make, params | secrets, labels)
     model = Model(recipe, seed)
     files = program_digests() | early
     description: dict[str, Any] = model.description | {
-        "params": stored_params,
+        "params": params,
         "program": str(sum(files.values()) % 2**64),
         "late_files": {name: str(files[name]) for name in files.keys() - early.keys()},
         "sketches": sketches(model),

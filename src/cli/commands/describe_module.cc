@@ -10,8 +10,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/roles/spawn.h"
-#include "cli/submit/job_identity.h"
 #include "io/blob/blob.h"
+#include "io/os/logins.h"
 #include "learn/models/torch/kind.h"
 
 namespace nightjar {
@@ -36,7 +36,7 @@ absl::StatusOr<ModuleAnswer> AskProgram(const JobRequest& request, uint64_t seed
   const nlohmann::json question{{"answer", path},
                                 {"seed", seed},
                                 {"params", request.job.params},
-                                {"stored_params", StoredParams(request.job)}};
+                                {"secrets", request.job.secrets}};
   SpawnSpec spec{.arguments = program,
                  .folder = request.code_folder,
                  .variables = {"NIGHTJAR_DESCRIBE=" + question.dump()}};
@@ -48,7 +48,7 @@ absl::StatusOr<ModuleAnswer> AskProgram(const JobRequest& request, uint64_t seed
   NJ_ASSIGN_OR_RETURN(std::string answer, ReadBlob(path));
   // A program that fails within nightjar.torch.train answers with the reason.
   if (status != 0 && !answer.empty() && !answer.starts_with('{')) {
-    return absl::InvalidArgumentError(answer);
+    return absl::InvalidArgumentError(HidePasswords(answer));
   }
   if (status != 0) {
     return absl::InvalidArgumentError(

@@ -13,6 +13,7 @@
 #include "cluster/records/names.h"
 #include "cluster/status/status_text.h"
 #include "cluster/store/job_logs.h"
+#include "io/os/logins.h"
 
 namespace nightjar {
 namespace {
@@ -97,6 +98,14 @@ absl::Status PrintJobLogs(const ClusterView& view, const std::string& state, std
     } else {
       logs.answers.push_back(ReadJobLogs(StateFolder(state), query));
     }
+  }
+  // The agents hide them too, but only those that have run the job since they last started.
+  NJ_ASSIGN_OR_RETURN(const Stored<pb::CurrentJob> stored, view.store().ReadCurrent());
+  for (const pb::CurrentJob& record : JobRecords(stored.record)) {
+    ImportLogins(view.store().secret(), record.logins());
+  }
+  for (pb::AgentLogs& answer : logs.answers) {
+    for (pb::ProcessLog& log : *answer.mutable_logs()) log.set_text(HidePasswords(log.text()));
   }
   PrintProcessLogs(logs.answers);
   if (!logs.silent.empty()) {

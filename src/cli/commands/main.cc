@@ -3,6 +3,7 @@
 
 #include <cstring>
 #include <iostream>
+#include <optional>
 #include <span>
 
 #include "cli/commands/commands.h"
@@ -24,19 +25,34 @@ struct CommandWords {
   bool logins_are_clear = true;  // Otherwise nothing is kept of that URL, not even a host to ask.
 };
 
-// Also overwrites the logins, so that `ps` does not show them. A param's word stays whole, and what
-// follows "--" belongs to another program.
+// The KEY=VALUE of `option`, if that is the word at `i` or its end.
+std::optional<std::string> ValueOf(const std::string& option, std::span<const std::string> words,
+                                   size_t i) {
+  if (words[i].starts_with(option + "=")) return words[i].substr(option.size() + 1);
+  return i > 0 && words[i - 1] == option ? std::optional(words[i]) : std::nullopt;
+}
+
+// Also overwrites the logins, params and secrets, so that `ps` does not show them. What follows
+// "--" belongs to another program.
 CommandWords TakeLogins(std::span<char*> arguments) {
   CommandWords command{{arguments.begin(), arguments.end()}};
   for (size_t i = 0; i < arguments.size() && command.words[i] != "--"; ++i) {
     std::string& word = command.words[i];
-    std::strncpy(arguments[i], HideLogins(word).c_str(), word.size());
-    if (word.starts_with("--param=") || (i > 0 && command.words[i - 1] == "--param")) continue;
+    const size_t size = word.size();
+    const std::optional<std::string> secret = ValueOf("--secret", command.words, i);
+    const std::optional<std::string> param = secret ? secret : ValueOf("--param", command.words, i);
+    if (param) {
+      const std::string value = param->substr(param->find('=') + 1);
+      secret ? RememberSecret(value) : RememberLogin(value);
+      std::strncpy(arguments[i], word.substr(0, size - value.size()).c_str(), size);
+      continue;
+    }
     if (HasUnclearLogin(word)) {
       command.logins_are_clear = false;
       word = word.substr(0, word.rfind('=', word.find("://")) + 1) + "URL";
     }
     word = TakeLogin(word);
+    std::strncpy(arguments[i], word.c_str(), size);
   }
   return command;
 }
@@ -54,7 +70,7 @@ int Main(int argc, char** argv) {
     if (!command.logins_are_clear) throw CLI::ValidationError(kUnclearLogin);
   });
   app.failure_message([](const CLI::App* failed, const CLI::Error& error) {
-    return HideLogins(CLI::FailureMessage::simple(failed, error));
+    return HidePasswords(CLI::FailureMessage::simple(failed, error));
   });
   app.footer(R"(Example:
   nightjar generate clicks --out logs --rows 1000000 --test-rows 100000

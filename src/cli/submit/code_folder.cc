@@ -39,7 +39,8 @@ bool IsGenerated(const fs::path& folder) {
 // Throws fs::filesystem_error for what it cannot look at.
 class CodePacker {
  public:
-  explicit CodePacker(const JobRequest& request) : root_(fs::canonical(request.code_folder)) {
+  explicit CodePacker(const JobRequest& request)
+      : request_(request), root_(fs::canonical(request.code_folder)) {
     const JobOptions& job = request.job;
     const pb::StoreAccess& access = request.store_access;
     for (const std::string& path :
@@ -64,7 +65,10 @@ class CodePacker {
       if (file.link().empty()) {
         std::ifstream in(root_ / name, std::ios::binary);
         if (!in) return FileError("send", root_ / name);
-        const std::string data(std::istreambuf_iterator<char>(in), {});
+        std::string data(std::istreambuf_iterator<char>(in), {});
+        if (std::error_code absent; fs::equivalent(root_ / name, request_.job_file, absent)) {
+          data = request_.job_file_without_secrets;
+        }
         file.set_data(WithoutStoreLogins(data));
         if (file.data() != data && data.find('\0') != std::string::npos) {
           return absl::InvalidArgumentError(absl::StrCat(
@@ -182,6 +186,7 @@ class CodePacker {
     return word;
   }
 
+  const JobRequest& request_;
   const fs::path root_;
   std::set<fs::path> left_out_;
   std::map<std::string, pb::CodeArchive::File> files_;
@@ -220,7 +225,7 @@ absl::Status PackCode(JobRequest& request) {
   request.code_archive = std::make_shared<std::string>(archive->SerializeAsString());
   request.code.set_sha256(Sha256Hex(*request.code_archive));
   request.program.assign(archive->command().begin(), archive->command().end());
-  for (const std::string& word : request.program) request.code.add_command(HideLogins(word));
+  request.code.add_command(request.program.front());  // Its arguments may hold passwords.
   request.given["code"] = request.code.sha256();
   return absl::OkStatus();
 }

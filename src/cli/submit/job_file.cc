@@ -226,7 +226,12 @@ absl::StatusOr<JobFile> ReadJobTable(const toml::table& root) {
     if (file.options.contains(name)) {
       return ErrorAt(key.source(), absl::StrCat("'", name, "' is given twice"));
     }
-    if (name == "param") {
+    if (name == "secret") {
+      toml::table rest = root;
+      rest.erase(key);
+      file.text_without_secrets = (std::ostringstream() << rest << '\n').str();
+    }
+    if (name == "param" || name == "secret") {
       NJ_ASSIGN_OR_RETURN(file.options[name], ParamTexts(node));
       continue;
     }

@@ -11,6 +11,7 @@ struct JobFile {
   std::vector<MatrixOptions> matrices;
   std::string matrices_text;  // In a form that ignores layout and comments.
   std::string matrices_toml;
+  std::optional<std::string> text_without_secrets;  // If it has the key `secret`.
   std::string custom_key;  // A key of a [[matrix]] that only a custom worker obeys, if any.
 };
 

@@ -1,9 +1,12 @@
 #include "cli/submit/job_identity.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <xxhash.h>
+
+#include <cstring>
 
 #include "cli/submit/content_digest.h"
 #include "cli/submit/same_out.h"
@@ -11,6 +14,7 @@
 #include "io/blob/final_slash.h"
 #include "io/os/logins.h"
 #include "io/os/secret.h"
+#include "job/module.h"
 #include "learn/models/model_kind.h"
 
 namespace nightjar {
@@ -22,6 +26,38 @@ bool IsSameValue(const std::string& stored, const std::string& given) {
     return absl::StrSplit(text, ' ');
   };
   return std::ranges::equal(words(stored), words(given), {}, WithoutFinalSlash, WithoutFinalSlash);
+}
+
+// A local cluster's secret lies beside its store, so it would protect nothing, and its job must
+// resume even if that file is lost.
+std::string SignParam(const std::string& key, const JobRequest& request, std::string_view secret) {
+  return absl::BytesToHexString(
+      Sign(request.store.empty() ? "local" : secret, {"param", request.job.params.at(key)}));
+}
+
+bool IsSameParam(const std::string& key, const JobRequest& request, const pb::CurrentJob& job,
+                 const pb::JobRecord& stored, const JobStore& store) {
+  const std::string& value = request.job.params.at(key);
+  const std::string& before = stored.options().at(kParamOption + key);
+  const std::string& signature = stored.params_signature();
+  if (signature == kEachParamIsSigned) return before == SignParam(key, request, store.secret());
+  // Release 0.5.0 stored a param without what it took for logins, and wrote "none" if those were
+  // only passwords, which may change. Earlier releases wrote no signature.
+  if ((signature.empty() || signature == "none") && before == WithoutLogin(value)) return true;
+  const Params whole = ExportedParams(store.secret(), job.logins());
+  return before == value || (whole.contains(key) && whole.at(key) == value);
+}
+
+// For a module whose digest differs from the job's.
+bool IsSameModule(const pb::JobSpec& job, const JobRequest& request) {
+  // A module follows from the code, which CheckCodeIsSame compares.
+  if (request.code.sha256() != job.code().sha256()) return true;
+  // The digest also covers the params, which were compared one by one. One may have become a
+  // secret, and release 0.5.0 left out their logins.
+  const pb::ModuleSpec& before = job.module();
+  const pb::ModuleSpec& now = request.job.module;
+  return Params(before.params().begin(), before.params().end()) != request.job.params &&
+         before.program() == now.program() && !ModuleChange(before, now);
 }
 
 absl::StatusOr<pb::CodeArchive> ReadStoredCode(const pb::JobSpec& job, const JobStore& store) {
@@ -80,47 +116,50 @@ absl::StatusOr<bool> HasSameInput(const JobOptions& options, const pb::JobRecord
          !IsOtherContent(stored.content_digest(), now.content);
 }
 
-std::map<std::string, std::string> StoredParams(const JobOptions& options) {
-  std::map<std::string, std::string> params;
-  for (const auto& [key, value] : options.params) params[key] = HideLogins(value);
-  return params;
+std::map<std::string, std::string> OptionsToStore(const JobRequest& request,
+                                                  std::string_view secret) {
+  std::map<std::string, std::string> options = request.given;
+  for (const auto& [key, value] : request.job.params) {
+    options[kParamOption + key] = SignParam(key, request, secret);
+  }
+  return options;
 }
 
-std::string SignParams(const JobOptions& options, std::string_view secret) {
-  std::string text;
+absl::Status CheckParamsMayBePublished(const JobOptions& options) {
+  if (options.model != pb::JobSpec::TORCH) return absl::OkStatus();
   for (const auto& [key, value] : options.params) {
-    const std::string lasting = WithoutCredentials(value);
-    if (lasting != HideLogins(value))
-      absl::StrAppend(&text, key, "=", lasting.size(), ":", lasting);
+    const size_t url = std::min(value.find("://"), value.find(R"(:\/\/)"));  // JSON may escape it.
+    if (value.find('@', url) == std::string::npos ||
+        std::ranges::count(options.public_params, key) > 0) {
+      continue;
+    }
+    return absl::InvalidArgumentError(
+        absl::StrCat("a module's params are published with its model, and '", key,
+                     "' may hold a password, since it has a URL and an '@'. Give it as --secret ",
+                     key, "=VALUE or, if it holds none, add --public-param ", key));
   }
-  // Most jobs have nothing to sign, and can then resume under another secret.
-  return text.empty() ? "none" : Sign(secret, {"params", text});
+  return absl::OkStatus();
 }
 
 std::string FirstDifference(const pb::CurrentJob& job, const pb::JobRecord& stored,
                             const JobRequest& request, const JobStore& store) {
-  const std::map<std::string, std::string> before = OptionsAsSpeltBy(request, job, stored, store);
+  std::map<std::string, std::string> before = OptionsAsSpeltBy(request, job, stored, store);
+  // A param whose password has expired may come back as a secret.
+  for (const auto& [key, value] : request.job.secrets) before.erase(kParamOption + key);
   const auto is_same = [&](const std::string& name) {
     if (!before.contains(name) || !request.given.contains(name)) return false;
     const std::string& given = request.given.at(name);
-    if (constexpr std::string_view kParam = "param "; name.starts_with(kParam)) {
-      // Up to 0.4.0, a param was stored with the logins of all but its first URL.
-      const std::string& whole = request.job.params.at(name.substr(kParam.size()));
-      if (before.at(name) == whole) return true;  // Its writer saw no login in it.
-      return before.at(name) == (stored.params_signature().empty() ? WithoutLogin(whole) : given);
+    if (name.starts_with(kParamOption)) {
+      return IsSameParam(name.substr(std::strlen(kParamOption)), request, job, stored, store);
     }
-    // A module follows from the code, which CheckCodeIsSame compares.
-    if (name == "module" && request.code.sha256() != stored.spec().code().sha256()) return true;
+    if (name == "module") return before.at(name) == given || IsSameModule(stored.spec(), request);
     return name == "code" || IsSameValue(before.at(name), given);
   };
-  for (const auto* options : {&before, &request.given}) {
+  for (const auto* options : {&std::as_const(before), &request.given}) {
     for (const auto& [name, value] : *options) {
       if (!is_same(name)) return absl::StrCat("another '", name, "'");
     }
   }
-  const std::string& signature = stored.params_signature();
-  if (!signature.empty() && signature != SignParams(request.job, store.secret()))
-    return "another 'param'";
   const bool was_custom = HasCustomWorker(stored.spec().model());
   return was_custom == HasCustomWorker(request.job.model) ? "" : "another worker";
 }

@@ -21,10 +21,15 @@ absl::StatusOr<InputDigests> DigestInput(std::span<const BlobInfo> train,
 // rules.
 absl::StatusOr<bool> HasSameInput(const JobOptions& options, const pb::JobRecord& stored);
 
-// The params as records and reports hold them, without logins.
-std::map<std::string, std::string> StoredParams(const JobOptions& options);
-// Tells apart params that are stored alike, unless only their credentials differ.
-std::string SignParams(const JobOptions& options, std::string_view secret);
+// The options as a job's record keeps them, with a signature in the place of each param's value.
+std::map<std::string, std::string> OptionsToStore(const JobRequest& request,
+                                                  std::string_view secret);
+// JobRecord.params_signature of such a record. Earlier releases stored the values, less logins.
+inline constexpr char kEachParamIsSigned[] = "each";
+
+// A module's params are published, since `nt.load` needs them. Refuses one that may be a URL with a
+// password, unless --public-param names it.
+absl::Status CheckParamsMayBePublished(const JobOptions& options);
 
 // Names an option that differs. Empty if there is none. The files of --code are not compared.
 std::string FirstDifference(const pb::CurrentJob& job, const pb::JobRecord& stored,

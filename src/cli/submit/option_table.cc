@@ -199,19 +199,30 @@ absl::Status SetGiveUpAfter(const std::string& text, JobRequest& request) {
       absl::StrCat("must be like 90s, 10m or 2h, from 10s to 1000h, or never, not '", text, "'"));
 }
 
-absl::Status AddParam(const std::string& text, JobRequest& request) {
+// A key that is given both ways is a secret, since secrets are added last.
+absl::Status AddParam(bool is_secret, const std::string& text, JobRequest& request) {
   constexpr size_t kMostBytes = 16 << 10;  // They travel with every launch.
   const size_t equals = text.find('=');
   if (equals == 0 || equals >= text.find("://")) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("must be KEY=VALUE, not '", HideLogins(text), "'"));
+    return absl::InvalidArgumentError("must be KEY=VALUE");  // The text may be a bare password.
   }
   if (AsUtf8(text, text.size()) != text) return absl::InvalidArgumentError("must be UTF-8");
-  request.job.params[text.substr(0, equals)] = text.substr(equals + 1);
+  JobOptions& job = request.job;
+  const std::string name = text.substr(0, equals);
+  job.params.erase(name);
+  (is_secret ? job.secrets : job.params)[name] = text.substr(equals + 1);
+  if (is_secret) RememberSecret(job.secrets[name]);
   size_t bytes = 0;
-  for (const auto& [key, value] : request.job.params) bytes += key.size() + value.size();
+  for (const auto* params : {&job.params, &job.secrets}) {
+    for (const auto& [key, value] : *params) bytes += key.size() + value.size();
+  }
   if (bytes <= kMostBytes) return absl::OkStatus();
   return absl::InvalidArgumentError("takes at most 16 KiB in all. Put more in a file of --code");
+}
+
+absl::Status AddPublicParam(const std::string& name, JobRequest& request) {
+  request.job.public_params.push_back(name);
+  return absl::OkStatus();
 }
 
 // Options are applied in this order, so --model overrides the model that --format implies.
@@ -290,7 +301,13 @@ std::vector<OptionInfo> MakeTable() {
       {kWorkerGroup, "code", "FOLDER", "Send this folder with the job, and run PROGRAM in it",
        kPath, Text([](JobRequest& r) { return &r.code_folder; })},
       {kWorkerGroup, "param", "KEY=VALUE", "For the worker's task.job.params; may be repeated",
-       kRepeated, AddParam},
+       kRepeated, std::bind_front(AddParam, false)},
+      {kWorkerGroup, "secret", "KEY=VALUE",
+       "A param that is never logged or published, and may change on resuming", kRepeated,
+       std::bind_front(AddParam, true)},
+      {kWorkerGroup, "public-param", "KEY,...",
+       "A module's params that look like URLs with passwords, but may be published", kNames,
+       AddPublicParam},
       {kWorkerGroup, "step-timeout", "TIME", "Replace a worker whose step takes longer (20s)",
        kValue, Timeout(&JobRequest::step_timeout_ms)},
       {kWorkerGroup, "start-timeout", "TIME",
@@ -465,14 +482,19 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
     }
   }
   // The command line wins key by key.
-  if (command_line.contains("param")) {
-    const std::vector<std::string>& earlier = file.options["param"];
-    command_line["param"].insert(command_line["param"].begin(), earlier.begin(), earlier.end());
+  for (const char* name : {"param", "secret"}) {
+    if (!command_line.contains(name)) continue;
+    const std::vector<std::string>& earlier = file.options[name];
+    command_line[name].insert(command_line[name].begin(), earlier.begin(), earlier.end());
   }
 
   JobRequest request;
   request.owner = UserName();
   request.program = std::move(file.program);
+  if (file.text_without_secrets) {
+    request.job_file = job_file;
+    request.job_file_without_secrets = *file.text_without_secrets;
+  }
   NJ_RETURN_IF_ERROR(Require(request.program.empty() || worker_kind != WorkerKind::kBuiltIn,
                              "'program' in a job file is only for `run`"));
   request.job.matrix_tables = std::move(file.matrices);
@@ -499,10 +521,11 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   const auto given = [&](const char* name) {
     return command_line.contains(name) || file.options.contains(name);
   };
-  // A job can be resumed with other timeouts, and with its params in another order.
-  for (const char* name : {"step-timeout", "start-timeout", "param"}) request.given.erase(name);
-  for (const auto& [key, value] : request.job.params)
-    request.given["param " + key] = HideLogins(value);
+  // A job can be resumed with other timeouts and secrets, and with its params in another order.
+  for (const char* name : {"step-timeout", "start-timeout", "param", "secret", "public-param"}) {
+    request.given.erase(name);
+  }
+  for (const auto& [key, value] : request.job.params) request.given[kParamOption + key] = value;
   for (const OptionInfo& option : OptionTable()) {
     if (option.group == kWorkerGroup && worker_kind == WorkerKind::kBuiltIn &&
         given(option.name.c_str())) {

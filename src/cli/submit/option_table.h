@@ -26,7 +26,10 @@ struct JobRequest {
   std::string owner;
   std::vector<std::string> program;  // The custom worker's command.
   std::string code_folder;
-  // PackCode makes these two of the last two. The archive is a serialized pb::CodeArchive.
+  // If the job file has secrets: its path, and the text that --code sends in its place.
+  std::string job_file;
+  std::string job_file_without_secrets;
+  // PackCode makes these two of the last four. The archive is a serialized pb::CodeArchive.
   pb::JobCode code;
   std::shared_ptr<const std::string> code_archive;
   int64_t deadline_unix_ms = 0;  // 0: none.
@@ -84,6 +87,9 @@ inline constexpr std::array<StoreFileOption, 4> kStoreFileOptions{{
     {"store-key", "With etcds://: that certificate's key", &pb::StoreAccess::mutable_key},
     {"store-login", "Holds USER:PASSWORD for etcd", &pb::StoreAccess::mutable_login},
 }};
+
+// In JobRequest::given, each param has its own entry, whose name is this and its key.
+inline constexpr char kParamOption[] = "param ";
 
 // A job file's [[matrix]] tables as TOML, which is how `replay` passes them on.
 inline constexpr char kMatrixTablesOption[] = "matrix-tables";

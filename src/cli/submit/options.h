@@ -42,7 +42,9 @@ struct JobOptions : ModelChoices {
   std::optional<uint32_t> span_steps;
   std::optional<uint32_t> threads;
   std::optional<uint64_t> seed;
-  std::map<std::string, std::string> params;  // For a custom worker. They may hold passwords.
+  std::map<std::string, std::string> params;   // For a custom worker.
+  std::map<std::string, std::string> secrets;  // Params that are no part of the job's identity.
+  std::vector<std::string> public_params;  // A module's params that are known to hold no password.
 
   // The quality gate: a model that fails it does not replace the one in `out`.
   std::optional<double> max_loss;  // Held-out log loss, or RMSE.

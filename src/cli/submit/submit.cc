@@ -175,6 +175,7 @@ class Submitter {
     if (request_.job.data.empty() && !request_.job.eval.empty()) {
       return absl::InvalidArgumentError("--eval needs --data, which says how its rows are read");
     }
+    NJ_RETURN_IF_ERROR(CheckParamsMayBePublished(request_.job));
     NJ_RETURN_IF_ERROR(CheckOutHoldsOnlyAModel(request_.job.out));
     NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, FindHolder());
     if (holder) return Submission{Submission::kHeld, *holder};
@@ -359,7 +360,7 @@ class Submitter {
     job.set_whole_version(options.whole_version);
     job.set_replayed(request_.replayed);
     if (request_.code_archive) *job.mutable_code() = request_.code;
-    for (const auto& [key, value] : StoredParams(options)) (*job.mutable_params())[key] = value;
+    for (const auto& [key, value] : options.params) (*job.mutable_params())[key] = "";
     job.set_report_interval_ms(options.report_interval_ms.value_or(kDefaultReportIntervalMs));
     if (options.keep) job.set_keep(*options.keep);
     *job.mutable_inputs() = night_->Summary(input_->eval);
@@ -426,10 +427,11 @@ class Submitter {
     record.set_submitted_unix_ms(started_unix_ms_);
     StopParquetReader();  // Its time counts once it has ended.
     record.set_submit_cpu_seconds(OwnCpuSeconds());
-    record.mutable_options()->insert(request_.given.begin(), request_.given.end());
+    const std::map<std::string, std::string> options = OptionsToStore(request_, store_.secret());
+    record.mutable_options()->insert(options.begin(), options.end());
     record.set_input_digest(input_->digests.listing);
     record.set_content_digest(input_->digests.content);
-    record.set_params_signature(SignParams(request_.job, store_.secret()));
+    record.set_params_signature(kEachParamIsSigned);
     record.set_overview(MakeOverview(job.out(), {plan.gate()}));
     NJ_RETURN_IF_ERROR(WithdrawReplacedJob(job));
     NJ_RETURN_IF_ERROR(CommitTo(job.id()));
@@ -496,7 +498,7 @@ class Submitter {
   }
 
   absl::Status MakeCurrent(pb::CurrentJob next) const {
-    next.set_logins(ExportLogins(store_.secret(), request_.job.params));
+    next.set_logins(ExportLogins(store_.secret(), request_.job.params, request_.job.secrets));
     next.set_unreported(true);
     next.set_owner(request_.owner);
     next.set_out(request_.job.out);

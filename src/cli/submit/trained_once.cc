@@ -231,7 +231,8 @@ absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
     for (const Obstacle& obstacle : obstacles) {
       if (!obstacle.columns.empty()) findings.LiftColumns(plan, train_->spec, obstacle.spec);
       if (HasAcceptedLossOf(obstacle.columns, plan, findings)) continue;
-      findings.Add(Check::kUncompared, obstacle.columns, obstacle.reason);
+      findings.AddQuotingValues(Check::kUncompared, obstacle.columns,
+                                obstacle.reason + obstacle.read_error, obstacle.reason);
     }
   }
   const std::vector<Refusal> refusals = findings.Settle(plan);

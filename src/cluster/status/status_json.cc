@@ -163,7 +163,17 @@ std::string StatusJson(const pb::JobStatus& status, const std::string& job,
   return Dump(json);
 }
 
-std::string TimelineJson(const pb::JobStatus& status) { return Dump(ReplacementsJson(status)); }
+std::string TimelineJson(const pb::JobStatus& status) {
+  Json timeline = Json::array();
+  for (pb::Replacement old : status.timeline()) {
+    // These details quote what the process printed, which may be a param or a value of the logs.
+    if (old.cause() == pb::Replacement::CRASHED || old.cause() == pb::Replacement::NOT_STARTED) {
+      old.clear_detail();
+    }
+    timeline.push_back(ReplacementJson(old));
+  }
+  return Dump(timeline);
+}
 
 Json ContinuationsJson(const pb::JobRecord& job) {
   Json list = Json::array();

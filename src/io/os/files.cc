@@ -109,16 +109,20 @@ absl::StatusOr<std::string> ReadOrCreateSecret(const fs::path& path) {
 }
 
 std::string LastWords(const fs::path& log, std::streamoff most_bytes) {
+  constexpr std::streamoff kLongestSecret = 16 << 10;  // Secrets go before the cut can split one.
   std::ifstream file(log, std::ios::ate);
   const std::streamoff size = file.tellg();
-  file.seekg(std::max<std::streamoff>(0, size - most_bytes));
-  std::string words = RestOf(file);
-  if (size > most_bytes) words.erase(0, words.find('\n') + 1);
+  file.seekg(std::max<std::streamoff>(0, size - most_bytes - kLongestSecret));
+  std::string words = HidePasswords(RestOf(file));
+  if (std::ssize(words) > most_bytes) {
+    words.erase(0, words.size() - most_bytes);
+    words.erase(0, words.find('\n') + 1);
+  }
   // A report is refused whole unless its text is UTF-8, which a log need not be.
   for (char& letter : words) {
     if (!absl::ascii_isprint(letter) && letter != '\n') letter = '?';
   }
-  return HidePasswords(words);
+  return words;
 }
 
 }  // namespace nightjar

@@ -8,9 +8,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <functional>
 #include <mutex>
-#include <regex>
 #include <set>
 
 #include "base/percent.h"
@@ -21,8 +19,10 @@ namespace {
 
 constexpr size_t kNowhere = std::string_view::npos;
 constexpr std::string_view kMark = "://";
-constexpr std::string_view kEscapedMark = R"(:\/\/)";  // As some writers of JSON have it.
-constexpr char kParamLine[] = "param";                 // Starts an exported line that is no URL.
+// An exported line is a URL, or one of these words with a name and a value in base64.
+constexpr char kParamLine[] = "param";
+constexpr char kSecretLine[] = "secret";
+constexpr char kHiddenSecret[] = "***";
 
 struct UrlParts {
   std::string scheme;  // With "://", and whatever text came before the URL.
@@ -40,13 +40,12 @@ bool LooksLikeHost(std::string_view text) {
          text.find_first_not_of("0123456789", colon + 1) == kNowhere;
 }
 
-UrlParts SplitUrl(std::string_view text, std::string_view mark = kMark) {
-  const size_t colon = text.find(mark);
+UrlParts SplitUrl(std::string_view text) {
+  const size_t colon = text.find(kMark);
   if (colon == kNowhere) return {.path = std::string(text)};
-  UrlParts url{.scheme = std::string(text.substr(0, colon + mark.size()))};
+  UrlParts url{.scheme = std::string(text.substr(0, colon + kMark.size()))};
   text.remove_prefix(url.scheme.size());
-  std::string_view authority = text.substr(0, text.find_first_of("/?#"));
-  if (mark == kEscapedMark && authority.ends_with('\\')) authority.remove_suffix(1);
+  const std::string_view authority = text.substr(0, text.find_first_of("/?#"));
   size_t at = authority.rfind('@');
   // A generated password often has a slash that nobody escaped.
   if (at == kNowhere && !LooksLikeHost(authority)) at = text.find('@');
@@ -57,27 +56,6 @@ UrlParts SplitUrl(std::string_view text, std::string_view mark = kMark) {
   return url;
 }
 
-bool IsUnclear(const UrlParts& url) {
-  return absl::StrContains(url.login + url.host, ':') && absl::StrContains(url.path, '@');
-}
-
-// A token in base64 may have a slash but no dot, and a version is no server's name. So
-// "https://a1/b@hub.org/c" may lead to hub.org, and "https://hub/large@v1.2" does not.
-bool MayBeginWithToken(const UrlParts& url) {
-  constexpr size_t kLongestServer = 260;
-  const size_t at = url.path.find('@');
-  if (at == kNowhere || !url.login.empty() || !url.scheme.starts_with("http")) return false;
-  const auto is_random = [](char c) { return absl::ascii_isdigit(c) || absl::ascii_isupper(c); };
-  const auto is_base64 = [](char c) {
-    return absl::ascii_isalnum(c) || absl::StrContains("+/=-_\\%:", c);
-  };
-  const std::string token = url.host + url.path.substr(0, at);
-  if (!std::ranges::all_of(token, is_base64) || std::ranges::none_of(token, is_random))
-    return false;
-  const std::regex server(R"(^([\w.-]+(\.[A-Za-z]{2,}|:\d+)|\d+(\.\d+){3})(?![\w.-]))");
-  return std::regex_search(url.path.substr(at + 1, kLongestServer), server);
-}
-
 std::string EscapeLogin(const std::string& login) {
   const auto escaped =
       absl::StrReplaceAll(login.substr(0, login.size() - 1),
@@ -85,75 +63,12 @@ std::string EscapeLogin(const std::string& login) {
   return escaped + '@';
 }
 
-// Keeps the list of `open` quotes. One that closes also ends those within it, such as apostrophes.
-void FollowQuotes(std::string_view text, std::string& open) {
-  for (size_t at = 0; at < text.size(); at += text[at] == '\\' ? 2 : 1) {
-    if (text[at] != '"' && text[at] != '\'') continue;
-    const size_t opened = open.find(text[at]);
-    const bool follows_word = at > 0 && absl::ascii_isalnum(text[at - 1]);
-    if (text[at] == '\'' && opened == kNowhere && follows_word) continue;
-    open = opened == kNowhere ? open + text[at] : open.substr(0, opened);
-  }
-}
-
-// A password may hold almost anything unescaped, so only a line's end ends a URL, or a quote that
-// closes an open one.
-size_t EndOfUrl(std::string_view open_quotes, std::string_view text) {
-  for (size_t at = 1; at + 1 < text.size(); ++at) {
-    const bool closes = (text[at] == '"' || text[at] == '\'') && text[at - 1] != '\\' &&
-                        open_quotes.find(text[at]) != kNowhere &&
-                        absl::StrContains(" ,]}", text[at + 1]);
-    if (text[at] == '\n' || closes) return at;
-  }
-  return text.size();
-}
-
-// Whether a supposed login may as well be the text between a URL and a later mail address, as in
-// "http://tracker:80,rate=2,ads@example.com". "user:pass,word@" may not, since no port is a word.
-bool MayBeOtherText(std::string_view login) {
-  const size_t separator = login.find_first_of(" \t\"',;&|");
-  return separator != kNowhere &&
-         (LooksLikeHost(login.substr(0, separator)) || login.find_first_of(" \t=/") != kNowhere);
-}
-
-// Lets `change` edit each URL in `text`. The next URL also ends one.
-std::string ChangeUrls(std::string_view text, const std::function<void(UrlParts&)>& change) {
-  const auto next_mark = [&](size_t from) {
-    return std::min(text.find(kMark, from), text.find(kEscapedMark, from));
-  };
-  const auto next_url = [&](size_t from) {
-    size_t at = next_mark(from);
-    while (at != kNowhere && at > from && absl::ascii_isalnum(text[at - 1])) --at;
-    return std::min(at, text.size());
-  };
-  size_t begin = next_url(0);
-  std::string changed(text.substr(0, begin));
-  std::string open_quotes;
-  FollowQuotes(changed, open_quotes);
-  while (begin < text.size()) {
-    const size_t colon = next_mark(begin);
-    const std::string_view mark = text.substr(colon).starts_with(kMark) ? kMark : kEscapedMark;
-    const size_t end = next_url(colon + mark.size());
-    const std::string_view stretch = text.substr(begin, end - begin);
-    // Whatever came earlier, a quote just before a URL opens, as in Python's u'http://'.
-    if (text.substr(0, begin).ends_with('\'') && !absl::StrContains(open_quotes, '\''))
-      open_quotes += '\'';
-    const std::string_view line = stretch.substr(0, EndOfUrl(open_quotes, stretch));
-    UrlParts url = SplitUrl(line, mark);
-    FollowQuotes(stretch.substr(url.scheme.size() + url.login.size()), open_quotes);
-    change(url);
-    absl::StrAppend(&changed, url.scheme, url.login, url.host, url.path);
-    changed += stretch.substr(line.size());
-    begin = end;
-  }
-  return changed;
-}
-
 struct KnownLogins {
   std::mutex mutex;
   std::map<std::string, UrlParts> by_url;
-  std::set<std::string> of_stores;  // Each with its scheme, both as typed and escaped.
-  std::map<std::string, std::string> params;
+  std::set<std::string> of_stores;          // Each with its scheme, both as typed and escaped.
+  Params params;                            // Secrets too.
+  std::map<std::string, std::string> cuts;  // What HidePasswords replaces, and with what.
 };
 
 KnownLogins& Known() {
@@ -161,11 +76,51 @@ KnownLogins& Known() {
   return *instance;
 }
 
+// A process may print only the middle of a URL, so the password with its "@" is cut by itself too.
+void CutLogin(const std::string& login) {
+  if (login.size() <= 1) return;
+  const std::string password = login.substr(login.find(':') + 1);
+  const std::lock_guard lock(Known().mutex);
+  if (password.size() > 1) Known().cuts[password] = Known().cuts[PercentDecoded(password)] = "@";
+  Known().cuts[login] = "";
+}
+
+std::string ExportLine(const char* kind, const std::pair<const std::string, std::string>& param) {
+  return absl::StrCat(kind, " ", absl::Base64Escape(param.first), " ",
+                      absl::Base64Escape(param.second), "\n");
+}
+
+struct Exported {
+  std::vector<std::string> urls;
+  Params params;
+  Params secrets;
+};
+
+Exported ReadExported(std::string_view key, std::string_view exported) {
+  Exported found;
+  const std::vector<std::string> lines = absl::StrSplit(Decrypt(key, exported).value_or(""), '\n');
+  for (const std::string& line : lines) {
+    const std::vector<std::string> words = absl::StrSplit(line, ' ');
+    if (std::string name; words.size() == 3 &&
+                          (words[0] == kParamLine || words[0] == kSecretLine) &&
+                          absl::Base64Unescape(words[1], &name)) {
+      absl::Base64Unescape(words[2],
+                           &(words[0] == kParamLine ? found.params : found.secrets)[name]);
+    } else {
+      found.urls.push_back(line);
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 std::string WithoutLogin(std::string_view text) { return SplitUrl(text).WithoutLogin(); }
 
-bool HasUnclearLogin(std::string_view text) { return IsUnclear(SplitUrl(text)); }
+bool HasUnclearLogin(std::string_view text) {
+  const UrlParts url = SplitUrl(text);
+  return absl::StrContains(url.login + url.host, ':') && absl::StrContains(url.path, '@');
+}
 
 std::string TakeLogin(std::string_view text) {
   UrlParts url = SplitUrl(text);
@@ -173,7 +128,9 @@ std::string TakeLogin(std::string_view text) {
   if (url.login.empty()) return rest;
   url.scheme.erase(0, url.scheme.rfind('=') + 1);  // As in --data=URL.
   const std::string typed = url.scheme + url.login;
+  CutLogin(url.login);
   url.login = EscapeLogin(url.login);
+  CutLogin(url.login);
   const std::lock_guard lock(Known().mutex);
   Known().by_url[url.WithoutLogin()] = url;
   if (url.scheme.starts_with("etcd")) Known().of_stores.insert({typed, url.scheme + url.login});
@@ -196,34 +153,36 @@ std::string WithLogin(const std::string& url) {
   return absl::StrCat(wanted.scheme, login, wanted.host, wanted.path);
 }
 
-std::string HideLogins(std::string_view text) {
-  return ChangeUrls(text, [](UrlParts& url) {
-    if (IsUnclear(url)) {
-      url = {.scheme = url.scheme, .path = url.path.substr(url.path.rfind('@') + 1)};
-    } else if (MayBeginWithToken(url)) {
-      url = {.scheme = url.scheme, .path = url.path.substr(url.path.find('@') + 1)};
+void RememberLogin(std::string_view text) { CutLogin(SplitUrl(text).login); }
+
+void RememberSecret(std::string_view text) {
+  constexpr size_t kShortestPiece = 6;  // A shorter one would often be a word of the message.
+  const std::string login = SplitUrl(text).login;
+  CutLogin(login);
+  // A traceback escapes quotes, backslashes, line ends and other scripts, but not what lies
+  // between.
+  std::vector<std::string> pieces(1);
+  for (const char c : text) {
+    if (absl::ascii_isprint(c) && c != '"' && c != '\'' && c != '\\') {
+      pieces.back() += c;
+    } else {
+      pieces.emplace_back();
     }
-    url.login.clear();
-  });
+  }
+  if (!login.empty()) {
+    const std::string password = login.substr(login.find(':') + 1);
+    pieces.push_back(PercentDecoded(password.substr(0, password.size() - 1)));
+  }
+  const std::lock_guard lock(Known().mutex);
+  if (!text.empty()) Known().cuts[std::string(text)] = kHiddenSecret;
+  for (const std::string& piece : pieces) {
+    if (piece.size() >= kShortestPiece) Known().cuts[piece] = kHiddenSecret;
+  }
 }
 
 std::string HidePasswords(std::string_view output) {
-  std::map<std::string, std::string> cuts;
   const std::lock_guard lock(Known().mutex);
-  const auto add = [&](const UrlParts& url) {
-    const std::string password = url.login.substr(url.login.find(':') + 1);
-    if (password.size() > 1) cuts[password] = cuts[PercentDecoded(password)] = "@";
-  };
-  for (const auto& [ignored, url] : Known().by_url) add(url);
-  for (const auto& [ignored, value] : Known().params) ChangeUrls(value, add);
-  return absl::StrReplaceAll(HideLogins(output), cuts);
-}
-
-std::string WithoutCredentials(std::string_view text) {
-  return ChangeUrls(text, [](UrlParts& url) {
-    if (MayBeOtherText(url.login)) return;
-    if (absl::StrContains(url.login, ':') || url.scheme.starts_with("http")) url.login.clear();
-  });
+  return absl::StrReplaceAll(std::string(output), Known().cuts);
 }
 
 std::string WithoutStoreLogins(std::string_view text) {
@@ -235,44 +194,38 @@ std::string WithoutStoreLogins(std::string_view text) {
   return rest;
 }
 
-std::string ExportLogins(std::string_view secret,
-                         const std::map<std::string, std::string>& params) {
+std::string ExportLogins(std::string_view key, const Params& params, const Params& secrets) {
   std::string lines;
   const std::lock_guard lock(Known().mutex);
   for (const auto& [ignored, url] : Known().by_url) {
     if (url.scheme.starts_with("etcd")) continue;  // Each agent has its own, and no worker may.
     absl::StrAppend(&lines, url.scheme, url.login, url.host, url.path, "\n");
   }
-  for (const auto& [key, value] : params) {
-    if (!absl::StrContains(value, "://") && HideLogins(value) == value) continue;
-    absl::StrAppend(&lines, kParamLine, " ", absl::Base64Escape(key), " ",
-                    absl::Base64Escape(value), "\n");
-  }
-  return lines.empty() ? "" : Encrypt(secret, lines);
+  for (const auto& param : params) lines += ExportLine(kParamLine, param);
+  for (const auto& secret : secrets) lines += ExportLine(kSecretLine, secret);
+  return lines.empty() ? "" : Encrypt(key, lines);
 }
 
-void ImportLogins(std::string_view secret, std::string_view exported) {
-  const std::vector<std::string> lines =
-      absl::StrSplit(Decrypt(secret, exported).value_or(""), '\n');
-  for (const std::string& line : lines) {
-    const std::vector<std::string> words = absl::StrSplit(line, ' ');
-    if (std::string key;
-        words.size() == 3 && words[0] == kParamLine && absl::Base64Unescape(words[1], &key)) {
-      const std::lock_guard lock(Known().mutex);
-      absl::Base64Unescape(words[2], &Known().params[key]);
-    } else {
-      TakeLogin(line);
-    }
-  }
+void ImportLogins(std::string_view key, std::string_view exported) {
+  Exported found = ReadExported(key, exported);
+  for (const std::string& url : found.urls) TakeLogin(url);
+  for (const auto& [name, value] : found.params) RememberLogin(value);
+  for (const auto& [name, value] : found.secrets) RememberSecret(value);
+  found.params.merge(found.secrets);
+  const std::lock_guard lock(Known().mutex);
+  Known().params = std::move(found.params);
 }
 
-std::string WholeParam(const std::string& key, const std::string& stored) {
-  {
-    const std::lock_guard lock(Known().mutex);
-    if (const auto found = Known().params.find(key); found != Known().params.end())
-      return found->second;
-  }
-  return WithLogin(stored);  // Up to 0.4.0, a record kept a param's login among those of storage.
+Params ExportedParams(std::string_view key, std::string_view exported) {
+  return ReadExported(key, exported).params;
+}
+
+Params WholeParams(Params stored) {
+  // Up to 0.4.0, a record kept a param's login among those of storage.
+  for (auto& [name, value] : stored) value = WithLogin(value);
+  const std::lock_guard lock(Known().mutex);
+  for (const auto& [name, value] : Known().params) stored[name] = value;
+  return stored;
 }
 
 }  // namespace nightjar

@@ -1,5 +1,6 @@
-// Keeps the USER:PASSWORD@ of URLs out of the store, reports, logs and messages. A login is taken
-// out of its URL as that enters the process, and put back only for a request. All are thread-safe.
+// Keeps the USER:PASSWORD@ of URLs, and a job's params and secrets, out of the store, reports, logs
+// and messages. A login is taken out of its URL as that enters the process, and put back only for a
+// request. Nothing here searches free text for passwords. All functions are thread-safe.
 #pragma once
 
 #include <map>
@@ -24,23 +25,25 @@ inline constexpr char kUnclearLogin[] =
 // whose path is most like this one's.
 std::string WithLogin(const std::string& url);
 
-// For free text that is stored or shown, such as a command or a param: the text without
-// anything that may be the login of any URL in it.
-std::string HideLogins(std::string_view text);
-// For what a process printed, which may quote only the middle of a URL: also leaves out each taken
-// or imported password that stands before an "@".
+// From now on, HidePasswords leaves out this text. If it is a URL, its password goes by itself too.
+void RememberSecret(std::string_view text);
+// From now on, HidePasswords leaves out the login of this URL, if it is one. No request gets it.
+void RememberLogin(std::string_view text);
+// What a process printed, without the logins and secrets that were taken, remembered or imported.
 std::string HidePasswords(std::string_view output);
-// Leaves out only what may be rotated: a user with a password, or a web server's token. Another
-// name before an "@" stays, since it may say which data is meant, as Azure's containers do.
-std::string WithoutCredentials(std::string_view text);
 // Leaves out only the logins that this process was given for etcd.
 std::string WithoutStoreLogins(std::string_view text);
 
-// This process's logins, and whole copies of the `params` that hold URLs, encrypted for the job's
-// other processes. Empty if there are none.
-std::string ExportLogins(std::string_view secret, const std::map<std::string, std::string>& params);
-void ImportLogins(std::string_view secret, std::string_view exported);
-// An imported param as the user gave it. `stored` is what the job's record has.
-std::string WholeParam(const std::string& key, const std::string& stored);
+using Params = std::map<std::string, std::string>;
+
+// This process's logins, with a job's params and secrets, encrypted for the job's other processes.
+// Empty if there are none.
+std::string ExportLogins(std::string_view key, const Params& params, const Params& secrets);
+void ImportLogins(std::string_view key, std::string_view exported);
+// The params in `exported`, without importing them. Release 0.5.0 exported only those with a URL.
+Params ExportedParams(std::string_view key, std::string_view exported);
+// The imported params and secrets, for a worker. `stored` is JobSpec.params, which has values only
+// in the jobs of release 0.5.0 and earlier.
+Params WholeParams(Params stored);
 
 }  // namespace nightjar

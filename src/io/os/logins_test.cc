@@ -5,59 +5,40 @@
 namespace nightjar {
 namespace {
 
-TEST(LoginsTest, APasswordWithSeparatorsIsHiddenAndMayBeRotated) {
-  for (const std::string password : {"a&b", "a;b", "a,b", "a|b", "a',b", "a\"]b", "1a&b"}) {
-    const std::string url = "postgres://ads:" + password + "@db/clicks";
-    EXPECT_EQ(HideLogins(url), "postgres://db/clicks");
-    EXPECT_EQ(WithoutCredentials(url), "postgres://db/clicks");
-  }
-  EXPECT_EQ(HideLogins(R"({"db": "redis://:a',b@db"})"), R"({"db": "redis://db"})");
-  EXPECT_EQ(HideLogins(R"({"db": "redis://:a\",b@db"})"), R"({"db": "redis://db"})");
-}
-
-TEST(LoginsTest, ATokenWithASlashIsHiddenButAVersionIsNot) {
-  EXPECT_EQ(HideLogins("https://a+B/c/d==@hub.org/x@v1"), "https://hub.org/x@v1");
-  EXPECT_EQ(HideLogins("--hub=http://a1/c@hub:8080"), "--hub=http://hub:8080");
-  EXPECT_EQ(HideLogins("https://A/b%3D:x@10.0.0.1/c"), "https://10.0.0.1/c");
-  for (const char* url :
-       {"https://hub/large@v1/path", "http://hub/T5@v1.2", "http://hub/T5@sha256:abc",
-        "http://hub/T5@v1 lr=0.1", "https://hub.org/large@v1.2/path",
-        "http://hub/large,by=ads@example.com", "s3://logs/ads@example.com"}) {
-    EXPECT_EQ(HideLogins(url), url);
+TEST(LoginsTest, APasswordWithSeparatorsIsTakenFromItsUrlAndHidden) {
+  for (const std::string password : {"a&b", "a;b", "a,b", "a|b", "a',b", "a\"]b", "1a&b", "a/b"}) {
+    const std::string url = "https://ads:" + password + "@logs/clicks";
+    EXPECT_EQ(TakeLogin(url), "https://logs/clicks");
+    EXPECT_EQ(HidePasswords("cannot read " + url), "cannot read https://logs/clicks");
+    EXPECT_EQ(HidePasswords(WithLogin("https://logs/clicks")), "https://logs/clicks");
   }
 }
 
-TEST(LoginsTest, OnlyAQuoteThatIsStillOpenEndsAUrl) {
-  EXPECT_EQ(HideLogins("redis://:a',b@x,redis://:a',b@y"), "redis://x,redis://y");
-  EXPECT_EQ(HideLogins("echo 'hi'; load redis://:a',b@x"), "echo 'hi'; load redis://x");
-  EXPECT_EQ(HideLogins(R"(["it's", "redis://:a',b@x"])"), R"(["it's", "redis://x"])");
-}
-
-TEST(LoginsTest, NoApostropheHidesTheEndOfAQuotedUrl) {
-  for (const std::string start : {"teams' '", "Q4's '", "the '90s '", "{u'db': u'", "it's '"}) {
-    const std::string param = start + "redis://:pw@db', 'ads@mail'";
-    EXPECT_EQ(HideLogins(param), start + "redis://db', 'ads@mail'");
-    EXPECT_EQ(WithoutCredentials(param), HideLogins(param));
+TEST(LoginsTest, ASecretIsHiddenWhateverItsForm) {
+  for (const std::string secret : {"pin7", "host=h password=Heron41", "u:Heron42@tcp(h)/db"}) {
+    RememberSecret(secret);
+    EXPECT_EQ(HidePasswords("failed: " + secret + "."), "failed: ***.");
   }
 }
 
-TEST(LoginsTest, EscapedSlashesHideNoPassword) {
-  const std::string param = R"({"db":"postgres:\/\/ads:a\/b@db:5432\/clicks","by":"ads@mail"})";
-  const std::string hidden = R"({"db":"postgres:\/\/db:5432\/clicks","by":"ads@mail"})";
-  EXPECT_EQ(HideLogins(param), hidden);
-  EXPECT_EQ(WithoutCredentials(param), hidden);
-  ImportLogins("secret", ExportLogins("secret", {{"escaped", param}}));
-  EXPECT_EQ(WholeParam("escaped", hidden), param);
+TEST(LoginsTest, ASecretIsHiddenWhereATracebackEscapesItOrQuotesItsPassword) {
+  RememberSecret("first-line\nit's-the-second");
+  EXPECT_EQ(HidePasswords(R"('first-line\nit\'s-the-second')"), R"('***\nit\'***')");
+  RememberSecret("postgres://ads:Egret%2199@db/clicks");
+  EXPECT_EQ(HidePasswords("wrong password Egret!99"), "wrong password ***");
 }
 
-TEST(LoginsTest, TheTextBeforeAMailAddressIsNoPassword) {
-  for (const char* text :
-       {R"({"to":"http://tracker","rate":2,"by":"ads@mail"})",
-        "{'to': 'http://tracker:$PORT', 'rate': 2, 'by': 'ads@mail'}", "http://tracker,2,ads@mail",
-        "http://tracker:80;rate:2;ads@mail", "http://tracker:$PORT,rate=2,ads@mail",
-        "http://tracker:$PORT 2 ads@mail", "http://tracker:$PORT/runs|2|ads@mail"}) {
-    EXPECT_EQ(WithoutCredentials(text), text);
-  }
+TEST(LoginsTest, WorkersGetParamsAndSecretsByteForByte) {
+  const Params params = {{"a b", "one\ntwo three"}, {"empty", ""}};
+  const std::string exported = ExportLogins("key", params, {{"token", "Plover77"}});
+  EXPECT_EQ(exported.find("Plover77"), std::string::npos);
+  EXPECT_EQ(ExportedParams("key", exported), params);
+  EXPECT_EQ(ExportedParams("another key", exported), Params());
+  ImportLogins("key", exported);
+  EXPECT_EQ(
+      WholeParams({{"a b", ""}, {"old", "7"}}),
+      (Params{{"a b", "one\ntwo three"}, {"empty", ""}, {"old", "7"}, {"token", "Plover77"}}));
+  EXPECT_EQ(HidePasswords("Plover77"), "***");
 }
 
 }  // namespace

@@ -35,8 +35,7 @@ JobInfo Describe(const pb::JobSpec& job) {
     info.matrices.push_back(
         {matrix.name(), matrix.rows(), matrix.width(), ExactEncoding(matrix) == Encoding::kInt64});
   }
-  // The job's record and its model have URLs without their passwords.
-  for (const auto& [key, value] : job.params()) info.params[key] = WholeParam(key, value);
+  info.params = WholeParams({job.params().begin(), job.params().end()});
   return info;
 }
 

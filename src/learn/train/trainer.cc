@@ -147,7 +147,9 @@ class Trainer {
     if (comparison.ok()) return *comparison;
     if (IsTransient(comparison.status())) throw Error(comparison.status().ToString());
     pb::Comparison failure;
-    failure.set_error(std::string(comparison.status().message()));
+    // The message may quote a value of the logs, and the comparison is published.
+    spdlog::warn("the previous model cannot be compared: {}", comparison.status().ToString());
+    failure.set_error("`nightjar logs` has the cause");
     return failure;
   }
 

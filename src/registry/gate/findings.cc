@@ -107,16 +107,18 @@ bool Findings::IsLifted(Check check, const std::string& column) const {
   return lifted_.contains({check, column});
 }
 
-void Findings::Add(Check check, const std::vector<std::string>& columns,
-                   const std::string& reason) {
-  Refusal objection{NameOfCheck(check), reason};
+void Findings::AddQuotingValues(Check check, const std::vector<std::string>& columns,
+                                const std::string& reason, const std::string& without_values) {
+  Refusal objection{NameOfCheck(check), without_values};
   for (const std::string& column : std::set(columns.begin(), columns.end())) {
     if (!IsLifted(check, column)) objection.columns.push_back(column);
   }
   const bool is_lifted = !columns.empty() && objection.columns.empty();
   // An empty name stands for a part of the input that is no column.
   if (std::ranges::count(columns, "") > 0) objection.columns.clear();
-  JoinObjection(std::move(objection), is_lifted ? excused_ : list_);
+  JoinObjection(objection, is_lifted ? excused_ : list_);
+  objection.reason = reason;
+  if (!is_lifted) JoinObjection(std::move(objection), quoting_values_);
 }
 
 void Findings::AddFault(Check check, const std::string& measure, double size,
@@ -151,7 +153,7 @@ std::vector<Refusal> Findings::Settle(pb::GatePlan& plan) const {
       return name == objection.check || name == kEveryCheck;
     };
     if (std::ranges::none_of(plan.accept(), covers)) {
-      refusals.push_back(objection);
+      refusals.push_back(*std::ranges::find(quoting_values_, objection.check, &Refusal::check));
     } else {
       accept(objection);
     }

@@ -75,7 +75,14 @@ class Findings {
   // A check's further reasons are joined to its first.
   void Add(Check check, const std::string& reason) { Add(check, {}, reason); }
   // For a reason that concerns only `columns`. It counts as accepted if they are all lifted.
-  void Add(Check check, const std::vector<std::string>& columns, const std::string& reason);
+  void Add(Check check, const std::vector<std::string>& columns, const std::string& reason) {
+    AddQuotingValues(check, columns, reason, reason);
+  }
+  // Accepted objections are published, and so are refusals after training, so the reasons above
+  // must quote no value of the input. This takes a reason that does, for a refusal before training.
+  // If the objection is accepted, `without_values` is published in its place.
+  void AddQuotingValues(Check check, const std::vector<std::string>& columns,
+                        const std::string& reason, const std::string& without_values);
 
   // For a check that needs no parent. Its objection counts as accepted if a recent night was
   // published although the same `measure` was about as large.
@@ -90,6 +97,7 @@ class Findings {
 
  private:
   std::vector<Refusal> list_;
+  std::vector<Refusal> quoting_values_;  // The same objections, as a refusal gives them.
   std::set<std::pair<Check, std::string>> lifted_;
   std::vector<Check> complete_;
   std::map<std::string, double> overruled_;  // The largest size of each measure.

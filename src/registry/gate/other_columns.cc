@@ -159,10 +159,9 @@ absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input,
     if (IsTransient(prints.status())) return prints.status();
     if (!prints.ok()) {
       found.obstacles.push_back(
-          {absl::StrCat("rows of the model's earlier nights would go unnoticed from now on, since "
-                        "these files cannot be read as those were: ",
-                        prints.status().message()),
-           spec, LackingColumns(spec, input.spec)});
+          {"rows of the model's earlier nights would go unnoticed from now on, since these files "
+           "cannot be read as those were",
+           spec, LackingColumns(spec, input.spec), absl::StrCat(": ", prints.status().message())});
       night.set_input(kGivenUp);
     } else if (const InputPrints::Shared shared = prints->FindIn(without_ids); shared.any()) {
       found.known = KnownFiles{.some = shared.files};

@@ -411,8 +411,13 @@ void CheckSlices(const InputSurvey& input, const pb::InputSpec& spec, const pb::
       if (++named > kSlicesNamed) {
         unnamed.push_back(column);
       } else {
-        findings.Add(Check::kSlices, {column},
-                     NameOf(slice, plan.sample(), spell) + " " + slice.what);
+        const auto hide = [&](int of, uint32_t) -> std::string {
+          if (of < profiled) return "a value";
+          return column.empty() ? "a feature" : "an item in column '" + column + "'";
+        };
+        findings.AddQuotingValues(Check::kSlices, {column},
+                                  NameOf(slice, plan.sample(), spell) + " " + slice.what,
+                                  NameOf(slice, plan.sample(), hide) + " " + slice.what);
       }
     }
     if (!unnamed.empty()) {

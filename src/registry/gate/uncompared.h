@@ -12,6 +12,8 @@ struct Obstacle {
   std::string reason;
   pb::InputSpec spec;                // That of the nights which cannot be compared.
   std::vector<std::string> columns;  // Those of `spec` that some file lacks, if that is the cause.
+  std::string
+      read_error;  // Follows `reason` in a refusal. It may quote a value, so is not published.
 };
 
 // Whether the night had input, and an earlier release kept no fingerprint of it.

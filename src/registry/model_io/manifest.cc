@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cluster/records/names.h"
 #include "core/table/weights.h"
@@ -284,14 +285,14 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
                {"eval", report.eval ? Json::parse(ToJson(*report.eval)) : Json()}};
   if (job.has_expected_job()) json["continues"] = true;
   if (job.has_keep()) json["keep"] = job.keep();
-  if (job.has_code()) {
-    json["code"] = {
-        {"sha256", job.code().sha256()},
-        {"command", std::vector(job.code().command().begin(), job.code().command().end())}};
+  // A job of release 0.5.0 has the command's arguments and the params' values, which stay out too.
+  if (!job.code().command().empty()) {
+    json["code"] = {{"sha256", job.code().sha256()},
+                    {"command", Json::array({job.code().command(0)})}};
   }
-  if (!job.params().empty()) {
-    json["params"] = std::map<std::string, std::string>(job.params().begin(), job.params().end());
-  }
+  std::set<std::string> params;
+  for (const auto& [name, value] : job.params()) params.insert(name);
+  if (!params.empty()) json["params"] = params;
   for (const pb::BaseVersion& base : index.bases()) json["builds_on"].push_back(base.version());
   if (job.replayed()) json["replayed"] = true;
   if (job.no_publish()) json["no_publish"] = true;

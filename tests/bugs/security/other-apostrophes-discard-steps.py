@@ -26,7 +26,9 @@ def run(password):
     config = (
         f"{comment}\ncache: {{url: 'redis://:{password}@db.invalid', owner: 'ads@mail.invalid'}}"
     )
-    return rig.run_worker(WORKER, "--out=m", "--workers=1", f"--param=config={config}", seconds=250)
+    return rig.run_worker(
+        WORKER, "--out=m", "--workers=1", f"--secret=config={config}", seconds=250
+    )
 
 
 def case():

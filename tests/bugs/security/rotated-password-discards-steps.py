@@ -22,7 +22,7 @@ task.finish()
 
 def run(password):
     param = f"db=postgres://ads:{password}@db.invalid/clicks"
-    return rig.run_worker(WORKER, "--out=m", "--workers=1", "--param", param, seconds=250)
+    return rig.run_worker(WORKER, "--out=m", "--workers=1", "--secret", param, seconds=250)
 
 
 def case():

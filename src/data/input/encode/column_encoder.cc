@@ -193,13 +193,20 @@ Feature ColumnEncoder::EncodeRespelt(std::string_view text) const {
   return HashText(seed_, std::string(padded_digits() - text.size(), '0').append(text));
 }
 
+std::string DigestOfWord(std::string_view word) {
+  const Feature hash = HashText(0, word);
+  return {reinterpret_cast<const char*>(&hash), sizeof(hash)};
+}
+
 std::optional<Feature> ColumnEncoder::EncodeMisfit(std::string_view text) const {
   text = WithoutSpaces(text);
   if (IsMissingNumber(text)) return empty_;
   if (encoding_.declared() && !encoding_.any_text()) return std::nullopt;
   // A ratio may be infinite too rarely for the sample to show it.
-  const bool known = encoding_.any_text() || std::ranges::count(encoding_.words(), text) > 0 ||
-                     text == "inf" || text == "-inf" || text == "Infinity" || text == "-Infinity";
+  const bool known = encoding_.any_text() ||
+                     std::ranges::count(encoding_.words(), DigestOfWord(text)) > 0 ||
+                     std::ranges::count(encoding_.words(), text) > 0 || text == "inf" ||
+                     text == "-inf" || text == "Infinity" || text == "-Infinity";
   if (!known) return std::nullopt;
   return HashText(HashWord(seed_, kOtherValues), text);
 }

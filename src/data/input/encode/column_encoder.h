@@ -186,4 +186,8 @@ bool HasLists(const pb::InputSpec& spec);
 absl::Status EncodeRow(std::span<const ColumnEncoder> encoders,
                        absl::FunctionRef<std::string_view(size_t)> value_of, Rows& rows);
 
+// What ColumnEncoding.words holds for a word, which may be a stray id or address that must not be
+// published. Release 0.5.0 and earlier stored the word itself.
+std::string DigestOfWord(std::string_view word);
+
 }  // namespace nightjar

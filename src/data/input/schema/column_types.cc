@@ -321,7 +321,7 @@ void AllowWords(const ColumnSample& column, bool is_new, pb::ColumnEncoding& enc
   for (const auto& [word, rows] : words) {
     // With a digit, it is a value in a form that is not understood.
     if (std::ranges::none_of(word, absl::ascii_isdigit) || (is_new && rows > 1)) {
-      encoding.add_words(std::string(word));
+      encoding.add_words(DigestOfWord(word));
     }
   }
 }
