@@ -15,7 +15,12 @@ endif()
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno)
 # GCC 12 sees overlapping copies in sound uses of std::string.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
-if(NIGHTJAR_SANITIZE)
+if(NIGHTJAR_SANITIZE STREQUAL coverage) # For `./dev coverage`.
+  enable_language(C)
+  add_library(coverage_trace STATIC tests/coverage/trace.c)
+  add_compile_options(-fsanitize-coverage=trace-pc -O1 -Wno-maybe-uninitialized)
+  link_libraries($<BUILD_INTERFACE:coverage_trace>)
+elseif(NIGHTJAR_SANITIZE)
   add_compile_options(-fsanitize=${NIGHTJAR_SANITIZE} -fno-sanitize-recover=all -O1 -g1
                       -Wno-tsan -Wno-maybe-uninitialized)
   add_link_options(-fsanitize=${NIGHTJAR_SANITIZE})

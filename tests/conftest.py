@@ -3,6 +3,9 @@
 The longest tests start first. A test starts once the cores that it uses are free, so many that
 mostly wait can run at once, and none is starved. tests/costs.tsv has what the long ones use.
 NIGHTJAR_RECORD_COSTS=FILE appends new lines for that table to FILE.
+
+With NIGHTJAR_SANITIZE_CHOSEN, a sanitizer leaves out the tests that tests/sanitized.tsv lists
+without its name. A test that is not listed runs under every sanitizer.
 """
 
 import contextlib
@@ -90,7 +93,18 @@ def pytest_configure(config):
         os.setsid()
 
 
+def left_to_full_run():
+    """The names of the tests that add too little coverage for this run's sanitizer."""
+    sanitizer = os.environ.get("NIGHTJAR_SANITIZE", "").partition(",")[0]
+    if not sanitizer or not os.environ.get("NIGHTJAR_SANITIZE_CHOSEN"):
+        return set()
+    rows = [line.split("\t") for line in (HERE / "sanitized.tsv").read_text().splitlines()[1:]]
+    return {name for name, sanitizers in rows if sanitizer not in sanitizers.split(",")}
+
+
 def pytest_collection_modifyitems(items):
+    left_out = left_to_full_run()
+    items[:] = [item for item in items if name_of(item) not in left_out]
     items.sort(key=lambda item: -cost_of(item).seconds)
 
 
