@@ -2,11 +2,12 @@
 
 import json
 import subprocess
+import sys
 
 import numpy as np
 import pytest
 import test_parquet
-from harness import flags
+from harness import BUILD, SANITIZED, flags
 from nights import where, write
 from old_logs import SERIES, save_hours
 from test_released import extract
@@ -283,3 +284,35 @@ def test_a_series_of_totals_of_the_last_release_takes_ids_with_one_accept(lab):
     train(lab, data, **options, accept="uncompared")
     train(lab, save_hours(lab.folder, 4), **options)
     assert HELD in train(lab, save_hours(lab.folder, 1), **options)
+
+
+FEED_WORKER = """
+import nightjar, numpy as np
+task = nightjar.join()
+task.keep_numbers()
+feed = nightjar.Feed(task)
+while feed.begin_step(task.job.step_rows):
+    rows = feed.read()
+    if len(rows):
+        site, price = rows.columns
+        assert len(rows.numbers) == 1 and set(rows.numbers[0]) <= {1.5, 20}
+        task.push(task.route(0, site), np.ones(len(site), int))
+    task.commit(feed.end_step())
+task.finish()
+"""
+
+
+@pytest.mark.skipif(SANITIZED, reason="Python cannot load a sanitized module")
+def test_a_custom_worker_sees_no_column_of_ids(lab):
+    lab.env["PYTHONPATH"] = str(BUILD / "python")
+    (lab.folder / "worker.py").write_text(FEED_WORKER)
+    (lab.folder / "job.toml").write_text(
+        'format = "csv"\nlabel = "click"\nid = ["request"]\nignore = ["request"]\n'
+        'numeric = ["price"]\n[[matrix]]\nname = "n"\nrule = "count"\n'
+    )
+    monday = log(0, price=[1.5, 20])
+    for code, night in (0, monday), (2, joined(log(10_000, price=[20.0]), head(monday, 1))):
+        options = flags(data=save(lab, f"{code}.csv", night), init="m", out="m", workers=1)
+        done = lab.run("run", "job.toml", *options, "--", sys.executable, "worker.py", check=False)
+        assert done.returncode == code, done.stderr
+    assert OVERLAP in done.stderr
