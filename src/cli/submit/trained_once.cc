@@ -15,6 +15,7 @@
 #include "registry/gate/other_columns.h"
 #include "registry/gate/refusal.h"
 #include "registry/gate/repeats.h"
+#include "registry/model_io/claims.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/fingerprint.h"
 
@@ -258,6 +259,7 @@ absl::Status NightlyInput::Record(const pb::JobSpec& job) && {
   if (parent_ && parent_->id() != job.init_job()) {
     return absl::AbortedError(job.init() + " got another model meanwhile; run the command again");
   }
+  NJ_RETURN_IF_ERROR(ClaimCandidate(job));
   night_.set_job(job.id());
   AddNight(std::move(night_), history_);
   NJ_RETURN_IF_ERROR(WriteInputHistory(history_, job));

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/blob/parallel.h"
+#include "registry/model_io/claims.h"
 #include "registry/model_io/parent.h"
 #include "registry/model_io/probe.h"
 
@@ -132,7 +133,7 @@ bool IsLiveHold(const ModelFolder& folder, const FolderFile& hold, uint64_t gene
   const bool publishes_here = std::ranges::any_of(folder.job_files(), [&](const auto& entry) {
     return entry.second.kind == FolderFile::kInputHistory && entry.second.job == hold.job;
   });
-  if (publishes_here) return hold.generation > generation;
+  if (publishes_here) return hold.generation > generation || IsSparedByClaim(folder, hold.job);
   return absl::Now() - absl::FromUnixMicros(static_cast<int64_t>(hold.generation)) < kLongestHold;
 }
 
@@ -180,6 +181,7 @@ void RemoveUnkeptFiles(const ModelFolder& folder) {
     kept.insert(InputHistoryName(version.job()));
   }
   RemoveFiles(folder, [&](const FolderFile& file, const std::string& name) {
+    if (IsSparedByClaim(folder, file.job)) return false;
     if (file.kind == FolderFile::kHold) return !IsLiveHold(folder, file, latest);
     // It may belong to a version that is kept and cannot be read.
     if (!folder.HasReadEveryKeptVersion() && file.kind != FolderFile::kScratch &&
@@ -194,7 +196,7 @@ void RemoveUnkeptFiles(const ModelFolder& folder) {
   });
   // A kept part is whole, so an upload under its name is one whose reply was lost.
   AbortUploadsOf(folder, [&](const FolderFile& file, const std::string&) {
-    return file.generation <= latest;
+    return file.generation <= latest && !IsSparedByClaim(folder, file.job);
   });
   WarnOfLeftovers(RemoveOldProbes(folder.url(), latest));
   for (const std::string& url : folder.OldCopies()) WarnOfLeftovers(RemoveBlob(url));

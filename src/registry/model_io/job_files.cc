@@ -55,12 +55,16 @@ std::string WithdrawalUrl(const pb::JobSpec& job, uint32_t run) {
   return InVersions(job.out(), absl::StrCat(JobPrefix(job), "run", run, ".withdrawn"));
 }
 
+std::string ClaimUrl(const pb::JobSpec& job) {
+  return InVersions(job.out(), JobPrefix(job) + "candidate.claim");
+}
+
 std::optional<FolderFile> ParseFolderFile(const std::string& name) {
-  // Groups 3 to 7 are the kinds, in their order.
+  // Groups 3 to 8 are the kinds, in their order.
   static const std::regex kName(
       R"((\d+)-(\w+)-(?:(shard\d+-server\d+-attempt\d+(?:-[0-9a-f]{16})?\.(?:weights|state)))"
       R"(|(trained\.inputs)|(repeated\.inputs)|from-(\w+)\.hold|run(\d{1,9})\.withdrawn)"
-      R"(|initial\.values|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
+      R"(|(candidate\.claim)|initial\.values|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
       R"(|from\d+\.pieces?|initial\.vectors|probe|previous|sampled)"
       R"(|parent\d*\.(?:weights|state|json))))");
   constexpr int kFirstKind = 3;

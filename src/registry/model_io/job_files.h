@@ -30,8 +30,11 @@ std::string HoldUrl(const pb::JobSpec& job);
 // An empty file, which forbids the job's masters to publish, up to this run.
 std::string WithdrawalUrl(const pb::JobSpec& job, uint32_t run);
 
+// See claims.h.
+std::string ClaimUrl(const pb::JobSpec& job);
+
 struct FolderFile {
-  enum Kind { kPart, kInputHistory, kVerdict, kHold, kWithdrawal, kScratch };
+  enum Kind { kPart, kInputHistory, kVerdict, kHold, kWithdrawal, kClaim, kScratch };
   Kind kind = kScratch;  // An unfinished draft of any of them is scratch.
   uint64_t generation = 0;
   std::string job;

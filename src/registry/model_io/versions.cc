@@ -9,6 +9,7 @@
 #include "io/blob/blob.h"
 #include "io/os/process.h"
 #include "registry/model_io/chains.h"
+#include "registry/model_io/claims.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/input_history.h"
 #include "registry/model_io/part_file.h"
@@ -277,7 +278,7 @@ class Publisher {
       NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), folder.url()));
     }
     const std::optional<VersionState> state = own != nullptr ? folder.StateOf(*own) : std::nullopt;
-    const bool overtaken = folder.history().generation >= job_.generation();
+    const bool overtaken = IsOvertaken(folder, job_);
     if (AwaitsPromotion(state)) {
       if (overtaken && added_ && !own->promoted &&
           std::ranges::count(folder.history().set_aside, own->number) == 0) {
@@ -646,7 +647,7 @@ absl::Status WithdrawPublication(const pb::JobSpec& job, uint32_t run) {
     if (AwaitsPromotion(state) || (state && folder.current() != nullptr)) {
       return absl::AlreadyExistsError(absl::StrCat("it has made version ", own->number));
     }
-    if (folder.history().generation >= job.generation()) return absl::OkStatus();
+    if (IsOvertaken(folder, job)) return absl::OkStatus();
     if (interrupted) {
       CopyReport(folder);
       // Without a report.json, a rollback could take it for one that has been current.

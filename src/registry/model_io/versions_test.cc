@@ -12,6 +12,7 @@
 
 #include "core/table/testing.h"
 #include "job/testing.h"
+#include "registry/model_io/claims.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/input_history.h"
@@ -113,7 +114,8 @@ class VersionsTest : public testing::Test {
   }
   void Refuse() { ASSERT_THAT(TrainBadly().Publish().ToString(), HasSubstr("too few rows")); }
 
-  // Such as "1e 2c 3x 4b 5e!": earlier, current, refused, rolled back from, and damaged.
+  // Such as "1e 2c 3x 4b 5n 6e!": earlier, current, refused, rolled back from, not published (a
+  // candidate), and damaged.
   std::string Kept() const {
     const ModelFolder folder = ModelFolder::Read(out_).value();
     std::deque<std::string> words;
@@ -121,7 +123,7 @@ class VersionsTest : public testing::Test {
       const std::optional<VersionState> state = folder.StateOf(version);
       if (!state) continue;
       const bool whole = CheckWhole(out_, version).ok();
-      words.push_front(std::to_string(number) + "cexb"[static_cast<int>(*state)] +
+      words.push_front(std::to_string(number) + "cexbn"[static_cast<int>(*state)] +
                        (whole ? "" : "!"));
       if (state == VersionState::kCurrent) {
         EXPECT_EQ(ReadManifest(out_).value().job().id(), version.job().id());
@@ -409,6 +411,51 @@ TEST_F(VersionsTest, AMasterMayPauseAtAnyPointWhileItsPublicationIsWithdrawn) {
           EXPECT_TRUE(is_current());
         });
   }
+}
+
+TEST_F(VersionsTest, ACandidateAndALaterNightMayEachPauseAtAnyPoint) {
+  Night trial;
+  Night later;
+  const auto prepare = [&] {
+    Publish(1);
+    trial = Train();
+    trial.job.set_no_publish(true);
+    ASSERT_EQ(ClaimCandidate(trial.job), absl::OkStatus());
+    later = Train();
+  };
+  const auto leave_candidate = [&] { EXPECT_EQ(trial.Publish(), absl::OkStatus()); };
+  const auto publish_later = [&] { EXPECT_EQ(later.Publish(), absl::OkStatus()); };
+  const auto check = [&] {
+    EXPECT_THAT(Kept(), AnyOf("1e 2n 3c", "1e 2c 3n"));
+    Publish(1);
+    EXPECT_THAT(Kept(), AnyOf("2n 3e 4c", "2e 3n 4c"));
+    EXPECT_TRUE(absl::IsNotFound(StatBlob(ClaimUrl(trial.job)).status()));
+  };
+  AtEveryPoint(prepare, leave_candidate, publish_later, check);
+  AtEveryPoint(prepare, publish_later, leave_candidate, check);
+}
+
+TEST_F(VersionsTest, AClaimThatALaterNightMayHaveMissedIsRefused) {
+  Night trial;
+  Night later;
+  absl::Status outcome;
+  AtEveryPoint(
+      [&] {
+        Publish(1);
+        trial = Train();
+        trial.job.set_no_publish(true);
+        later = Train();
+      },
+      [&] { EXPECT_EQ(later.Publish(), absl::OkStatus()); },
+      [&] {
+        outcome = ClaimCandidate(trial.job);
+        if (outcome.ok()) outcome = trial.Publish();
+      },
+      [&] {
+        EXPECT_TRUE(outcome.ok() || absl::IsAborted(outcome)) << outcome;
+        EXPECT_EQ(absl::StrContains(Kept(), "n"), outcome.ok());
+        EXPECT_THAT(Kept(), testing::Not(HasSubstr("!")));
+      });
 }
 
 TEST_F(VersionsTest, APartThatWasDamagedOnItsWayIsNotPublished) {

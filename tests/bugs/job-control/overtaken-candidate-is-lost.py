@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A --no-publish job is still training when a later night publishes in its folder. It must leave its candidate.
 
 --control: no night comes between.

@@ -1,0 +1,56 @@
+#include "registry/model_io/claims.h"
+
+#include <absl/time/clock.h>
+
+#include "io/blob/blob.h"
+
+namespace nightjar {
+namespace {
+
+// A job stops relying on its claim a day before cleaning stops obeying it, as their clocks differ.
+constexpr absl::Duration kClaimIsObeyed = absl::Hours(7 * 24);
+constexpr absl::Duration kClaimIsReliedOn = absl::Hours(6 * 24);
+constexpr uint32_t kFirstFormatWithClaims = 6;
+
+bool HasClaim(const ModelFolder& folder, const std::string& job_id, absl::Duration oldest) {
+  return std::ranges::any_of(folder.job_files(), [&](const auto& entry) {
+    const FolderFile& file = entry.second;
+    return file.kind == FolderFile::kClaim && file.job == job_id &&
+           absl::Now() - absl::FromUnixMicros(static_cast<int64_t>(file.generation)) < oldest;
+  });
+}
+
+// Release 0.5.0 and earlier remove a claimed job's files all the same.
+bool LatestJobObeysClaims(const ModelFolder& folder) {
+  return std::ranges::any_of(folder.versions(), [&](const auto& entry) {
+    const Manifest& version = entry.second;
+    return version.job().generation() == folder.history().generation &&
+           version.index.version() >= kFirstFormatWithClaims;
+  });
+}
+
+}  // namespace
+
+absl::Status ClaimCandidate(const pb::JobSpec& job) {
+  // A replay publishes nothing once another version has become current.
+  if (!job.no_publish() || job.replayed()) return absl::OkStatus();
+  NJ_RETURN_IF_ERROR(WriteBlob(ClaimUrl(job), ""));
+  // Cleaning lists the folder after its swap. So it sees the claim, or this reading sees the swap.
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(job.out()));
+  if (folder.history().generation < job.generation()) return absl::OkStatus();
+  NJ_RETURN_IF_ERROR(RemoveBlob(ClaimUrl(job)));
+  return absl::AbortedError(job.out() + " got another model meanwhile; run the command again");
+}
+
+bool IsSparedByClaim(const ModelFolder& folder, const std::string& job_id) {
+  return folder.FindJob(job_id) == nullptr && HasClaim(folder, job_id, kClaimIsObeyed);
+}
+
+bool IsOvertaken(const ModelFolder& folder, const pb::JobSpec& job) {
+  if (folder.history().generation < job.generation()) return false;
+  const Manifest* own = folder.FindJob(job.id());
+  if (own != nullptr && !folder.StateOf(*own)) return true;  // Its version has been dropped.
+  return !HasClaim(folder, job.id(), kClaimIsReliedOn) || !LatestJobObeysClaims(folder);
+}
+
+}  // namespace nightjar
