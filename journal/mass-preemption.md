@@ -116,3 +116,33 @@ Here the primary's extra write also competes with the joiners', which it would n
 
 Seed 3155 of 12fc4740 replaced healthy workers. The link to the master carried 3,000 bytes a second, and other machines' reports were 19 s behind. The head count also asked the master's own agent, which has a line of its own.
 Its quick answer passed for proof that nothing was queued. `ChooseControl` already avoided that machine for this reason.
+
+## An empty joiner skips the parent
+
+In a warm start, an empty successor first read the parent model from storage, and only then told its primary what it had. The primary's snapshot then replaced all that it had read. With storage away, it waited up to five minutes first, and a shard with one replica stood still for that long.
+
+Such a successor now asks for a snapshot at once, by the path that already served one whose parent was gone. It reads the parent if it must lead, if the shard has no primary, or if no primary calls within 5 s.
+The time limit is needed because a resumed master changes no configuration until some replica has read its disk. Empty successors that waited for a primary would then wait for ever.
+
+`test_a_new_replica_of_a_warm_start_does_not_read_the_parent` loses two of three servers while the parent's web server answers 503. Release 0.5.0 asks that server again and again. Now the job goes on without one request to it.
+The price is a snapshot that a young warm start's primary would not have written yet.
+
+## A large shard gets a fresh snapshot
+
+A lone primary sent its stored files unless they were half as large again as a new snapshot, for the reason [above](#a-snapshot-is-sent-while-it-is-written). Over 1 GiB, the link decides the stall, so it now writes a new snapshot once the files are a sixteenth larger.
+In a simulated shard of 67 MB with a third of that in its log, and the limit lowered to suit, the joiner gets 71 MB in place of over 84. By calculation, that raises the largest shard that keeps the promise from 1.2 to 1.8 GB. **It has not been timed on real machines.**
+
+## Moving a ring's servers side by side: not built
+
+When all three machines of a ring get notice together, their servers move one at a time. With 0.8 GB on each and links of 25 MB/s, that lost every replica, while two new machines got no server. The plan was to move them side by side, a first copy of each shard before any second.
+
+That gains nothing while a server can run in only one place, since moving it ends it as a source.
+
+| Moves at once | Sources | Receivers | Until every shard has a replica that stays |
+| --- | --- | --- | --- |
+| One, as today | Two | One, which takes 0.8 GB | 32 s |
+| Two | One, which sends 0.8 GB | Two | 32 s, and no commit meanwhile |
+| Three, with the old servers still running | Three | Three | 11 s |
+
+Only the last row is better. It needs a shard to have more members than `--replicas` for a while, and a server to have two live attempts. Both change the master's state, placement and the proofs of recovery.
+Such a ring now ends in a [continuation](continuations.md), and no longer needs a person.

@@ -202,6 +202,26 @@ def test_the_deadline_and_the_queue_pass_on(brake, lab, etcd, counted):
     assert "deadline passed" in job.process.output
 
 
+def test_a_job_beside_another_is_continued_on_the_machines_that_it_is_lent(
+    brake, lab, etcd, counted
+):
+    agents = [lab.agent(etcd.url, f"machine-{index}") for index in range(10)]
+    options = counted.slow_options(store=etcd.url, agents=10, give_up_after="10s")
+    job = lab.train(**options)
+    first = job.wait_for_progress()
+    other = lab.train(**options, out="other")
+    other.wait_for(lambda now: now["job"] != first["job"] and now["rows_trained"], "both jobs")
+    job.where = [first["job"], *job.where]
+    holders = {parent_of(server["pid"]) for server in job.wait_for_progress()["servers"]}
+    for agent in agents:
+        if agent.pid in holders:
+            agent.kill()
+    wait_until(lambda: "continues it" in job.process.output, "a continuation")
+    counted.check(job)
+    counted.check(other)
+    assert (len(report_of(job)["continuations"]), report_of(other)["continuations"]) == (1, [])
+
+
 def test_a_chain_ends_after_three_continuations_until_its_command_is_repeated(
     brake, lab, etcd, counted
 ):

@@ -6,7 +6,9 @@ import signal
 import time
 
 import pytest
+from audit import CountedInput
 from harness import is_alive, parent_of, wait_until
+from storage_servers import Proxy, start_nginx
 
 ENDLESS = {"epochs": 1000}
 
@@ -92,3 +94,40 @@ def test_two_rolled_back_disks_leave_each_row_counted_once(brake, lab, etcd, cou
     job.wait_for(lambda now: "that the primary lacks" in str(now["timeline"]), "the third disk")
     counted.check(job)
     assert job.finish()["continuations"] == []
+
+
+def test_a_new_replica_of_a_warm_start_does_not_read_the_parent(brake, lab, etcd, counted):
+    refused = []
+    outage = []
+
+    def fail_in_outage(request, forward):
+        if not outage:
+            return forward()
+        refused.append(request.path)
+        return 503
+
+    brake.release()
+    tonight = CountedInput(lab.folder / "tonight", rows=30_000, seed=2)
+    web = start_nginx(lab, lab.folder / "web")
+    lab.train(**counted.options(out="web/parent", state=None)).finish()
+    lab.train(**tonight.options(out="expected", init="web/parent", state=None)).finish()
+    brake.apply()
+    lab.agent(etcd.url, "hub", roles="master,worker")
+    agents = start_ring(lab, etcd)
+    with Proxy(web, fail_in_outage) as proxy:
+        job = lab.train(
+            **tonight.slow_options(store=etcd.url, agents=4, init=f"{proxy.url}/parent")
+        )
+        before = job.wait_for_progress()
+        outage.append(True)
+        for agent in agents[:2]:
+            agent.kill()
+        for name in ("spare-0", "spare-1"):
+            lab.agent(etcd.url, name, roles="server")
+        job.wait_for(lambda now: refused or now["attempts_replaced"] >= 2, "the verdicts")
+        job.wait_for(lambda now: refused or now["degraded_shards"] == 0, "the new replicas")
+        assert not refused
+        job.wait_for_progress(before)
+        outage.clear()
+        job.finish()
+    assert sorted(lab.dump("model")) == sorted(lab.dump("expected"))

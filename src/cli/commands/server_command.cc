@@ -68,6 +68,7 @@ ServerSetup SetupFor(const pb::Launch& launch, std::string address, ReadFrom sou
       .export_part = std::bind_front(ExportShard, job, self, source),
       .storage_progress = [] { return CurrentStorageProgress().last; },
       .sync_note = [notes](ShardId shard) -> SyncNote& { return notes[shard]; },
+      .initial_weights_are_stored = !job.init().empty() || job.has_vectors() || job.has_module(),
       .offload = RunOnNewThread,
   };
 }

@@ -103,6 +103,22 @@ TEST(GivingUp, WithoutRoomTheJobWaitsForItsMachines) {
   EXPECT_FALSE(cluster.HasFailed());
 }
 
+TEST(GivingUp, MachinesThatRestartAfterALongWaitGetTimeToReadTheirDisks) {
+  for (const Duration gap : {0s, 1s, 20s}) {
+    ContinuableCluster cluster({.allowed = true}, /*size=*/4);
+    cluster.FreezeRing();
+    cluster.Run(10min);
+    for (const size_t machine : cluster.ring) {
+      cluster.Freeze(machine, false);
+      cluster.Reboot(machine);
+      if (machine == cluster.ring[0]) cluster.Run(gap);
+    }
+    cluster.Run(30s);
+    EXPECT_FALSE(cluster.HasFailed()) << cluster.Status().explanation();
+    EXPECT_TRUE(cluster.Whole());
+  }
+}
+
 TEST(GivingUp, DisksThatAreHereAndKeepFailingAreNotGivenUp) {
   ContinuableCluster cluster;
   const auto has_failed = [&] {

@@ -138,6 +138,7 @@ void Backup::Poll(bool in_sync) {
   if (last_heard_) context_.ReportWhenMissed(*last_heard_);
   if (!stream_) return;
   storage_.GiveUpUnreadable();
+  storage_.NotePrimaryIsThere();
   WatchLink(in_sync);
   if (stream_->phase == Phase::kOwesCheckpoint) {
     storage_.Commit(storage_.state().last());
@@ -151,7 +152,8 @@ void Backup::Poll(bool in_sync) {
     if (storage_.IsAllInCheckpoints()) message.set_checkpoint_index(storage_.state().last());
     return Reply(message);
   }
-  if (stream_->phase == Phase::kOwesHistory && !storage_.initial_weights().ok()) {
+  if (stream_->phase == Phase::kOwesHistory &&
+      (!storage_.initial_weights().ok() || storage_.awaits_primary())) {
     stream_->phase = Phase::kSentHistory;
     message.mutable_history();
     message.set_needs_snapshot(true);

@@ -274,6 +274,13 @@ void BackupLink::RefreshCheckpoints() {
   Checkpointer& checkpointer = storage_.checkpointer();
   const ReplicaState& state = storage_.state();
   const uint64_t log_bytes = storage_.LogBytesAfter(state.checkpoint_index);
+  const uint64_t stored = state.stored_snapshot_bytes + state.StoredDeltaBytes() + log_bytes;
+  const uint64_t fresh = state.weights->SnapshotBytes();
+  // The job stands still while a large shard's last replica is copied, so no byte is sent twice.
+  if (storage_.replicas_in_sync() < 2 && fresh > context_.setup.limits.large_snapshot_bytes &&
+      stored > fresh + fresh / 16 && !checkpointer.draft() && !checkpointer.finishing()) {
+    return checkpointer.DemandSnapshot();
+  }
   if (checkpointer.busy() || state.applied() == state.checkpoint_index || log_bytes <= ShortLog()) {
     return;
   }
@@ -283,8 +290,7 @@ void BackupLink::RefreshCheckpoints() {
   }
   // The shard commits nothing, so the copy must start at once. Only a snapshot is sent as it is
   // written.
-  const uint64_t stored = state.stored_snapshot_bytes + state.StoredDeltaBytes() + log_bytes;
-  if (stored > state.weights->SnapshotBytes() * 3 / 2) checkpointer.DemandSnapshot();
+  if (stored > fresh * 3 / 2) checkpointer.DemandSnapshot();
 }
 
 void BackupLink::StartCheckpoints(std::optional<LogIndex> held) {

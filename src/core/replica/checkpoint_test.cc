@@ -47,6 +47,33 @@ TEST_F(ServerTest, ReplicaWithoutInitialWeightsIsSentASnapshot) {
   EXPECT_EQ(Pull(Join(1), 0), 7);
 }
 
+TEST_F(ServerTest, EmptyJoinerNeverReadsTheParent) {
+  Push(Join(0), {0, 1, 0, 0}, 7);
+  has_parent_ = true;
+  parent_reads_ = 0;
+  processes_[2]->Kill();
+  disks_[2].Restore({});
+  Start(2);
+  Place(0, {0, 1}, {2});
+  ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
+  world_.RunFor(10s);
+  EXPECT_EQ(parent_reads_, 0);
+  Place(2, {1, 2});
+  EXPECT_EQ(Pull(Join(1), 0), 7);
+}
+
+TEST_F(ServerTest, EmptySuccessorReadsTheParentIfNoPrimaryCalls) {
+  has_parent_ = true;
+  parent_reads_ = 0;
+  for (sim::Process* process : processes_) process->Kill();
+  disks_[2].Restore({});
+  Start(2);
+  EXPECT_EQ(master_.reports[2].state(), pb::ReplicaReport::LOADING);
+  world_.RunFor(6s);
+  EXPECT_EQ(parent_reads_, 1);
+  EXPECT_EQ(master_.reports[2].state(), pb::ReplicaReport::IDLE);
+}
+
 TEST_F(ServerTest, ReplicaWithoutInitialWeightsKeepsItsLogIfNobodyCanSendASnapshot) {
   Push(Join(0), {0, 1, 0, 0}, 7);
   for (sim::Process* process : processes_) process->Kill();
@@ -170,6 +197,43 @@ TEST_F(LargeShardTest, SnapshotIsSpreadOutUnlessAJoinerWaitsForIt) {
   Place(0, {0, 1}, {2});
   EXPECT_FALSE(writing(0));
   EXPECT_TRUE(HasFile(2, "shard-0.snapshot"));
+}
+
+TEST_F(LargeShardTest, ALonePrimaryOfALargeShardSendsNoLogBesideTheSnapshot) {
+  constexpr size_t kShardBytes = size_t{kRows} * kWidth * sizeof(int64_t);
+  const auto bytes_sent_to_empty_joiner = [&] {
+    processes_[2]->Kill();
+    disks_[2].Restore({});
+    Start(2);
+    size_t bytes = 0;
+    processes_[2]->on_frame = [&](sim::Process&, FrameType, ByteView frame) {
+      bytes += frame.size();
+    };
+    Place(0, {0}, {2});
+    world_.RunFor(30s);
+    processes_[2]->on_frame = nullptr;
+    EXPECT_EQ(master_.reports[0].caught_up_size(), 1);
+    return bytes;
+  };
+  Puppet& worker = Join(0);
+  const auto is_writing = [&] { return HasFile(0, "shard-0.snapshot-draft"); };
+  StepNumber steps = 0;
+  for (; steps < 16 || !is_writing(); ++steps) {
+    ASSERT_LT(steps, 100);
+    SendLargeStep(worker, steps);
+    world_.RunFor(steps < 16 ? 5s : 200ms);
+  }
+  world_.RunFor(30s);
+  for (int more = 0; more < 5; ++more) {  // A third of the shard.
+    SendLargeStep(worker, steps++);
+    Settle();
+  }
+  processes_[1]->Kill();
+  EXPECT_GT(bytes_sent_to_empty_joiner(), kShardBytes * 5 / 4);
+  large_snapshot_bytes_ = kShardBytes / 2;
+  processes_[0]->Kill();
+  Start(0);
+  EXPECT_LT(bytes_sent_to_empty_joiner(), kShardBytes * 9 / 8);  // One step is still in its log.
 }
 
 TEST_F(LargeShardTest, ALonePrimarySendsANewSnapshotWhileItWritesIt) {

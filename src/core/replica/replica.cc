@@ -36,6 +36,7 @@ bool Replica::IsMember() const {
 
 void Replica::UpdateRole() {
   const bool is_on_its_own = Appointed() || (config_.epoch() > 0 && !config_.has_primary());
+  if (is_on_its_own) storage_.StopAwaitingPrimary();
   if (is_on_its_own && !storage_.initial_weights().ok()) storage_.Fail(storage_.initial_weights());
   if (!Appointed() || !storage_.ready()) return StepDown();
   if (primary_) return;

@@ -12,6 +12,7 @@ namespace {
 // not outgrown its budget meanwhile.
 constexpr Duration kLogPause = 2s;
 constexpr Duration kLoadRetryDelay = 1s;
+constexpr Duration kPrimaryPatience = 5s;
 
 }  // namespace
 
@@ -24,7 +25,7 @@ ReplicaStorage::ReplicaStorage(ServerContext& context, ShardId shard)
       log_files_(context.disk, {context.job().id(), shard},
                  StorageBudget::LeastBacklog(context.job()) / 4),
       checkpoint_files_(context.disk, {context.job().id(), shard}) {
-  Load();
+  LoadUnlessEmpty();
 }
 
 // A damaged or unreadable file does not fail the replica. Its memory is still right, and may be the
@@ -89,6 +90,33 @@ void ReplicaStorage::Load(BadBlocks bad_blocks) {
       });
 }
 
+// A job's first attempts all start from the initial weights, side by side.
+void ReplicaStorage::LoadUnlessEmpty() {
+  if (!context_.setup.initial_weights_are_stored || context_.setup.attempt == 1) return Load();
+  auto is_empty = std::make_shared<bool>();
+  lanes_.Run(
+      DiskLanes::kAll,
+      [this, is_empty] {
+        // Load deals with a disk that cannot be listed.
+        const auto checkpoints = checkpoint_files_.List();
+        *is_empty =
+            checkpoints.ok() && checkpoints->empty() && log_files_.IsEmpty().value_or(false);
+        return absl::OkStatus();
+      },
+      [this, is_empty] {
+        if (!*is_empty) return Load();
+        awaits_primary_until_ = context_.now + kPrimaryPatience;
+      });
+}
+
+void ReplicaStorage::NotePrimaryIsThere() {
+  if (awaits_primary()) awaits_primary_until_ = context_.now + kPrimaryPatience;
+}
+
+void ReplicaStorage::StopAwaitingPrimary() {
+  if (std::exchange(awaits_primary_until_, std::nullopt)) Load();
+}
+
 void ReplicaStorage::SetState(ReplicaState state) {
   state_ = std::move(state);
   checkpointer_.emplace(context_, lanes_, checkpoint_files_, *state_,
@@ -103,6 +131,7 @@ std::optional<ReplicaState> ReplicaStorage::TakeState() {
   lanes_.ForgetResults();
   sync_note_.Blank();
   initial_weights_ = absl::OkStatus();
+  awaits_primary_until_.reset();
   checkpointer_.reset();
   writing_through_.reset();
   files_damaged_ = false;
@@ -179,6 +208,7 @@ void ReplicaStorage::Poll() {
   if (context_.log_turns.Poll(context_.now, shard_, LogNeed())) WriteLog();
   if (can_checkpoint()) TendCheckpoints();
   if (load_again_at_ && context_.now >= *load_again_at_) Load();
+  if (awaits_primary_until_ && context_.now >= *awaits_primary_until_) StopAwaitingPrimary();
   const uint64_t loaded = load_progress_;
   const Time progress = context_.setup.storage_progress();
   const bool advanced = std::exchange(storage_progress_, progress) != progress;
@@ -345,7 +375,7 @@ void ReplicaStorage::AbandonReceiving() {
   if (!receiver_) return;
   lanes_.Run(DiskLanes::kAll,
              [freed = std::exchange(receiver_, nullptr)] { return absl::OkStatus(); });
-  Load();
+  LoadUnlessEmpty();
 }
 
 std::shared_ptr<const Weights> ReplicaStorage::LendWeights() {

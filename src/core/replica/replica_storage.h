@@ -42,6 +42,11 @@ class ReplicaStorage {
   // Not OK while it has no snapshot and cannot read the initial weights. Only a snapshot mends
   // that.
   const absl::Status& initial_weights() const { return initial_weights_; }
+  // An empty successor puts off reading initial weights that come from storage, since a primary's
+  // snapshot would replace them. It reads them if no primary calls for a few seconds.
+  bool awaits_primary() const { return awaits_primary_until_.has_value(); }
+  void NotePrimaryIsThere();
+  void StopAwaitingPrimary();
   const std::string& error() const { return error_; }
   const ReplicaState& state() const { return *state_; }
   LogIndex synced() const { return synced_; }  // The last entry that is safely on the disk.
@@ -114,6 +119,7 @@ class ReplicaStorage {
  private:
   void RunToRead(DiskLanes::Files files, DiskLanes::Work work, std::function<void(bool)> done);
   void Load(BadBlocks bad_blocks = BadBlocks::kFail);
+  void LoadUnlessEmpty();
   void NoteUnreadable(const absl::Status& status);
   void SetState(ReplicaState state);
   // Leaves the replica without a state, and stops all that was under way with it.
@@ -149,6 +155,7 @@ class ReplicaStorage {
   bool unreadable_ = false;
   absl::Status initial_weights_;
   std::optional<Time> load_again_at_;
+  std::optional<Time> awaits_primary_until_;
   std::string error_;
 
   LogIndex synced_ = 0;

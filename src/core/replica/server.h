@@ -38,6 +38,9 @@ struct ServerLimits {
   size_t disk_read_bytes = size_t{4} << 20;
   // A backup acknowledges whole pieces, so on a slow link large ones would look like no progress.
   size_t snapshot_piece_bytes = size_t{1} << 20;
+  // A shard with one replica stops the job until it is copied. Above this size, its stored files
+  // could take over 30 s where a fresh snapshot would not.
+  uint64_t large_snapshot_bytes = uint64_t{1} << 30;
   // A piece larger than the window would be acknowledged less often than the window promises.
   size_t PieceBytes() const { return std::min(snapshot_piece_bytes, unacknowledged_bytes); }
 };
@@ -68,6 +71,10 @@ struct ServerSetup {
 
   // Outlives the process.
   std::function<SyncNote&(ShardId)> sync_note;
+
+  // The initial weights come from storage, as in a warm start. An empty successor then asks its
+  // primary for a snapshot instead, since storage may be slow or away.
+  bool initial_weights_are_stored = false;
 
   Offload offload = RunWhenAwaited;
 

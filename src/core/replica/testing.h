@@ -111,7 +111,10 @@ class ServerTest : public testing::Test {
     setup.limits.unacknowledged_bytes = window_bytes_;
     setup.limits.disk_read_bytes = std::min(setup.limits.disk_read_bytes, window_bytes_);
     setup.limits.least_bytes_to_forward = 0;
+    setup.limits.large_snapshot_bytes = large_snapshot_bytes_;
+    setup.initial_weights_are_stored = has_parent_;
     setup.initial_weights = [this, id](ShardId shard) -> absl::StatusOr<std::unique_ptr<Weights>> {
+      if (shard == 0) ++parent_reads_;
       if (parent_is_gone_) return absl::NotFoundError("no parent");
       auto weights = Weights::Create(job_, shard);
       if (shard == 0) first_weights_[id] = weights->get();
@@ -223,7 +226,10 @@ class ServerTest : public testing::Test {
   void Settle() { world_.RunFor(1s); }
 
   std::map<std::pair<ServerId, ShardId>, SyncNote> sync_notes_;
+  bool has_parent_ = false;
   bool parent_is_gone_ = false;
+  int parent_reads_ = 0;  // Of shard 0.
+  uint64_t large_snapshot_bytes_ = ServerLimits().large_snapshot_bytes;
   sim::World world_{1};
   pb::JobShape job_;
   size_t window_bytes_ = ServerLimits().unacknowledged_bytes;

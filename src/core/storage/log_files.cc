@@ -77,6 +77,12 @@ absl::StatusOr<std::vector<LogIndex>> LogFiles::List(const char* kind) {
   return indexes;
 }
 
+absl::StatusOr<bool> LogFiles::IsEmpty() {
+  NJ_ASSIGN_OR_RETURN(const auto segments, List(kSegment));
+  NJ_ASSIGN_OR_RETURN(const auto notes, List(kLossNote));
+  return segments.empty() && notes.empty();
+}
+
 // A torn write loses nothing that was committed, but a corrupted disk may. The commit index in the
 // entries beyond the damage reveals that. They are about to be removed, so it is kept in the name
 // of an empty file.

@@ -38,6 +38,8 @@ class LogFiles {
   absl::StatusOr<std::string> Recover(LogIndex after,
                                       const std::function<absl::Status(SharedBytes)>& visit,
                                       BadBlocks bad_blocks = BadBlocks::kFail);
+  // Whether the disk has no segment, and no note that one was lost.
+  absl::StatusOr<bool> IsEmpty();
   // Each Append takes a multiple of this on the disk.
   size_t block_bytes() const { return disk_.BlockBytes(); }
   // The last committed entry that any recovery of these files has found to be lost, or 0.

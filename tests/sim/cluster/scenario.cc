@@ -171,6 +171,10 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   }
   if (!trial && weather >= Weather::kStorm && job.seed() % 11 < 2) domains = 2 + job.seed() % 11;
   shards_grow = !trial && weather >= Weather::kStorm && job.workers() < 100 && job.seed() % 13 < 2;
+  if (!trial && weather != Weather::kLasting) {
+    has_parent = job.seed() % 19 < 6;
+    if (job.seed() % 23 < 8) limits.large_snapshot_bytes = 0;
+  }
   if (trial) SetUpTrial(overrides);
   if (trial || overrides.with_costs) world.costs = overrides.costs;
   if (overrides.spread) SpreadReplicas(random);

@@ -155,6 +155,7 @@ struct Scenario {
   pb::JobShape job;
   // Steps give the shards their records to keep, from which the model is settled.
   bool keeps_sample = false;
+  bool has_parent = false;  // Its servers take it for a warm start.
   WorkPlan plan;
   uint64_t records = 0;
   std::vector<uint32_t> periods;  // Steps between the ticks of each matrix.

@@ -247,6 +247,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
                                        ShardId shard) -> SyncNote& {
                         return (*notes)[{server, shard}];
                       },
+                      .initial_weights_are_stored = job_->scenario.has_parent,
                       .limits = job_->scenario.limits};
     // Now and then a successor cannot read the model that the job started from. If a server's
     // successors all lacked it, the job would rightly fail.

@@ -76,10 +76,11 @@ std::optional<ServerId> WithdrawnReplica(const Cluster& cluster, ShardId shard) 
 
 // What has become of the disks of the shard's last in-sync set, which held everything committed.
 struct Census {
-  int with_data = 0;       // Disks that have been read, and are not known to lack anything.
-  int coming = 0;          // Disks whose servers are reading them, or are about to.
-  int stuck = 0;           // Disks on machines that report, which no server can read for now.
-  std::string unreadable;  // The error of a disk whose server runs, but cannot read it.
+  int with_data = 0;         // Disks that have been read, and are not known to lack anything.
+  int coming = 0;            // Disks whose servers are reading them, or are about to.
+  int stuck = 0;             // Disks on machines that report, which no server can read for now.
+  bool has_arrival = false;  // The machine of such a disk has only just come back.
+  std::string unreadable;    // The error of a disk whose server runs, but cannot read it.
   std::vector<std::string> absent;        // The other disks that have not been read, by name.
   Duration absent_for = Duration::max();  // The shortest silence of those disks' machines.
   std::string failure;  // Why the server of such a disk keeps failing, if its machine reports.
@@ -152,6 +153,7 @@ Census CountDisks(const Cluster& cluster, ShardId shard) {
       census.absent_for = std::min(census.absent_for, silence);
       if (cluster.Responsive(machine)) {
         ++census.stuck;
+        census.has_arrival |= cluster.clock.Since(machine.steady_since) < kAbsentDiskGrace;
       } else {
         census.away_for = std::min(census.away_for.value_or(silence), silence);
       }
@@ -294,6 +296,9 @@ std::string DescribeLoss(const Cluster& cluster, ShardId shard, const Census& ce
 void EndWaitIfDue(StateEditor& state, ShardId shard) {
   const Cluster& cluster = state.view();
   const Census census = CountDisks(cluster, shard);
+  // The wait may have been over for long, for want of room. A disk that returns is still read.
+  if (census.coming > 0) return state.NoteShardPresent(shard);
+  if (census.has_arrival) return;
   const Duration waited = cluster.clock.Since(cluster.shards[shard].last_present);
   if (cluster.continuation.allowed && census.IsLost()) {
     // Each awaited machine gets the whole time, also one that fell silent after the others.
@@ -347,8 +352,7 @@ void ReviewRecovery(StateEditor& state, ShardId shard) {
   bool present = cluster.shard(shard).in_sync_disks().empty() || AnyMemberReports(cluster, shard);
   if (!cluster.config(shard).has_primary()) {
     ForgetBadDisksWithTwins(state, shard);
-    const Census census = CountDisks(cluster, shard);
-    present |= ChooseLeader(state, shard, census) || census.coming > 0;
+    present |= ChooseLeader(state, shard, CountDisks(cluster, shard));
   }
   present ? state.NoteShardPresent(shard) : EndWaitIfDue(state, shard);
 }
