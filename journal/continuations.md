@@ -60,7 +60,9 @@ The simulator runs each continuation with an audit of its own.
 
 The simulator found one mistake of mine. I first judged room by the shards' measured size, with a quarter to spare. In 9 of 300 seeds, a job then waited for ever for machines larger than those on which it had been running. Room is now judged as for a new job.
 
-Reading the rule again found a second, which no weather had reached. A job that has waited over five minutes for room failed at the first report of its own returning machines, before their servers could start. A disk whose machine has just come back now gets 8 s to be read.
+It also found an older stall, in seed 1370. A job lost its servers' machines twice before any shard could commit. The silent successors were in no in-sync set, so the master took their silence for its own deafness, and never replaced them. Such servers no longer count as a sign of that.
+
+Reading the rule again found a second mistake, which no weather had reached. A job that has waited over five minutes for room failed at the first report of its own returning machines, before their servers could start. A disk whose machine has just come back now gets 8 s to be read.
 
 `tests/cluster/test_continuations.py` has the cases on real processes, with exact counts.
 

@@ -30,6 +30,7 @@ else()
   add_test(NAME simulation_lasting COMMAND simulate --seeds 500 --weather lasting --demand-probes)
   add_test(NAME simulation_lost_rings COMMAND simulate --seeds 500 --weather lost-rings --demand-probes)
   add_test(NAME simulation_lost_elastic_rings COMMAND simulate --seeds 100 --weather lost-rings --elastic)
+  add_test(NAME simulation_ring_lost_before_start COMMAND simulate --seed 1370 --weather lost-rings)
   add_test(NAME simulation_patience COMMAND simulate --seeds 300 --weather patience)
   # Expected to fail: see docs/known-issues.md.
   add_test(NAME simulation_slow_repair_open COMMAND simulation_test --gtest_also_run_disabled_tests

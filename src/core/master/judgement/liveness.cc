@@ -67,6 +67,14 @@ bool HasStandIn(const Cluster& cluster, ServerId server) {
   });
 }
 
+// None of the server's shards has ever been able to commit, and none has a replica that reports. No
+// peer will miss such a server, so a master that doubted its own hearing would wait for ever.
+bool HasNothingToLose(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    return cluster.shard(shard).in_sync_disks().empty() && !AnyMemberReports(cluster, shard);
+  });
+}
+
 // The task tries the other machines, which a deploy may not have reached. Then it fails the job.
 std::optional<Verdict> JudgeProgram(const Cluster& cluster, Slot slot) {
   if (slot.is_server()) return std::nullopt;
@@ -110,6 +118,7 @@ void Liveness::Survey() {
       // Its shard has lost a member, so it is not training on unheard, and no peer is left to miss
       // it.
       if (AnotherDiskIsBack(cluster_, id)) continue;
+      if (HasNothingToLose(cluster_, id)) continue;
       // One that never started says nothing about the master's hearing.
       silent_servers += cluster_.draft.servers(static_cast<int>(id)).address().empty() ? 0 : 1;
       continue;
