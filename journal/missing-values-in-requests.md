@@ -18,6 +18,7 @@ Triton's and KServe's Python clients pass each element through `str()`, so a dat
 **A wrong guess.** We took it that a warm start inherits the mask with the encoding. A column of one value and `None` has no type and inherits nothing, so the mask is now carried by the column's name.
 
 **What it costs.** A word so rare that no night's sample had it is trained as its own value, and scored as empty. A model of 0.5.0 has no mask, so it scores as before until its next night.
+`predict` on 3 million Criteo rows took 1.62 to 1.70 s of user time with a new model, and 1.50 to 1.64 s with one of 0.5.0, in five alternating runs of one program on a loaded machine. So the comparisons cost about 5%.
 
 ## A batch that is one item wide
 
