@@ -10,8 +10,6 @@
 
 **Cost.** Before compression, 32 MiB in `$TMPDIR`, or 0.2% of over 16 GiB of text. Its time was not measured.
 
-**Left.** The parent's sample, which workers read, and the gate's still move back. Nothing was tried for those. [Remote row groups](remote-row-group-hides-later-rows.md) had the same fault.
+The gate's sample and the parent's [now read excerpts too](long-zstd-window-blinds-gate.md).
 
 **Test.** `tests/bugs/samples/long-zstd-window-hides-later-rows.py`, which failed without the fix.
-
-`long-zstd-window-blinds-gate.py` beside it shows what is left, and is expected to fail. The parent's sample takes the gate's path through the sampler, and has no script of its own.

@@ -17,7 +17,7 @@ std::vector<pb::Piece> JoinNeighbours(const std::vector<pb::Piece>& places) {
   std::vector<pb::Piece> joined;
   for (const pb::Piece& place : places) {
     if (!joined.empty() && joined.back().url() == place.url() &&
-        joined.back().end() == place.begin()) {
+        joined.back().end() == place.begin() && !IsExcerpt(joined.back().restart())) {
       joined.back().set_end(place.end());
       joined.back().set_text_bytes(joined.back().text_bytes() + place.text_bytes());
     } else {
@@ -82,10 +82,16 @@ absl::StatusOr<SpreadRows> SampleEvenly(const InputSurvey& input) {
     spread.pieces.assign(all.pieces().begin(), all.pieces().end());
     for (pb::Piece& piece : spread.pieces) piece.set_text_bytes(static_cast<uint64_t>(kMostBytes));
   } else {
-    NJ_ASSIGN_OR_RETURN(const auto places,
-                        ChoosePlaces(input, {.places = kSpreadPlaces,
-                                             .bytes = static_cast<uint64_t>(bytes) / kSpreadPlaces,
-                                             .meets_many_files = true}));
+    // A custom worker's job leaves most archives without an index, but the survey has made some.
+    InputSurvey indexed = input;
+    if (const auto& made = input.surveyed) {
+      indexed.indexes.insert(made->indexes.begin(), made->indexes.end());
+    }
+    NJ_ASSIGN_OR_RETURN(
+        const auto places,
+        ChoosePlaces(indexed, {.places = kSpreadPlaces,
+                               .bytes = static_cast<uint64_t>(bytes) / kSpreadPlaces,
+                               .meets_many_files = true}));
     spread.pieces = JoinNeighbours(places);
   }
   NJ_ASSIGN_OR_RETURN(const auto parts, ReadPlaces(input, spread.pieces, Labels::kRequired));

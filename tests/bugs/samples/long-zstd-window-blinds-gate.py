@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The gate's slices come only from about the first 100 MB of a `zstd --long=30` archive. A night in
 which a bot comes later, with a tenth of the rows and no clicks, is published.
 

@@ -79,9 +79,7 @@ absl::Status RestartFile::Commit(std::initializer_list<ArchiveIndexes*> inputs) 
       for (pb::RestartPoint& point : index.points) {
         if (point.has_state()) states.push_back(point.mutable_state());
       }
-      for (pb::RestartPoint& excerpt : index.excerpts) {
-        if (is_of_survey_) states.push_back(excerpt.mutable_state());
-      }
+      for (pb::RestartPoint& excerpt : index.excerpts) states.push_back(excerpt.mutable_state());
     }
   }
   for (pb::Piece* state : states) {
@@ -140,8 +138,7 @@ absl::StatusOr<ArchiveIndex> IndexArchive(const pb::InputSpec& spec, const BlobI
   std::unique_lock alone(one_at_a_time, std::defer_lock);
   if (decompressor->window_bytes() > kLargestSharedWindowBytes) alone.lock();
   ArchiveIndex index{.spacing = spacing};
-  const bool keeps_excerpts =
-      states.is_of_survey() && decompressor->window_bytes() >= kLongWindowBytes;
+  const bool keeps_excerpts = decompressor->window_bytes() >= kLongWindowBytes;
   ExcerptKeeper excerpts(index, states);
   std::array<Record, 512> records{};
   size_t next = 0;  // The first point that no record has reached.

@@ -17,10 +17,14 @@ struct ArchiveIndex {
   uint64_t text_bytes = 0;
   uint64_t spacing = 0;                  // That was asked for.
   std::vector<pb::RestartPoint> points;  // In order. The archive's start is not among them.
-  // A long zstd window keeps those far apart. For samples, the survey then also keeps *excerpts*:
+  // A long zstd window keeps those far apart. For samples, the index then also keeps *excerpts*:
   // points without a window, whose state is the text itself, for the next kExcerptBytes or more.
   std::vector<pb::RestartPoint> excerpts;
 };
+
+inline bool IsExcerpt(const pb::RestartPoint& point) {
+  return point.has_state() && point.window_bytes() == 0;
+}
 
 using ArchiveIndexes = std::map<size_t, ArchiveIndex>;  // By the file's place in its input.
 
@@ -32,8 +36,6 @@ class RestartFile {
   // A survey's lies in $TMPDIR without a name, and goes with this object.
   RestartFile() = default;
 
-  bool is_of_survey() const { return is_of_survey_; }
-
   // Returns the range of the file that holds `packed`, which is a compressed state.
   absl::StatusOr<pb::Piece> Append(std::string_view packed);
   // Makes the file readable, and enters its name and version in the points. It first copies the
@@ -42,7 +44,6 @@ class RestartFile {
 
  private:
   std::string url_;
-  const bool is_of_survey_ = url_.empty();
   std::mutex mutex_;
   std::unique_ptr<BlobWriter> writer_;  // Null until the first state.
   uint64_t bytes_ = 0;

@@ -98,9 +98,7 @@ FeatureCounts CountFeatures(const Rows& rows, std::span<const size_t> columns) {
 
 Sampling OrderSampling(const InputSurvey& input, uint64_t rows) {
   const uint64_t row_bytes = input.text_bytes() / std::max<uint64_t>(input.estimated_rows, 1) + 1;
-  return {.places = kOrderPlaces,
-          .bytes = std::min<uint64_t>(rows * row_bytes, 1 << 20),
-          .takes_excerpts = true};
+  return {.places = kOrderPlaces, .bytes = std::min<uint64_t>(rows * row_bytes, 1 << 20)};
 }
 
 absl::StatusOr<std::vector<Rows>> ReadOrderPlaces(const InputSurvey& input, uint64_t rows) {

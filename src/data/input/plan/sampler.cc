@@ -23,11 +23,16 @@ absl::StatusOr<FileText> KnownText(const InputSurvey& survey, size_t file, uint6
   return MeasureText(survey.files[file]);
 }
 
-const pb::RestartPoint* ExcerptBefore(const InputSurvey& survey, size_t file, uint64_t offset) {
-  if (!survey.indexes.contains(file)) return nullptr;
+// The last excerpt before `offset`, and as many of the next ones as a place of `bytes` needs.
+std::span<const pb::RestartPoint> ExcerptsAt(const InputSurvey& survey, size_t file,
+                                             uint64_t offset, uint64_t bytes) {
+  constexpr uint64_t kMostForAPlace = 4;  // Each is a piece, and a job's record holds its pieces.
+  if (!survey.indexes.contains(file)) return {};
   const std::vector<pb::RestartPoint>& all = survey.indexes.at(file).excerpts;
   const auto after = std::ranges::upper_bound(all, offset, {}, &pb::RestartPoint::record_offset);
-  return after == all.begin() ? nullptr : &*std::prev(after);
+  if (after == all.begin()) return {};
+  const std::span rest(std::prev(after), all.end());
+  return rest.first(std::min({(bytes - 1) / kExcerptBytes + 1, kMostForAPlace, rest.size()}));
 }
 
 // Moves the places in one file that would cost too much to reach.
@@ -41,19 +46,24 @@ absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, S
   const uint64_t reach = std::min(sampling.max_seek_bytes, goes_deep ? UINT64_MAX : kShallowBytes);
   std::vector<pb::Piece> places;
   uint64_t end = 0;  // Of the last place.
+  const auto add = [&](uint64_t begin, uint64_t bytes, const pb::RestartPoint* point) {
+    end = std::min(begin + bytes, text.bytes);
+    pb::Piece& place = places.emplace_back(text.Cut(survey.files[file], begin, end));
+    place.set_text_bytes(end - begin);
+    if (point != nullptr) *place.mutable_restart() = *point;
+  };
   for (uint64_t begin : offsets) {
     begin = std::min(begin, text.bytes - std::min(text.bytes, sampling.bytes));
     const pb::RestartPoint* point = PointBefore(survey, file, begin);
     const uint64_t entry = point == nullptr ? 0 : point->record_offset();
-    uint64_t bytes = sampling.bytes;
     if (text.storage == FileText::kCompressed && begin - entry > reach) {
-      const pb::RestartPoint* excerpt = ExcerptBefore(survey, file, std::exchange(begin, entry));
-      if (excerpt != nullptr && sampling.takes_excerpts) {
-        if (excerpt->record_offset() < end) continue;
-        point = excerpt;
-        begin = excerpt->record_offset();
-        bytes = std::min(bytes, kExcerptBytes);
+      const auto excerpts = ExcerptsAt(survey, file, begin, sampling.bytes);
+      for (const pb::RestartPoint& excerpt : excerpts) {
+        if (excerpt.record_offset() < end) continue;
+        add(excerpt.record_offset(), std::min(sampling.bytes, kExcerptBytes), &excerpt);
       }
+      if (!excerpts.empty()) continue;
+      begin = entry;
     }
     // Reaching a place in a remote row group fetches every page before it. A sample that only has
     // to meet many files saves that cost, except at the input's end, which shows sorted labels.
@@ -64,10 +74,7 @@ absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, S
     }
     begin = std::max(begin, end);
     if (begin >= text.bytes) break;
-    end = std::min(begin + bytes, text.bytes);
-    pb::Piece& place = places.emplace_back(text.Cut(survey.files[file], begin, end));
-    place.set_text_bytes(end - begin);
-    if (point != nullptr) *place.mutable_restart() = *point;
+    add(begin, sampling.bytes, point);
   }
   return places;
 }

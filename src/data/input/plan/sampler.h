@@ -15,13 +15,12 @@ struct Sampling {
   size_t places = 32;
   uint64_t bytes = 32 << 10;  // Of text at each place, at most.
   // A place that lies further than this from an archive's restart point moves back to that point.
+  // In an archive with excerpts, it reads those around it instead.
   uint64_t max_seek_bytes = 64 << 20;
   // A place in a large archive without an index moves to the nearest one that has an index, so
   // that the rows are typical. A sample that must rather meet many files takes the head of such an
   // archive, or of a remote row group.
   bool meets_many_files = false;
-  // A far place takes the archive's excerpt before it instead. Only this process can read that.
-  bool takes_excerpts = false;
 };
 
 // The files in which the places fall, in order.

@@ -26,8 +26,7 @@ Sampling SamplingOf(const InputSurvey& survey, size_t places, uint64_t bytes) {
   return {.places = places,
           .bytes = bytes,
           .max_seek_bytes = survey.is_cheap ? 1 << 20 : kMaxCutArchiveBytes,
-          .meets_many_files = survey.is_cheap,
-          .takes_excerpts = true};
+          .meets_many_files = survey.is_cheap};
 }
 
 // Samples the text of the values, and settles how it is quoted on the way.
