@@ -400,7 +400,7 @@ void AddReplayCommand(CLI::App& app) {
       ->allow_extra_args(false);
   for (const OptionInfo& info : OptionTable()) {
     if (info.name == "header" || info.name == "quote" || info.name == "max-damaged" ||
-        info.name == "may-be-empty" || info.name == "id") {
+        info.name == "max-weight" || info.name == "may-be-empty" || info.name == "id") {
       const auto keep = [options, name = info.name](const std::string& value) {
         options->fallbacks[name] = value;
       };

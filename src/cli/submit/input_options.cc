@@ -105,6 +105,12 @@ absl::Status SetDamagedShare(const std::string& text, JobRequest& request) {
   return absl::OkStatus();
 }
 
+absl::Status SetMaxWeight(const std::string& text, JobRequest& request) {
+  NJ_ASSIGN_OR_RETURN(const double weight, ParseReal(text, 1e-9, 1e16));
+  request.job.input.set_max_weight(weight);
+  return absl::OkStatus();
+}
+
 // Rows that the model has seen may be from before a column was dropped, and tomorrow's will lack
 // it. A series that accepts overlap as a rule, as for a sliding window, shows no such thing by it.
 // Returns the names that it adds to those to ignore.
@@ -168,6 +174,9 @@ std::vector<OptionInfo> InputOptions() {
       {"Input", "max-damaged", "SHARE",
        "Fail above this share of damaged lines (0.01; 0 with --weight or --trials)", kValue,
        SetDamagedShare},
+      {"Input", "max-weight", "W",
+       "With --weight or --trials: the most clicks that a torn line can have held", kValue,
+       SetMaxWeight},
   };
 }
 
@@ -175,6 +184,9 @@ absl::Status CheckInputOptions(const pb::InputSpec& input) {
   const auto refuse = [](const char* message) { return absl::InvalidArgumentError(message); };
   if (input.repeats() != pb::InputSpec::UNSTATED && input.format() != pb::InputSpec::LIBSVM) {
     return refuse("--repeats is for --format libsvm");
+  }
+  if (input.has_max_weight() && input.weight().empty() && input.trials().empty()) {
+    return refuse("--max-weight needs --weight or --trials");
   }
   if (input.format() == pb::InputSpec::CSV) {
     return input.label().empty() ? refuse("--format csv needs --label") : absl::OkStatus();

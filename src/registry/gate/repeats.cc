@@ -1,4 +1,5 @@
 #include "registry/gate/repeats.h"
+#include "job/label_totals.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -96,7 +97,8 @@ class RepeatJudge {
     has_watched_rows_ = TrainedOnWatchedRows(job_, tallies);
     if (!tonight_.accepts_overlap()) CheckOverlap(prints, files);
     if (verdict_.held()) return absl::OkStatus();
-    CheckUnweighedClicks(job_, tallies, findings_);  // The gate's later checks see no tallies.
+    // The gate's later checks see no tallies.
+    CheckUnweighedClicks(job_, tallies, LabelsIn(publication.status().counters()), findings_);
     if (tonight_.accepts_copies()) return absl::OkStatus();
     if (ids_) {
       CheckIdsDiffer(*ids_, files, findings_);

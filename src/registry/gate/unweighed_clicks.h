@@ -1,13 +1,16 @@
-// A torn line has lost its weight, so nothing says how many clicks it held. Lines that are torn at
-// random take the same share of clicks as of rows, on average, and --max-damaged allows that.
+// Nothing in a line that has lost its weight or trials says how many clicks it held. "1,ad7" reads
+// the same whether it weighed 10 or 40,000, so only the user can bound it.
 #pragma once
 
+#include "job/job.pb.h"
 #include "job/tallies.h"
 #include "registry/gate/findings.h"
 
 namespace nightjar {
 
-// Objects, as `lost-clicks`, if more of such lines show a click than chance explains.
-void CheckUnweighedClicks(const pb::JobSpec& job, const Tallies& tallies, Findings& findings);
+// Objects to any such line, as `lost-clicks`. With --max-weight, it charges each that many clicks,
+// and objects if they may then hold more than --max-damaged of all clicks.
+void CheckUnweighedClicks(const pb::JobSpec& job, const Tallies& tallies,
+                          const pb::LabelTotals& trained, Findings& findings);
 
 }  // namespace nightjar

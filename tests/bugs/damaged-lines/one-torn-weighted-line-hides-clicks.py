@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With --weight and --max-damaged, one clicked line is torn off before its weight. It holds 40,000 of about 54,000
 clicks, and counts as one. The night must be refused.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """As torn-totals-hide-clicks.py, but every column holds numbers, so the lines might as well have lost their starts.
 
 --control leaves --max-damaged at its default.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With --trials and --max-damaged, sixty lines with clicks are torn off before their trials. They hold nearly all
 of the night's clicks, and count as sixty. The night must be refused.
 

@@ -72,7 +72,8 @@ RowTarget TargetReader::ReadTotals(std::string_view label_text,
       number ? number : std::optional<double>(clicks_.Read(label_text));
   if (!trials || *trials < 0) {
     return {static_cast<float>(label.value_or(0)), 1,
-            WeightFault("the number of trials", trials_text, kMaxTrials)};
+            WeightFault("the number of trials", trials_text, kMaxTrials), false,
+            label != 0 && (!number || labels_are_rates_)};  // A count needs no trials.
   }
   const auto rate = [&](double value) {
     return RowTarget{static_cast<float>(value), static_cast<float>(*trials)};
@@ -110,7 +111,11 @@ RowTarget TargetReader::Read(const TargetTexts& texts) const {
   if (!texts.weight) return target;
   // A weight that is too large to train on still tells how much is lost.
   const std::optional<double> weight = ParseNumber(*texts.weight, kMaxTrials);
-  if (weight >= 0) target.weight *= static_cast<float>(*weight);
+  if (weight >= 0) {
+    target.weight *= static_cast<float>(*weight);
+  } else if (target.label > 0 || !target.fault.empty()) {
+    target.lost_weight = true;
+  }
   if (!(weight >= 0 && weight <= kMaxRowWeight) && !target.is_fatal) {
     target.fault = WeightFault("the weight", *texts.weight, kMaxRowWeight);
   }

@@ -50,8 +50,9 @@ struct TargetTexts {
 struct RowTarget {
   float label = 0;  // Of a damaged row, these two still show how many clicks are lost.
   float weight = 1;
-  std::string fault;      // Empty unless the row is damaged.
-  bool is_fatal = false;  // The fault shows that other rows are misread.
+  std::string fault;         // Empty unless the row is damaged.
+  bool is_fatal = false;     // The fault shows that other rows are misread.
+  bool lost_weight = false;  // As in DamagedRecord.
 };
 
 // Adds a damaged row's clicks to `rows.skipped_clicks`: those of a target, or of one of the rows.

@@ -10,13 +10,11 @@ enum class Labels {
   kIgnored,  // For prediction: files may lack labels and weights. Every label reads as 0.
 };
 
-// A line of the wrong shape may show its label, but not the weight or the trials that it had.
-enum class LostWeight : uint8_t { kNone, kOfOtherRow, kOfClick };
-
 struct DamagedRecord {
   size_t before_row;    // The size that Rows had when this record was passed over.
   std::string message;  // The file, the line or byte offset, and what is wrong.
-  LostWeight lost_weight = LostWeight::kNone;
+  // The line may have held clicks, and its weight or trials can no longer be read.
+  bool lost_weight = false;
 };
 
 }  // namespace nightjar

@@ -142,6 +142,7 @@ void ParquetParser::ReadTargets(Rows& rows) {
     labels[row] = target.label;
     if (weighted_) weights[row] = target.weight;
     if (target.is_fatal) return Stop(row, target.fault);
+    if (target.lost_weight) lost_weights_.insert(row);
     if (!target.fault.empty()) rejected_.emplace(row, std::move(target.fault));
   }
 }
@@ -193,8 +194,9 @@ void ParquetParser::RemoveRejected(Rows& rows, std::vector<DamagedRecord>& damag
   for (size_t earlier = 0; const auto& [row, reason] : rejected_) {
     is_rejected[row] = true;
     if (!ratings_) CountLostClicks(first + row, rows);
-    damaged.push_back(
-        {first + row - earlier++, scanner_.Locate(scanner_.row() + row) + ": " + reason});
+    damaged.push_back({first + row - earlier++,
+                       scanner_.Locate(scanner_.row() + row) + ": " + reason,
+                       lost_weights_.erase(row) > 0});
   }
   const auto remove = [&](auto& values) {
     size_t kept = first;

@@ -60,6 +60,7 @@ class ParquetParser {
   // Of the rows being read.
   size_t size_ = 0;
   std::map<size_t, std::string> rejected_;  // The first reason for each.
+  std::set<size_t> lost_weights_;           // Those of them that are DamagedRecord::lost_weight.
   absl::Status refusal_;
 };
 

@@ -85,10 +85,7 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
   const size_t first = rows.size();
   NJ_ASSIGN_OR_RETURN(const uint64_t read, ReadWithIds(records, rows));
   for (const DamagedRecord& record : source_.damaged()) {
-    if (bound_ == 0 || record.lost_weight == LostWeight::kNone) continue;
-    tallies.Add({.file = kUnweighedLines,
-                 .count = 1,
-                 .sum = record.lost_weight == LostWeight::kOfClick ? 1U : 0U});
+    if (bound_ != 0 && record.lost_weight) tallies.Add({.file = kUnweighedLines, .count = 1});
   }
   if (rows.size() == first) return read;
   hasher_.Hash(rows, first, hashes_);

@@ -14,8 +14,7 @@
 
 namespace nightjar {
 
-// In place of Tally::file, for the lines that have lost their weight. Its `sum` counts their
-// clicks.
+// In place of Tally::file, for the lines that have lost their weight.
 constexpr uint64_t kUnweighedLines = 3;
 static_assert(kUnweighedLines > kKeyedRows);
 

@@ -11,8 +11,8 @@ inline constexpr size_t kBatchRecords = 64;
 struct Rejection {
   size_t record;  // Its place in the batch.
   std::string reason;
-  bool is_fatal = false;  // It shows that other rows are misread, as after a different header.
-  LostWeight lost_weight = LostWeight::kNone;
+  bool is_fatal = false;     // It shows that other rows are misread, as after a different header.
+  bool lost_weight = false;  // As in DamagedRecord.
 };
 
 class Parser {

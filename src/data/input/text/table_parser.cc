@@ -51,10 +51,11 @@ class TableParser : public Parser {
   void Parse(std::span<const Record> records, const FileLayout& layout, Rows& rows,
              std::vector<Rejection>& rejections) override {
     count_ = records.size();
-    rejected_ = fatal_ = unsplit_clicks_ = 0;
+    rejected_ = fatal_ = 0;
     held_out_ = layout.held_out;
     SplitFields(records, layout, rows);
     unsplit_ = rejected_;
+    lost_weights_ = weighted_ ? unsplit_ : 0;
     const size_t first = rows.size();
     const bool weighted = weighted_ && layout.label;
     rows.labels.resize(first + count_);
@@ -75,8 +76,8 @@ class TableParser : public Parser {
     ForEachRow(rejected_, [&](size_t row) {
       if (!ratings_) CountLostClicks(first + row, rows);
       if (HeaderIn(row, layout) == LaterHeader::kOther) Stop(row, kOtherHeader);
-      rejections.push_back(
-          {row, std::move(reasons_[row]), (fatal_ >> row & 1) != 0, LostWeightOf(row)});
+      rejections.push_back({row, std::move(reasons_[row]), (fatal_ >> row & 1) != 0,
+                            (lost_weights_ >> row & 1) != 0});
     });
     RemoveRejected(rows.labels);
     if (weighted) RemoveRejected(rows.weights);
@@ -242,12 +243,7 @@ class TableParser : public Parser {
       }
       std::string fault = SplitIrregular(records[row], layout, table_.row(row), fields);
       if (fault.empty()) return;
-      if (!ratings_) {
-        const RowTarget target = MisshapenTarget(row, fields, layout);
-        CountLostClicks(target, rows);
-        // Under --trials, any number that has slid into the label's place would read as clicks.
-        unsplit_clicks_ |= RowMask{target.label > 0 && !layout.trials} << row;
-      }
+      if (!ratings_) CountLostClicks(MisshapenTarget(row, fields, layout), rows);
       Reject(row, std::move(fault));
       std::fill_n(table_.row(row), layout.fields + 1, 0);  // Keeps the kernel's loads in bounds.
     });
@@ -327,18 +323,13 @@ class TableParser : public Parser {
     if (header == LaterHeader::kOther) Stop(row, kOtherHeader);
   }
 
-  // A line that has split into the wrong number of `fields` counts as one click at most, since any
-  // neighbour, such as an id, may stand in the place of its count or weight.
+  // The least that a line with the wrong number of `fields` has lost. Any neighbour, such as an id,
+  // may stand in the place of its count or weight, so the gate judges those by `lost_weight`.
   RowTarget MisshapenTarget(size_t row, size_t fields, const FileLayout& layout) const {
     if (!layout.label || (layout.label->field && *layout.label->field >= fields)) return {};
     TargetTexts texts{Text(row, *layout.label)};
     if (layout.trials) texts.trials = "";
     return {targets_.Read(texts).label > 0 ? 1.0F : 0.0F, 1};
-  }
-
-  LostWeight LostWeightOf(size_t row) const {
-    if (!weighted_ || (unsplit_ >> row & 1) == 0) return LostWeight::kNone;
-    return (unsplit_clicks_ >> row & 1) != 0 ? LostWeight::kOfClick : LostWeight::kOfOtherRow;
   }
 
   TargetTexts TargetTextsOf(size_t row, const FileLayout& layout) const {
@@ -383,6 +374,10 @@ class TableParser : public Parser {
       if (weights != nullptr) weights[row] = target.weight;
       if (target.fault.empty()) return RejectIfHeader(row, texts.label, target.label > 0, layout);
       if (target.is_fatal) return Stop(row, std::move(target.fault));
+      // The header of a joined file has no weight to lose.
+      if (target.lost_weight && HeaderIn(row, layout, AsRow::kDamaged) == LaterHeader::kNone) {
+        lost_weights_ |= RowMask{1} << row;
+      }
       Reject(row, std::move(target.fault));
     });
   }
@@ -594,7 +589,7 @@ class TableParser : public Parser {
   RowMask padded_ = 0;    // Rows in which a value may have spaces around it.
   RowMask rejected_ = 0;
   RowMask fatal_ = 0;
-  RowMask unsplit_clicks_ = 0;
+  RowMask lost_weights_ = 0;
   RowMask unsplit_ = 0;  // Rejected before their fields were known.
   std::array<std::string, kBatchRecords> reasons_;
 };
