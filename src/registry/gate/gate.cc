@@ -9,6 +9,7 @@
 
 #include "job/label_totals.h"
 #include "job/module.h"
+#include "registry/gate/further_labels.h"
 #include "registry/gate/hours.h"
 #include "registry/gate/input_checks.h"
 #include "registry/gate/model_checks.h"
@@ -194,6 +195,7 @@ pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
   if (job.model() == pb::JobSpec::CUSTOM) night.set_worker_loss(evidence.mean_loss());
   *night.mutable_hours() = plan.hours();
   *night.mutable_slices() = plan.slices();
+  *night.mutable_further_labels() = plan.further_labels();
   night.mutable_faults()->Add(findings.faults().begin(), findings.faults().end());
   pb::GateRecord record;
   Nights& nights = *record.mutable_nights() = plan.parent().nights();
@@ -292,10 +294,12 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
   CountHoursInColumns(train.spec, spread, *plan.mutable_hours());
   KeepClocks(plan.parent().nights(), *plan.mutable_hours());
   *plan.mutable_slices() = TallySlices(job.input(), spread.rows, plan.sample());
+  NJ_RETURN_IF_ERROR(CountFurtherLabels(job, spread, plan));
 
   Findings findings(plan);
   findings.LiftColumns(plan, job.input(), parent ? parent->job().input() : pb::InputSpec());
   CheckSample(train, plan, findings);
+  CheckFurtherLabels(plan, findings);
   if (parent && plan.parent_binds()) {
     CheckColumnsRemain(parent->index.job().input(), job.input(), plan.parent().sample(), findings);
     const auto spell = [&](int column, uint32_t value) {

@@ -107,6 +107,8 @@ RowTarget TargetReader::Read(const TargetTexts& texts) const {
   } else {
     target.fault =
         ratings_ ? BadNumber("the rating", texts.label, kMaxRating) : clicks_.Fault(texts.label);
+    // An amount or a count is at least one lost click, however few lines have one.
+    if (!ratings_ && ParseNumber(texts.label, kMaxTrials) > 1) target.label = 1;
   }
   if (!texts.weight) return target;
   // A weight that is too large to train on still tells how much is lost.

@@ -339,6 +339,27 @@ void ChooseRatesOrCounts(const Names& labels, pb::InputSpec& spec) {
   spec.set_labels_are_rates(fractions > above_one && !is_common(above_one));
 }
 
+// Revenue is mostly 0, so its amounts above 1 are few among the lines, but hold most of the money.
+// The smaller ones would be learnt as click rates.
+absl::Status RefuseAmounts(const std::map<std::string, double>& counts) {
+  constexpr double kLeastRows = 3;
+  double positive = 0;
+  double above_one = 0;
+  const std::string* example = nullptr;  // Whole numbers alone may count clicks.
+  for (const auto& [label, count] : counts) {
+    const double number = ParseNumber(label, kMaxTrials).value_or(0);
+    positive += number > 0 ? count : 0;
+    above_one += number > 1 ? count : 0;
+    if (number > 1 && number != std::trunc(number)) example = &label;
+  }
+  if (example == nullptr || above_one < std::max(kLeastRows, positive / 10))
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the label holds amounts: %.0f of its %.0f sampled values above 0 are above 1, such as %s. "
+      "A model predicts a probability, so give a column that is 1 where the amount is above 0",
+      above_one, positive, Excerpt(*example)));
+}
+
 absl::Status ExplainUnknownLabels(const std::map<std::string, double>& counts, double unknown,
                                   double rows, const pb::InputSpec& spec) {
   std::vector<std::pair<std::string, double>> common(counts.begin(), counts.end());
@@ -518,6 +539,7 @@ absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec) {
   for (const std::string& label : sample.labels) {
     if (!label.empty()) ++counts[label];
   }
+  if (spec.positive().empty()) NJ_RETURN_IF_ERROR(RefuseAmounts(counts));
   double clicks = 0;
   double others = 0;
   double unknown = 0;
