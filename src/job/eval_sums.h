@@ -55,6 +55,7 @@ inline void MergeSums(const pb::EvalSums& from, pb::EvalSums& into) {
   if (from.has_comparison()) *into.mutable_comparison() = from.comparison();
   into.set_unchanged_files(into.unchanged_files() + from.unchanged_files());
   if (from.has_parent_fit()) *into.mutable_parent_fit() = from.parent_fit();
+  if (from.has_final_check()) *into.mutable_final_check() = from.final_check();
   if (from.has_probe()) *into.mutable_probe() = from.probe();
 }
 

@@ -98,6 +98,10 @@ absl::Status SetNoWorse(const std::string& text, JobRequest& request) {
   return Assign(request.job.no_worse, ParseFlag(text));
 }
 
+absl::Status SetNoFinalCheck(const std::string& text, JobRequest& request) {
+  return Assign(request.job.no_final_check, ParseFlag(text));
+}
+
 absl::Status SetNoPublish(const std::string& text, JobRequest& request) {
   return Assign(request.job.no_publish, ParseFlag(text));
 }
@@ -313,6 +317,8 @@ std::vector<OptionInfo> MakeTable() {
       {kWorkerGroup, "start-timeout", "TIME",
        "The same before it joins, and in its first three steps (10m)", kValue,
        Timeout(&JobRequest::start_timeout_ms)},
+      {kWorkerGroup, "no-final-check", "",
+       "Do not run the worker once more to check the final loss", kFlag, SetNoFinalCheck},
 
       {kWhereGroup, "state", "DIR", "Where a local cluster keeps its state and logs", kPath,
        Text([](JobRequest& r) { return &r.state; })},

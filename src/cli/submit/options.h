@@ -50,6 +50,7 @@ struct JobOptions : ModelChoices {
   std::optional<double> max_loss;  // Held-out log loss, or RMSE.
   bool no_publish = false;
   bool whole_version = false;
+  bool no_final_check = false;
   bool no_worse = false;            // Than the model that it would replace.
   std::vector<std::string> accept;  // Checks that may object, by name.
 

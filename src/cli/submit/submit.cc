@@ -356,6 +356,9 @@ class Submitter {
     if (options.first_night) job.set_expected_job("");
     job.set_max_loss(options.max_loss.value_or(0));
     job.set_no_worse(options.no_worse);
+    // With --eval, held-out scores judge the final weights.
+    job.set_final_check(options.model == pb::JobSpec::CUSTOM && !options.data.empty() &&
+                        options.eval.empty() && !options.no_final_check);
     job.set_no_publish(options.no_publish);
     job.set_whole_version(options.whole_version);
     job.set_replayed(request_.replayed);

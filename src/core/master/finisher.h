@@ -20,6 +20,9 @@ struct WorkPlan {
     bool settles = false;   // Its sums go into the settlement.
     bool compares = false;  // The worker loads another model for it, which takes longer.
     bool closes = false;    // It waits for the parts, and for all other scores.
+    // Only an attempt that has not trained can take it, since it runs the program's own steps for
+    // their loss. It is left out if the job has reported no loss.
+    bool reruns = false;
   };
   std::vector<std::string> splits;  // Of one epoch.
   std::vector<Scoring> scoring;

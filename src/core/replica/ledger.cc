@@ -19,31 +19,6 @@ std::vector<uint32_t> Ticked(std::span<const Section> sections) {
   return ticked;
 }
 
-// A moving mean of the steps' losses, each for a row, or for a unit of weight if rows weigh more.
-// The mean is geometric. Large steps are few, so it follows them within three or four, but one with
-// an outlier hardly doubles it.
-void NoteLateLoss(const Step& step, pb::Counters& totals) {
-  constexpr double kLeastSteps = 16;
-  constexpr double kLeastRows = 2000;
-  constexpr double kQuickFactor = 1.9;
-  const StepSummary& summary = step.header.summary;
-  if (summary.rows == 0 || summary.loss <= 0) return;
-  const double loss = summary.loss / std::max<double>(summary.rows, step.trailer.counters.weight);
-  const double before = totals.late_loss() > 0 ? totals.late_loss() : loss;
-  const auto mean_over = [&](double steps) {
-    const double share = std::min(1 / steps, summary.rows / kLeastRows);
-    return std::pow(before, 1 - share) * std::pow(loss, share);
-  };
-  const double slow = mean_over(kLeastSteps);
-  const double quick = std::clamp(mean_over(1), before / kQuickFactor, before * kQuickFactor);
-  totals.set_late_loss(loss > before ? std::max(slow, quick) : std::min(slow, quick));
-
-  const StepCounters& counters = step.trailer.counters;
-  if (!(counters.weight > 0)) return;
-  const double share = std::min(0.5, summary.rows / kLeastRows);
-  totals.set_late_sum(std::lerp(totals.late_sum(), counters.sums[0] / counters.weight, share));
-}
-
 }  // namespace
 
 absl::Status ParseStep(const pb::JobShape& job, ByteView bytes, Step& step, SectionKind kind) {
@@ -201,7 +176,6 @@ void Ledger::Record(const Step& step) {
   if (totals_.counters.first_loss() == 0 && summary.rows > 0) {
     totals_.counters.set_first_loss(summary.loss / summary.rows);
   }
-  NoteLateLoss(step, totals_.counters);
   AddCounters(step.trailer.counters, totals_.counters);
   totals_.keyed_counters.Add(step.trailer.keyed_counters);
   const ByteView kept = step.trailer.kept.value_or("");

@@ -16,26 +16,6 @@ TEST(LedgerTest, ASnapshotWithoutAFirstLossBeginsAtItsMean) {
   EXPECT_EQ(Ledger::Load(job, head).value().totals().counters.first_loss(), 2);
 }
 
-TEST(LedgerTest, TheLateLossFollowsALastingRiseButNotOneOutlier) {
-  pb::JobShape job;
-  job.set_workers(1);
-  Ledger ledger(job);
-  const auto late_loss_after = [&](int steps, double loss) {
-    Step step;
-    step.header.summary.rows = 1000;
-    step.header.summary.loss = 1000 * loss;
-    step.header.attempt = 1;
-    for (int i = 0; i < steps; ++i) {
-      step.header.number = ledger.steps(0);
-      ledger.Record(step);
-    }
-    return ledger.totals().counters.late_loss();
-  };
-  EXPECT_NEAR(late_loss_after(1000, 0.5), 0.5, 1e-6);
-  EXPECT_LT(late_loss_after(1, 500), 1);
-  EXPECT_GT(late_loss_after(15, 50), 5);
-}
-
 // A master whose store was restored from a backup would otherwise grant those splits again.
 TEST(LedgerTest, AMarkCountsTheSplitsOfAnOpenSpan) {
   pb::JobShape job;

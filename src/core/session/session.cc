@@ -78,8 +78,8 @@ class SessionImpl final : public Session {
   }
 
   bool joined() const override { return joined_; }
-  bool retired() const override { return resume_.retired; }
-  StepNumber next_step() const override { return outbox_.next_step(); }
+  bool retired() const override { return resume_.retired && !dry_run_; }
+  StepNumber next_step() const override { return outbox_.next_step() + dropped_steps_; }
   const std::vector<TaskClock>& clocks() const override { return clocks_; }
   Position position() const override { return position_; }
 
@@ -104,11 +104,15 @@ class SessionImpl final : public Session {
 
   void SetOwnParser(bool own) override { own_parser_ = own; }
   absl::Status CheckStep(const StepBuilder& step, const StepSummary& summary) const override {
-    return CheckStep(step.Ticked(), summary);
+    return dry_run_ ? absl::OkStatus() : CheckStep(step.Ticked(), summary);
   }
 
   absl::Status Commit(StepBuilder& step, const StepSummary& summary) override {
     NJ_CHECK(CanCommit());
+    if (dry_run_) {
+      DropStep(step, summary);
+      return absl::OkStatus();
+    }
     UnsavedStep unsaved{.ticked = step.Ticked(), .end = summary.cursor.end};
     NJ_RETURN_IF_ERROR(CheckStep(unsaved.ticked, summary));
     // A redone step carries its first summary, so that all shards add up the same totals.
@@ -151,9 +155,9 @@ class SessionImpl final : public Session {
     awaits_seek_ = awaits;
     if (awaits && !sought_for_) sought_for_.emplace();
   }
-  StepNumber saved_steps() const override { return outbox_.saved_steps; }
+  StepNumber saved_steps() const override { return outbox_.saved_steps + dropped_steps_; }
   StepNumber SavedAt(ShardId shard) const override { return links_.all()[shard].saved_steps(); }
-  void HurrySaves() override { outbox_.hurried_steps = next_step(); }
+  void HurrySaves() override { outbox_.hurried_steps = outbox_.next_step(); }
 
   absl::StatusOr<ReadId> StartRead(std::vector<ReadPart> parts) override {
     if (setup_.job.custom_worker()) {
@@ -206,13 +210,19 @@ class SessionImpl final : public Session {
     outbox_.reads.erase(id);
   }
 
-  void SetReadingSplit(uint64_t sequence) override { master_.SetReadingSplit(sequence); }
-  const std::string* Granted(uint64_t sequence) const override { return master_.Granted(sequence); }
+  void SetReadingSplit(uint64_t sequence) override {
+    if (!dry_run_) master_.SetReadingSplit(sequence);
+  }
+  const std::string* Granted(uint64_t sequence) const override {
+    if (dry_run_) return sequence == dry_run_->sequence ? &dry_run_->split : nullptr;
+    return master_.Granted(sequence);
+  }
   bool BeyondLastSplit(uint64_t sequence) const override {
+    if (dry_run_) return sequence > dry_run_->sequence;
     return resume_.retired || master_.BeyondLastSplit(sequence);
   }
   bool NoteDamaged(const std::string& location) override {
-    if (damaged_.size() == kMaxDamagedLocations) return false;
+    if (dry_run_ || damaged_.size() == kMaxDamagedLocations) return false;
     damaged_.push_back(AsUtf8(location));
     master_.ReportSoon();
     return true;
@@ -226,6 +236,11 @@ class SessionImpl final : public Session {
     HurrySaves();
     if (Done()) master_.ReportSoon();
   }
+  void BeginDryRun(std::string split) override {
+    NJ_CHECK(resume_.retired && finished_);
+    position_ = {SplitsBegun(position_), 0};
+    dry_run_ = {position_.split, std::move(split)};
+  }
   const pb::EvalOrder* NextEvalOrder() const override { return master_.NextEvalOrder(); }
   void SetEvalResult(const pb::EvalResult& result) override {
     master_.SetEvalResult(result);
@@ -233,6 +248,20 @@ class SessionImpl final : public Session {
   }
 
  private:
+  struct DryRun {
+    uint64_t sequence;
+    std::string split;
+  };
+
+  void DropStep(StepBuilder& step, const StepSummary& summary) {
+    const std::vector<MatrixId> ticked = step.Ticked();
+    step.Build({}, clocks_);  // Empties it.
+    for (const MatrixId matrix : ticked) ++clocks_[matrix];
+    position_ = summary.cursor.end;
+    ++dropped_steps_;
+    SendReads(last_read_);
+  }
+
   bool HasAnswer(ReadId id) const { return outbox_.reads.at(id).read.answered(); }
   bool HasInput() const { return !setup_.job.custom_worker() || setup_.job.reads_files(); }
   ShardId HomeShard() const { return setup_.task % ShardMap(setup_.job).shards(); }
@@ -544,6 +573,7 @@ class SessionImpl final : public Session {
     report.set_task(setup_.task);
     report.set_attempt(setup_.attempt);
     report.set_joined(joined_);
+    report.set_joined_retired(resume_.retired);
     if (!joined_) report.mutable_program()->insert(setup_.program.begin(), setup_.program.end());
     report.set_saved_steps(outbox_.saved_steps);
     report.set_seeking_steps(seeking_steps_);
@@ -590,6 +620,8 @@ class SessionImpl final : public Session {
   std::optional<Duration> start_;
   uint64_t committed_rows_ = 0;
   ResumePoint resume_;
+  std::optional<DryRun> dry_run_;
+  StepNumber dropped_steps_ = 0;  // Those of the dry run.
 
   std::vector<TaskClock> clocks_;
   std::vector<TaskClock> saved_clocks_;

@@ -121,6 +121,9 @@ class Session : public Node {
 
   // No more commits. The master hears `done` once all are saved.
   virtual void Finish() = 0;
+  // After Finish, in an attempt that joined as retired: grants `split` as the task's last one. From
+  // now on the task does not seem retired, and its steps seem saved at once, but none is sent.
+  virtual void BeginDryRun(std::string split) = 0;
   // The oldest order that has no result yet, or null.
   virtual const pb::EvalOrder* NextEvalOrder() const = 0;
   virtual void SetEvalResult(const pb::EvalResult& result) = 0;

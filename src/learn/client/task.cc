@@ -193,6 +193,20 @@ std::string TallySplitsBegunBy(Worker& worker, const StepSummary& step) {
   return tallies.Serialize();
 }
 
+// A retired task has no steps of its own left, so it can wait here for the master's order. Returns
+// whether the program's steps are now those of the final check.
+bool AwaitFinalCheck(Worker& worker) {
+  if (!worker.job().final_check() || !worker.Use(std::mem_fn(&Session::retired))) return false;
+  worker.Use(std::mem_fn(&Session::Finish));
+  worker.Flush();
+  worker.Await([](const Session& s) { return s.end() || s.NextEvalOrder() != nullptr; });
+  return worker.Use([](Session& session) {
+    if (session.end()) return false;
+    session.BeginDryRun(session.NextEvalOrder()->split());  // Such a job has no other order.
+    return true;
+  });
+}
+
 }  // namespace
 
 MatrixId KeySet::matrix() const { return routed_->matrix; }
@@ -216,6 +230,7 @@ Task::Task(std::shared_ptr<Worker> worker) {
   state_ = std::make_unique<State>(
       State{std::move(worker), Describe(joined.job()), StepBuilder(joined.shape())});
   state_->pace->workers = joined.job().workers();
+  if (AwaitFinalCheck(*state_->worker)) state_->final_losses.emplace();
 }
 
 Task::Task(Task&&) noexcept = default;
@@ -333,6 +348,7 @@ StepNumber Task::Commit(const StepSummary& summary) {
           state_->step.AddKeyedCounters(fed.front().tallies);
           AddLabels(fed.front().labels, labels);
         }
+        if (state_->final_losses) state_->final_losses->Add(summary, labels);
         StepCounters counters = AsCounters(std::exchange(state_->labels, {}).value_or(labels));
         for (const double weight : std::exchange(state_->hours, {}))
           counters.sums.push_back(weight);
@@ -388,7 +404,13 @@ void Task::Finish(const std::function<Scores(const RowSource&)>& score,
       const auto split = Carried<pb::Split>(order->split());
       pb::EvalResult result;
       result.set_index(order->index());
-      result.set_sums(Evaluate(worker, state_->input, split, score, compare).SerializeAsString());
+      pb::EvalSums sums;
+      if (state_->final_losses) {
+        *sums.mutable_final_check() = state_->final_losses->Result();
+      } else {
+        sums = Evaluate(worker, state_->input, split, score, compare);
+      }
+      result.set_sums(sums.SerializeAsString());
       worker.Use([&](Session& session) { session.SetEvalResult(result); });
       worker.Flush();
     } catch (const Superseded&) {

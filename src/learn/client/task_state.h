@@ -5,6 +5,7 @@
 #include <map>
 
 #include "data/input/encode/raw_numbers.h"
+#include "learn/client/final_check.h"
 #include "learn/client/worker.h"
 
 namespace nightjar {
@@ -31,8 +32,9 @@ struct Task::State {
   // By URL, for files that are granted whole: whether it is an archive or Parquet.
   std::map<std::string, bool> packed_files = {};
   bool has_feed = false;
-  std::optional<LabelSums> labels = {};  // What CountLabels has given the open step.
-  std::vector<double> hours = {};        // Likewise for CountHours.
+  std::optional<LabelSums> labels = {};          // What CountLabels has given the open step.
+  std::vector<double> hours = {};                // Likewise for CountHours.
+  std::optional<FinalLosses> final_losses = {};  // Set in the attempt that runs the final check.
   float bias_shift = 0;
   std::string column_averages = {};
 };

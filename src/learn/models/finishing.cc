@@ -58,9 +58,12 @@ WorkPlan PlanWork(const pb::JobSpec& job, pb::InputPlan plan) {
   for (const pb::Split& split : plan.train()) work.splits.push_back(split.SerializeAsString());
   for (const pb::Split& split : plan.eval()) {
     const bool is_parents = split.purpose() == pb::Split::PARENT_SAMPLE;
+    const bool reruns = split.purpose() == pb::Split::FINAL_CHECK;
     work.scoring.push_back({.split = split.SerializeAsString(),
                             .settles = split.purpose() == pb::Split::LEVEL || is_parents,
-                            .compares = split.purpose() == pb::Split::COMPARISON || is_parents});
+                            .compares = split.purpose() == pb::Split::COMPARISON || is_parents,
+                            .closes = reruns,
+                            .reruns = reruns});
   }
   for (const pb::Split& check : checks) {
     work.scoring.push_back({.split = check.SerializeAsString(), .closes = true});

@@ -189,6 +189,16 @@ absl::Status PlanComparison(const KnownModels& models, const Manifest& previous,
   return absl::OkStatus();
 }
 
+absl::Status PlanFinalCheck(const InputSurvey& train, const pb::JobSpec& job, pb::InputPlan& plan) {
+  constexpr uint64_t kLeastSteps = 5;  // One for each of the means in FinalLosses.
+  const uint64_t rows =
+      std::max(RowsWithClicks(plan.gate(), 250, 4e3, 100e3), kLeastSteps * job.step_rows());
+  NJ_ASSIGN_OR_RETURN(pb::Split sample, SampleSplit(train, rows));
+  sample.set_purpose(pb::Split::FINAL_CHECK);
+  *plan.add_eval() = std::move(sample);
+  return absl::OkStatus();
+}
+
 pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
                           const Evidence& evidence, const Findings& findings) {
   pb::Night night = NightOf(job, evidence);
@@ -243,8 +253,7 @@ Evidence EvidenceIn(const pb::JobSpec& job, const pb::InputPlan& plan,
           .loss = status.loss_sum(),
           .rows_trained = status.rows_trained(),
           .first_loss = status.counters().first_loss(),
-          .late_loss = status.counters().late_loss(),
-          .late_rate = status.counters().late_sum(),
+          .final_check = publication.eval().final_check(),
           .estimate = EstimatedNight(job, plan),
           .training = Summarize(publication.eval().training_sample()),
           .held_out = report.eval,
@@ -326,7 +335,7 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
   if (!refusals.empty()) return RefusedInput(refusals);
 
   NJ_RETURN_IF_ERROR(WatchHeldOutRows(eval, job));
-  if (custom) return absl::OkStatus();
+  if (custom) return job.final_check() ? PlanFinalCheck(train, job, input_plan) : absl::OkStatus();
   const uint64_t rows = RowsWithClicks(plan, 5e3, 100e3, 1e6);
   pb::Baseline baseline;
   if (previous && compared.estimated_rows > 0) {

@@ -240,27 +240,31 @@ void CheckDivergence(const pb::JobSpec& job, const pb::GatePlan& plan, const Evi
       plan.parent_binds() && !nights.empty() ? nights.rbegin()->worker_loss() : 0;
   const double loss = evidence.mean_loss();
   const double start = std::max({evidence.first_loss, parents, weight * untrained});
-  const auto object = [&](const char* verb, double figure) {
-    findings.Add(Check::kConstant,
-                 absl::StrFormat("the training loss diverged: it began at %.4g a row, and %s %.4g",
-                                 evidence.first_loss, verb, figure));
-  };
-  if (!(loss <= factor * start)) return object("averaged", loss);
+  if (loss <= factor * start) return;
+  findings.Add(
+      Check::kConstant,
+      absl::StrFormat("the training loss diverged: it began at %.4g a row, and averaged %.4g",
+                      evidence.first_loss, loss));
+}
 
-  // The mean hides the last steps. Without scores, only they tell of the final weights.
-  if (evidence.training.loss() || evidence.held_out.value_or(Metrics()).loss()) return;
-  // Their rows may be as hard as a coin's toss, or harder if they are mostly clicks that came late.
-  // `hardest` puts that into the worker's own scale.
-  const double rate = totals.weight() > 0 ? totals.labels() / totals.weight() : 0;
-  const double constant = PredictsRatings(job) || totals.weight() <= 0 ? 0 : Entropy(rate);
-  double hardest = 0;
-  if (constant > 0) {
-    const double late_constant = -std::lerp(std::log1p(-rate), std::log(rate), evidence.late_rate);
-    hardest = (parents > 0 ? parents : loss) * std::max(Entropy(0.5), late_constant) / constant;
+// The job's mean hides its last pushes. The final check shows them, in the worker's own scale.
+void CheckFinalLoss(const pb::JobSpec& job, const Evidence& evidence, Findings& findings) {
+  const pb::FinalCheck& check = evidence.final_check;
+  double expected = evidence.mean_loss();
+  if (check.loss() <= 0 || expected <= 0) return;
+  findings.Complete({Check::kConstant});
+  // A sample with more clicks than its night has a higher loss under any model.
+  const double rate = evidence.totals.labels() / evidence.totals.weight();
+  if (!PredictsRatings(job) && rate > 0 && rate < 1) {
+    const double on_sample = -std::lerp(std::log1p(-rate), std::log(rate), check.label_mean());
+    expected *= std::max(on_sample / Entropy(rate), 1.0);
   }
-  const double late = evidence.late_loss * std::max(weight, 1.0);
-  // A loss that grows steadily by design ends at twice its mean.
-  if (late > factor * std::max({start, hardest, 2 * loss})) object("ended at", late);
+  if (check.loss() <= kDivergedLogLoss * expected) return;
+  findings.AddFault(
+      Check::kConstant, "final loss", check.loss() / expected,
+      absl::StrFormat("the model diverged late: the training loss averaged %.4g a row, and with "
+                      "the final weights it is %.4g",
+                      evidence.mean_loss(), check.loss()));
 }
 
 void CheckTrainingScores(const pb::JobSpec& job, const pb::Night& night, const Metrics& scores,
@@ -455,6 +459,7 @@ void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence
     }
   }
   CheckDivergence(job, plan, evidence, findings);
+  CheckFinalLoss(job, evidence, findings);
   CheckComparison(job, evidence, findings);
   if (plan.has_recorded_loss()) {
     CheckLimit(Check::kWorse, evidence, plan.recorded_loss(), "the previous model's ", findings);

@@ -78,12 +78,11 @@ TEST(ModelChecksTest, AnotherModuleIsHeldToThePreviousReport) {
   EXPECT_TRUE(is_refused(100'000, 0.3, 0.95)) << "other rows, with a lower loss";
 }
 
-TEST(ModelChecksTest, RefusesALateDivergenceButNotHardLastRows) {
-  const auto is_refused = [](double mean_loss, double late_loss) {
-    Evidence evidence{.loss = 1000 * mean_loss,
-                      .rows_trained = 1000,
-                      .first_loss = mean_loss,
-                      .late_loss = late_loss};
+TEST(ModelChecksTest, RefusesALateDivergenceButNotAHardSample) {
+  const auto is_refused = [](double mean_loss, double final_loss, double final_rate) {
+    Evidence evidence{.loss = 1000 * mean_loss, .rows_trained = 1000, .first_loss = mean_loss};
+    evidence.final_check.set_loss(final_loss);
+    evidence.final_check.set_label_mean(final_rate);
     evidence.totals.set_rows(1000);
     evidence.totals.set_weight(1000);
     evidence.totals.set_labels(10);
@@ -93,8 +92,11 @@ TEST(ModelChecksTest, RefusesALateDivergenceButNotHardLastRows) {
     return !findings.Settle(plan).empty();
   };
   for (const double scale : {1, 1000}) {
-    EXPECT_TRUE(is_refused(0.056 * scale, 2 * scale));
-    EXPECT_FALSE(is_refused(0.056 * scale, 0.69 * scale)) << "half of the last rows are clicks";
+    EXPECT_TRUE(is_refused(0.056 * scale, 2 * scale, 0.01));
+    EXPECT_TRUE(is_refused(0.056 * scale, 0.12 * scale, 0.01));
+    EXPECT_FALSE(is_refused(0.056 * scale, 0.1 * scale, 0.01));
+    EXPECT_FALSE(is_refused(0.056 * scale, 0.69 * scale, 0.5))
+        << "half of the sampled rows are clicks";
   }
 }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the gate refuses it if the last pulls happen to see the pushes before them.
 """A custom worker's model that diverges in its last few, large steps must not replace the good one.
 
 The worker is plain logistic regression by SGD, and reports each step's loss. In the last 2% of the

@@ -40,6 +40,7 @@ void Finish::ListOrders(Stage stage) {
   stage_ = stage;
   for (uint32_t index = 0; index < cluster_.plan.scoring.size(); ++index) {
     const WorkPlan::Scoring& order = cluster_.plan.scoring[index];
+    if (order.reruns && cluster_.draft.summary().loss_sum() <= 0) continue;
     if (order.settles == (stage == Stage::kSettling) &&
         order.closes == (stage == Stage::kClosing)) {
       unscored_.insert(index);
@@ -76,9 +77,26 @@ void Finish::Review() {
   if (unscored_.empty()) state_.NoteScored();
   if (!CollectParts() || !TotalsAgree()) return;
   CheckDamage(true);
-  if (cluster_.ending() || !unscored_.empty()) return;
-  if (stage_ != Stage::kClosing) ListOrders(Stage::kClosing);
-  if (unscored_.empty()) state_.BeginPublishing(finisher_->Sums());
+  if (cluster_.ending()) return;
+  if (unscored_.empty() && stage_ != Stage::kClosing) ListOrders(Stage::kClosing);
+  if (unscored_.empty()) return state_.BeginPublishing(finisher_->Sums());
+  const auto reruns = [this](uint32_t index) { return cluster_.plan.scoring[index].reruns; };
+  if (std::ranges::any_of(unscored_, reruns)) RestartOneWorker();
+}
+
+// Does nothing while a worker that has not trained is running, or may be starting.
+void Finish::RestartOneWorker() {
+  std::optional<Slot> first;
+  for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) {
+    const Slot slot = Slot::Worker(id);
+    if (!cluster_.attempt(slot).has_machine() || cluster_.task(id).leaving()) continue;
+    const pb::WorkerReport& report = cluster_.workers[id].report;
+    if (!report.joined() || report.joined_retired()) return;
+    if (!first) first = slot;
+  }
+  if (!first || !cluster_.StoreIsTrusted()) return;
+  state_.EndAttempt(*first);
+  state_.NumberNextAttempt(*first);
 }
 
 // Before the end, fails only when the rest of the input could not bring the share down enough.
@@ -167,6 +185,7 @@ void Finish::OrderScore(TaskIndex id) {
       worker.connection == 0 || worker.greeted_on != worker.connection) {
     return;
   }
+  if (cluster_.plan.scoring[*unassigned_.begin()].reruns && !worker.report.joined_retired()) return;
   const uint32_t split = unassigned_.extract(unassigned_.begin()).value();
   state_.NoteScoring(id, split);
   outbox_.OrderScoring(cluster_.RouteTo(Slot::Worker(id)), split);

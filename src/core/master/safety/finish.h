@@ -34,6 +34,7 @@ class Finish {
   bool CollectParts();
   bool TotalsAgree();
   void OrderExports();
+  void RestartOneWorker();
   void OrderScoring();
   void OrderScore(TaskIndex id);
   void Publish();
