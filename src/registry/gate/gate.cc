@@ -12,6 +12,7 @@
 #include "registry/gate/further_labels.h"
 #include "registry/gate/hours.h"
 #include "registry/gate/input_checks.h"
+#include "registry/gate/job_span.h"
 #include "registry/gate/model_checks.h"
 #include "registry/gate/other_columns.h"
 #include "registry/gate/profile.h"
@@ -204,6 +205,7 @@ pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
   pb::Night night = NightOf(job, evidence);
   if (job.model() == pb::JobSpec::CUSTOM) night.set_worker_loss(evidence.mean_loss());
   *night.mutable_hours() = plan.hours();
+  night.set_job_hours(plan.job_hours());
   *night.mutable_slices() = plan.slices();
   *night.mutable_further_labels() = plan.further_labels();
   night.mutable_faults()->Add(findings.faults().begin(), findings.faults().end());
@@ -222,8 +224,7 @@ pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
   });
   if (repeated != nights.end() && job.init().empty()) nights.erase(repeated);
   if (night.rows() > 0) *nights.Add() = night;
-  if (nights.size() > kNightsRemembered)
-    nights.DeleteSubrange(0, nights.size() - kNightsRemembered);
+  ForgetOldJobs(nights);
   for (int old = 0; old + kNightsOfSlices < nights.size(); ++old) nights[old].clear_slices();
   const bool too_small = plan.sample().rows() < kLeastProfileRows && plan.parent().has_sample();
   *record.mutable_sample() = too_small ? plan.parent().sample() : plan.sample();
@@ -302,6 +303,7 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
   CountHoursInNames(train.files, *plan.mutable_hours());
   CountHoursInColumns(train.spec, spread, *plan.mutable_hours());
   KeepClocks(plan.parent().nights(), *plan.mutable_hours());
+  FindJobHours(job, train.files, plan);
   *plan.mutable_slices() = TallySlices(job.input(), spread.rows, plan.sample());
   NJ_RETURN_IF_ERROR(CountFurtherLabels(job, spread, plan));
 

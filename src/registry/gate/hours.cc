@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
@@ -20,6 +21,7 @@ namespace nightjar {
 namespace {
 
 constexpr std::string_view kColumnSource = "column '";  // How HourCount.source begins for one.
+constexpr char kNamesSource[] = "the names ";
 constexpr int kHoursOfADay = 24;
 constexpr double kWholeShare = 255;  // A share is stored in a byte.
 using ByHour = std::array<double, kHoursOfADay>;
@@ -42,11 +44,6 @@ double ShareOf(const pb::HourCount& count, size_t hour) {
 
 auto HoursIn(const pb::HourCount& count) {
   return std::ssize(count.shares()) - std::ranges::count(count.shares(), 0);
-}
-
-// A sample passes over quiet hours. Names miss none, but may number something else.
-bool SpansADay(const pb::HourCount& count) {
-  return count.places() > 0 ? HoursIn(count) >= 14 : HoursIn(count) >= 20 && ShareOf(count, 23) > 0;
 }
 
 // YYYYMMDDHH, and perhaps more.
@@ -101,6 +98,13 @@ std::vector<HourInPath> HoursInPath(const std::string& url) {
     }
   }
   return hours;
+}
+
+bool IsHourFolder(const HourInPath& found) {
+  const std::string place = absl::AsciiStrToLower(found.place);
+  const Names words = WordsOfName(place.substr(0, place.find("=#")));
+  return absl::StrContains(place, "=#") && !words.empty() &&
+         (words.back() == "hour" || words.back() == "hr");
 }
 
 // As `split` leaves them: pieces of one size, and a shorter last one. Their number is chance.
@@ -159,6 +163,49 @@ std::string ListLostHours(const pb::HourCount& now) {
 
 }  // namespace
 
+// A sample passes over quiet hours. Names miss none, but may number something else.
+bool SpansADay(const pb::HourCount& count) {
+  return count.places() > 0 ? HoursIn(count) >= 14 : HoursIn(count) >= 20 && ShareOf(count, 23) > 0;
+}
+
+uint32_t HoursWithShare(const pb::HourCount& count, double least_share) {
+  uint32_t hours = 0;
+  for (int hour = 0; hour < kHoursOfADay; ++hour) {
+    if (ShareOf(count, hour) >= least_share) hours |= 1U << hour;
+  }
+  return hours;
+}
+
+double ShareOfHours(const pb::HourCount& count, uint32_t hours) {
+  double share = 0;
+  for (int hour = 0; hour < kHoursOfADay; ++hour) {
+    if ((hours >> hour & 1) != 0) share += ShareOf(count, hour);
+  }
+  return share;
+}
+
+std::optional<pb::HourCount> CountHoursInFolders(std::span<const BlobInfo> files) {
+  ByHour bytes{};
+  for (const BlobInfo& file : files) {
+    const std::vector<HourInPath> hours = HoursInPath(file.url);
+    const auto folder = std::ranges::find_if(hours, IsHourFolder);
+    if (folder == hours.end()) return std::nullopt;
+    bytes.at(folder->hour) += static_cast<double>(file.size);
+  }
+  return CountOf("the folders", bytes);
+}
+
+bool PathNamesAnHour(const std::string& path, const HourCounts& clocks) {
+  return std::ranges::any_of(HoursInPath(path), [&](const HourInPath& found) {
+    // The path may end at the folder, or go on to its files.
+    const std::string source = kNamesSource + found.place.substr(0, found.place.find('/'));
+    const auto is_it = [&](const pb::HourCount& clock) {
+      return clock.source() == source || clock.source().starts_with(source + "/");
+    };
+    return IsHourFolder(found) || std::ranges::any_of(clocks, is_it);
+  });
+}
+
 void CountHoursInNames(std::span<const BlobInfo> files, HourCounts& counts) {
   struct Tally {
     size_t files = 0;
@@ -178,7 +225,7 @@ void CountHoursInNames(std::span<const BlobInfo> files, HourCounts& counts) {
   for (const auto& [place, tally] : tallies) {
     if (tally.files < files.size() || AreCutBySize(tally.bytes)) continue;
     if (tally.counts_things && AreLevel(tally.bytes)) continue;
-    *counts.Add() = CountOf("the names " + place, tally.bytes);
+    *counts.Add() = CountOf(kNamesSource + place, tally.bytes);
   }
 }
 

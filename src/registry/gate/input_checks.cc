@@ -9,6 +9,7 @@
 #include "data/input/encode/column_encoder.h"
 #include "data/input/encode/column_names.h"
 #include "registry/gate/hours.h"
+#include "registry/gate/job_span.h"
 #include "registry/gate/profile.h"
 #include "registry/gate/series.h"
 
@@ -204,8 +205,10 @@ void CheckLeaks(const pb::SampleProfile& parent, const pb::SampleProfile& sample
 
 // Several clocks mostly miss the same hours, so one objection is enough.
 void CheckHours(const pb::GatePlan& plan, Findings& findings) {
+  if (plan.judged_by_hours()) return;
+  const Nights nights = WholeNights(plan.parent().nights());
   for (const pb::HourCount& count : plan.hours()) {
-    const auto reason = MissingHours(plan.parent().nights(), count);
+    const auto reason = MissingHours(nights, count);
     if (!reason) continue;
     const std::string column = ColumnOfCount(count);
     findings.Add(Check::kHours, {column}, *reason);
@@ -224,7 +227,7 @@ void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& f
     CheckLeaks(parent, plan.sample(), findings);
   }
   if (!plan.parent_binds()) return;
-  if (const auto reason = OddVolume(plan.parent().nights(), input.estimated_rows, kEstimateDoubt)) {
+  if (const auto reason = OddVolumeOfSpan(plan, input.estimated_rows, kEstimateDoubt)) {
     findings.Add(Check::kVolume, *reason);
   }
   CheckHours(plan, findings);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "registry/gate/input_checks.h"
+#include "registry/gate/job_span.h"
 #include "registry/gate/series.h"
 
 namespace nightjar {
@@ -152,13 +153,14 @@ void CheckTotals(const pb::JobSpec& job, const pb::GatePlan& plan, const pb::Nig
   if (!plan.parent_binds()) return;
   findings.Complete({Check::kVolume, PredictsRatings(job) ? Check::kRatings : Check::kClickRate});
   const Nights& nights = plan.parent().nights();
-  if (const auto reason = OddVolume(nights, night.rows(), 1)) findings.Add(Check::kVolume, *reason);
+  if (const auto reason = OddVolumeOfSpan(plan, night.rows(), 1))
+    findings.Add(Check::kVolume, *reason);
   if (PredictsRatings(job)) {
     const auto reason = OddMeanRating(nights, night, plan.sample().label_deviation());
     if (reason) findings.Add(Check::kRatings, *reason);
     return CheckRatingsSignal(nights, night, findings);
   }
-  if (const auto reason = OddTrials(nights, night)) findings.Add(Check::kVolume, *reason);
+  if (const auto reason = OddTrialsOfSpan(plan, night)) findings.Add(Check::kVolume, *reason);
   if (const auto reason = OddClickRate(nights, night)) findings.Add(Check::kClickRate, *reason);
   CheckEase(plan, night, findings);
   CheckSignal(plan, night, !job.init().empty(), findings);

@@ -1,0 +1,124 @@
+#include "registry/gate/job_span.h"
+
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+
+namespace nightjar {
+namespace {
+
+constexpr int kMostHoursOfAJob = 3;
+constexpr int kHourlyJobsRemembered = 24;
+constexpr double kShareOfLateRows = 0.05;  // An hour with fewer rows is not one of the job's.
+constexpr double kSameHoursFactor = 3;
+// Where nothing tells the usual size of these hours, they may be the quietest of the day.
+constexpr double kOtherHoursFactor = 12;
+constexpr double kLeastUsualRows = kLeastRowsOfANight / 24.0;
+
+bool IsHourly(const pb::Night& job) { return job.job_hours() != 0; }
+
+// How much of an earlier job lay in tonight's hours, or 0 if nothing tells.
+double ShareInJobHours(const pb::Night& earlier, const pb::GatePlan& plan) {
+  if (IsHourly(earlier)) return earlier.job_hours() == plan.job_hours() ? 1 : 0;
+  for (const pb::HourCount& now : plan.hours()) {
+    const auto before = std::ranges::find(earlier.hours(), now.source(), &pb::HourCount::source);
+    if (before == earlier.hours().end() || !SpansADay(*before)) continue;
+    // A column may be in another time zone than the folders, so each clock gives its own hours.
+    return ShareOfHours(*before, HoursWithShare(now, kShareOfLateRows));
+  }
+  return 0;
+}
+
+// `size_of` gives an earlier job's rows or trials. Returns the usual size, if `size` is far below.
+template <typename SizeOf>
+std::optional<double> UsualSizeAbove(const pb::GatePlan& plan, double size, SizeOf size_of) {
+  std::vector<double> same_hours;
+  std::vector<double> mean_hours;
+  for (const pb::Night& earlier : plan.parent().nights()) {
+    const auto whole = static_cast<double>(size_of(earlier));
+    const double in_hours = whole * ShareInJobHours(earlier, plan);
+    if (in_hours > 0) same_hours.push_back(in_hours);
+    const int hours = IsHourly(earlier) ? std::popcount(earlier.job_hours()) : 24;
+    mean_hours.push_back(whole / hours * std::popcount(plan.job_hours()));
+  }
+  if (mean_hours.empty()) return std::nullopt;
+  // The median, or each small hour would make room for a smaller one.
+  std::ranges::sort(mean_hours);
+  const bool is_known = !same_hours.empty();
+  const double usual = is_known ? std::ranges::min(same_hours) : mean_hours[mean_hours.size() / 2];
+  if (usual < kLeastUsualRows ||
+      size * (is_known ? kSameHoursFactor : kOtherHoursFactor) >= usual) {
+    return std::nullopt;
+  }
+  return usual;
+}
+
+// A series without nights has only its hourly jobs to go by.
+Nights NightsOrAllJobs(const pb::GatePlan& plan) {
+  const Nights nights = WholeNights(plan.parent().nights());
+  return nights.empty() ? plan.parent().nights() : nights;
+}
+
+}  // namespace
+
+void FindJobHours(const pb::JobSpec& job, std::span<const BlobInfo> files, pb::GatePlan& plan) {
+  if (job.init().empty()) return;  // It replaces the model, which one hour should not do.
+  uint32_t hours = 0;
+  if (const auto folders = CountHoursInFolders(files)) {
+    hours = HoursWithShare(*folders, 1e-9);
+  } else {
+    for (const pb::HourCount& clock : plan.hours()) {
+      if (SpansADay(clock)) return;
+      const uint32_t by_clock = HoursWithShare(clock, kShareOfLateRows);
+      if (std::popcount(by_clock) > std::popcount(hours)) hours = by_clock;
+    }
+  }
+  if (hours == 0 || std::popcount(hours) > kMostHoursOfAJob) return;
+  plan.set_job_hours(hours);
+  const auto names_it = [&](const std::string& path) {
+    return PathNamesAnHour(path, plan.hours());
+  };
+  const bool is_named =
+      std::popcount(hours) == 1 && std::ranges::all_of(job.inputs().data(), names_it);
+  plan.set_judged_by_hours(is_named || std::ranges::any_of(plan.parent().nights(), IsHourly));
+}
+
+Nights WholeNights(const Nights& jobs) {
+  Nights nights;
+  for (const pb::Night& job : jobs) {
+    if (!IsHourly(job)) *nights.Add() = job;
+  }
+  return nights;
+}
+
+std::optional<std::string> OddVolumeOfSpan(const pb::GatePlan& plan, uint64_t rows, double doubt) {
+  if (!plan.judged_by_hours()) return OddVolume(NightsOrAllJobs(plan), rows, doubt);
+  const auto usual =
+      UsualSizeAbove(plan, static_cast<double>(rows) * doubt, std::mem_fn(&pb::Night::rows));
+  if (!usual) return std::nullopt;
+  return absl::StrFormat("the input has %s%d rows, where as many hours have had %.0f",
+                         doubt > 1 ? "about " : "", rows, *usual);
+}
+
+std::optional<std::string> OddTrialsOfSpan(const pb::GatePlan& plan, const pb::Night& tonight) {
+  if (!plan.judged_by_hours()) return OddTrials(NightsOrAllJobs(plan), tonight);
+  const auto usual =
+      UsualSizeAbove(plan, static_cast<double>(tonight.trials()), std::mem_fn(&pb::Night::trials));
+  if (!usual || tonight.trials() == 0) return std::nullopt;
+  return absl::StrFormat("the input has %d trials, where as many hours have had %.0f",
+                         tonight.trials(), *usual);
+}
+
+void ForgetOldJobs(Nights& jobs) {
+  int nights = 0;
+  int hourly = 0;
+  for (int i = jobs.size() - 1; i >= 0; --i) {
+    if (IsHourly(jobs[i]) ? ++hourly > kHourlyJobsRemembered : ++nights > kNightsRemembered) {
+      jobs.DeleteSubrange(i, 1);
+    }
+  }
+}
+
+}  // namespace nightjar

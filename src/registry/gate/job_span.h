@@ -1,0 +1,27 @@
+// The span of time that a job covers. An *hourly job* adds one hour, or up to three, to a model.
+// Its volume is judged against those hours of earlier jobs, and a night's against earlier nights.
+//
+// One hour's rows are also what a night leaves whose export died early. So a job counts as hourly
+// only if --data names its hour, or if the series has already had an hourly job.
+#pragma once
+
+#include "job/job.pb.h"
+#include "registry/gate/hours.h"
+
+namespace nightjar {
+
+// Sets plan.job_hours and plan.judged_by_hours, from plan.hours and the files' folders.
+void FindJobHours(const pb::JobSpec& job, std::span<const BlobInfo> files, pb::GatePlan& plan);
+
+// The earlier jobs that were not hourly.
+Nights WholeNights(const Nights& jobs);
+
+// Says why `rows` are too few for the job's span. `doubt` is as for OddVolume.
+std::optional<std::string> OddVolumeOfSpan(const pb::GatePlan& plan, uint64_t rows, double doubt);
+// Likewise for the trials of a night of totals.
+std::optional<std::string> OddTrialsOfSpan(const pb::GatePlan& plan, const pb::Night& tonight);
+
+// Keeps the last nights and the last hourly jobs, so that neither kind pushes the other out.
+void ForgetOldJobs(Nights& jobs);
+
+}  // namespace nightjar
