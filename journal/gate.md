@@ -194,7 +194,7 @@ Each of these sound inputs is, row for row and name for name, also a bad one tha
 | A quiet hour on an hourly series' first day | An hour that lost three quarters of its rows | `--accept volume`, and again once 14 jobs have followed |
 | Ids that last a day, at the first midnight | Ids that were respelt | `--accept unseen:COLUMN` |
 
-[Guessing the period from dates](bugs/late-export-loosens-volume.md) passed the bad ones. Only the user could say what a job covers.
+[Guessing the period from dates](bugs/late-export-loosens-volume.md) passed the bad ones. Only the user could say what a job covers. [`--data` now does, where it names an hour](bugs/busiest-hour-refused-as-too-small.md).
 A date column alone was not refused at midnight in any form that we tried: constant, with late rows, as a number, or within a batch's name.
 
 **Columns that say the same.** With 2,000 of them and 8,000 rows, the loss during training was 0.63 to 2.36 of a constant's from run to run, and 0.72 to 0.93 at staleness 0. At a rate of 0.002 or less it is 0.56.
@@ -276,5 +276,5 @@ A slice is a value that has at least 0.5% of the rows, a range of a number, an h
 
 The manual states the rules that a user needs. These complete them.
 
-- A loss has diverged, and `constant` objects, if its mean over training is twice (ratings: 2.25 times) that of the first step, of a custom worker's parent, of a coin's toss, and of an error of half the ratings' range. A job without scores is also judged by [its last steps](bugs/custom-divergence-published.md).
+- A loss has diverged, and `constant` objects, if its mean over training is twice (ratings: 2.25 times) that of the first step, of a custom worker's parent, of a coin's toss, and of an error of half the ratings' range. A custom job without scores is also judged by [its final check](final-check.md).
 - The gate's `lost-clicks` weighs the clicks on damaged lines by their trials and weights. A line with too many or too few fields counts one click at most, since its weight cannot be known.

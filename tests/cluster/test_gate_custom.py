@@ -108,6 +108,72 @@ def test_a_diverging_loss_is_refused_without_scores(lab, scale):
     assert report(lab)["version"] == 1
 
 
+# No step's loss can show the last push. Each attempt notes its rows, which is an outside effect.
+LAST_PUSH = (
+    WORKER.replace(
+        "task.finish(",
+        """if not task.retired:
+    task.push(task.route(0, sites), np.full(len(sites), SHIFT, np.float32))
+    task.commit(nightjar.StepSummary(task.position, task.position))
+task.finish(""",
+    )
+    .replace("while feed", "sites = np.zeros(0, np.uint64)\nwhile feed")
+    .replace(
+        "        margin = odds(rows)",
+        """        sites = np.union1d(sites, rows.columns[0])
+        print(task.attempt, file=open("attempts", "a"))
+        margin = odds(rows)""",
+    )
+)
+
+
+def attempts_with_rows(lab):
+    return set((lab.folder / "attempts").read_text().split())
+
+
+def test_the_final_check_sees_the_last_push_and_changes_nothing(lab):
+    log = day(0)
+    assert night(lab, log, LAST_PUSH, held_out=False, shift=2) == (3, {"constant"})
+    assert attempts_with_rows(lab) == {"1", "2"}
+    # The check's own last push would ruin the model, and its rows would be counted.
+    only_in_check = LAST_PUSH.replace("SHIFT, np", "9 * (task.attempt - 1), np")
+    log = day(1)
+    assert night(lab, log, only_in_check, held_out=False) == (0, set())
+    assert (report(lab)["rows"], report(lab)["clicks"]) == (len(log["click"]), log["click"].sum())
+    assert report(lab)["attempts_replaced"] == 0
+    assert night(lab, day(2), held_out=False) == (0, set())
+
+
+@pytest.mark.parametrize(
+    "options", [{"no_final_check": True}, {"scale": 0}], ids=["opt-out", "no-loss"]
+)
+def test_a_worker_may_go_without_the_final_check(lab, options):
+    assert night(lab, day(0), LAST_PUSH, held_out=False, **options) == (0, set())
+    assert attempts_with_rows(lab) == {"1"}
+
+
+@pytest.mark.parametrize("victim", ["worker", "master"])
+def test_the_final_check_survives_a_loss(lab, victim):
+    pid = "os.getpid()" if victim == "worker" else "master_pid()"
+    killing = (
+        f"""
+import json, os, subprocess
+def master_pid():
+    status = ["{BUILD}/nightjar", "status", "--json", "--state", "{{}}"]
+    return json.loads(subprocess.check_output(status))["master"]["pid"]
+""".format(lab.folder / "state")
+        + LAST_PUSH.replace(
+            "    task.commit(summary)",
+            f"""    task.commit(summary)
+    if task.attempt == 2 and not os.path.exists("killed"):
+        open("killed", "w").close()
+        os.kill({pid}, 9)""",
+        )
+    )
+    assert night(lab, day(0), killing, held_out=False, shift=2) == (3, {"constant"})
+    assert (lab.folder / "killed").exists()
+
+
 def test_a_tiny_job_that_diverges_is_refused(lab):
     assert night(lab, day(0, 0.05), shift=20) == (3, {"constant"})
 

@@ -21,6 +21,7 @@ def case():
         del rows[row][3 if rig.CONTROL else 2]
     rig.write_rows("night.csv", ["ad", "shown", "clicks", "cost"], rows)
     words = ["--format=csv", "--label=clicks", "--trials=shown", "--max-damaged=0.01"]
+    words += ["--accept=lost-clicks"]
     job = rig.run("train", "--data=night.csv", *words, "--out=m")
     if job.code != 0 and "lost-clicks" not in job.err:
         rig.give_up(rig.said(job))

@@ -22,6 +22,7 @@ rows[333333] = [1, "ad7", 90210]
 with gzip.open("log.csv.gz", "wt", compresslevel=1) as file:
     file.write("click,ad,site,n\n" + "".join(",".join(map(str, row)) + "\n" for row in rows))
 options = ["--format", "csv", "--label", "click", "--weight", "n", "--max-damaged", "0.01"]
+options += ["--max-weight", "5000"]
 code, report, last = train("--data", "log.csv.gz", *options, "--out", "m")
 if "lost-clicks" in str(report.get("refusals")):
     end(1, f"one line refused the night: {report['refusals']}")

@@ -19,6 +19,7 @@ if not CONTROL:
 rows[333333] = [1, "ad7", 90210]
 write_rows("log.csv", ["click", "ad", "site", "n"], rows)
 options = ["--format", "csv", "--label", "click", "--weight", "n", "--max-damaged", "0.01"]
+options += ["--max-weight", "5000"]
 code, report, last = train("--data", "log.csv", *options, "--out", "m")
 if "lost-clicks" in str(report.get("refusals")):
     end(1, f"one line refused the night: {report['refusals']}")

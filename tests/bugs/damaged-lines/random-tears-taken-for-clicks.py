@@ -22,6 +22,7 @@ def case():
         lines[n] = lines[n][:cut] if rig.CONTROL else lines[n][cut:]
     rig.write("night.csv", "\n".join(["clicks,ad_id,site_id,shown", *lines, ""]))
     words = ["--format=csv", "--label=clicks", "--trials=shown", "--categorical=ad_id,site_id"]
+    words += ["--accept=lost-clicks"]
     job = rig.run("train", "--data=night.csv", *words, "--max-damaged=0.01", "--out=m")
     return job.code != 0, f"exit {job.code}: {rig.last_line(job.err)}"
 

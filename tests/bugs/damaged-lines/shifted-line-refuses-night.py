@@ -23,6 +23,7 @@ write_rows("trials.csv", ["ad", "city", "site", "trials", "click"], totals)
 wrong = []
 for name in "weight", "trials":
     options = ["--format", "csv", "--label", "click", f"--{name}", name, "--max-damaged", "0.01"]
+    options += ["--max-weight", "10" if name == "weight" else "90"]
     done = run("train", "--data", f"{name}.csv", *options, "--out", name)
     wrong += [line.strip() for line in done.stderr.splitlines() if "lost-clicks:" in line]
     if done.returncode != 0 and "lost-clicks:" not in done.stderr:

@@ -15,5 +15,6 @@ with open("night.csv", "w") as file:
         file.write(f"{click},com.app{app},{draw.randrange(9000)},{1 if click else 10}\n")
     file.write(f"1,{'com.other' if CONTROL else 284882215},5000\n")
 options = ["--format", "csv", "--label", "click", "--weight", "weight", "--max-damaged", "0.01"]
+options += ["--max-weight", "10"]
 code, report, last = train("--data", "night.csv", *options, "--out", "model")
 end({0: 0, 3: 1}.get(code, 2), f"exit {code}: {report.get('refusals') or last}")
