@@ -126,7 +126,7 @@ def test_one_torn_line_refuses_weighted_rows_until_damage_is_allowed(lab, option
     train = "train", "--json", *flags(data="day.csv", **CSV), f"--{option}", "n"
     assert "--max-damaged" in refusal(lab, *train)
     assert not (lab.folder / "model/report.json").exists()
-    report = json.loads(lab.run(*train, "--max-damaged", 0.01).stdout)
+    report = json.loads(lab.run(*train, "--max-damaged", 0.01, "--max-weight", 10).stdout)
     assert (report["rows_trained"], report["rows_skipped"]) == (6000, 1)
 
 
@@ -148,7 +148,8 @@ def test_a_replay_can_settle_what_a_night_had_left_open(lab, line, option, value
         path = lab.folder / name
         path.write_text(f"{line}\n{path.read_text()}" + "0,s1\n" * more)
     assert option in refusal(lab, "replay", "model", 1)
-    assert "now current" in lab.run("replay", "model", 1, option, value).stdout
+    replay = lab.run("replay", "model", 1, option, value, "--accept", "lost-clicks")
+    assert "now current" in replay.stdout
 
 
 @pytest.mark.parametrize("storage", ["path", "http", "s3"])

@@ -233,7 +233,12 @@ def mean_score_of_new_rows(lab, random, clicks, weights, values=100_000, columns
     rows[500::500] = ["damaged\n" + row for row in rows[500::500]]
     (lab.folder / "night").write_text("".join(rows))
     np.savetxt(lab.folder / "new", new, line, header=ids, comments="")
-    options |= {"format": "csv", "label": "click", "accept": "constant", "max_damaged": 0.01}
+    options |= {
+        "format": "csv",
+        "label": "click",
+        "accept": "constant,lost-clicks",
+        "max_damaged": 0.01,
+    }
     lab.train(data="night", **options, **SHAPE).finish()
     return np.array(lab.run("predict", "model", "--data", "new").stdout.split(), float).mean()
 

@@ -188,6 +188,7 @@ def test_the_gate_compares_nights_of_either_format(lab, logs):
 
 def test_damaged_rows_weights_trials_and_ratings_are_as_in_csv(lab, logs):
     sums = flags(format="csv", label="click", trials="shown", weight="weight", max_damaged=0.01)
+    sums += ["--accept", "lost-clicks"]
     for name, words in {"sums": sums, "ratings": ["--format", "ratings"]}.items():
         lab.run("train", "--data", logs / f"{name}.parquet", *words, "--out", name)
         text = lab.run("eval", name, "--data", logs / f"{name}.csv")
