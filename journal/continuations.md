@@ -58,11 +58,13 @@ The simulator runs each continuation with an audit of its own.
 | `lost-rings` | A storm, in which all machines of a shard and a fifth of the rest are destroyed, up to four times, in the start, the training or the export. A third of the masters that give up are killed or paused before their swap. |
 | `patience` | Three rounds of pauses of 40 s on up to all machines, together or staggered, or one machine away for six minutes. No continuation may start. |
 
-The simulator found one mistake of mine. I first judged room by the shards' measured size, with a quarter to spare. In 9 of 300 seeds, a job then waited for ever for machines larger than those on which it had been running. Room is now judged as for a new job.
+The simulator found my mistakes. I first judged room by the shards' measured size, with a quarter to spare. In 9 of 300 seeds, a job then waited for ever for machines larger than those on which it had been running. Room is now judged as for a new job.
 
 It also found an older stall, in seed 1370. A job lost its servers' machines twice before any shard could commit. The silent successors were in no in-sync set, so the master took their silence for its own deafness, and never replaced them. Such servers no longer count as a sign of that.
 
-Reading the rule again found a second mistake, which no weather had reached. A job that has waited over five minutes for room failed at the first report of its own returning machines, before their servers could start. A disk whose machine has just come back now gets 8 s to be read.
+In seed 36 of `--elastic`, one shard was lost, and its silent servers kept a second shard from reading two good disks. The second shard's five minutes ended first, and failed the job with no continuation. Such a failure now waits for the lost shard's verdict.
+
+Reading the rule again found another mistake, which no weather had reached. A job that has waited over five minutes for room failed at the first report of its own returning machines, before their servers could start. A disk whose machine has just come back now gets 8 s to be read.
 
 `tests/cluster/test_continuations.py` has the cases on real processes, with exact counts.
 

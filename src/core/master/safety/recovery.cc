@@ -88,7 +88,8 @@ struct Census {
 
   // Whether only a silent machine, if any, could save the shard. A disk that is full or cannot be
   // read is not lost: the user may mend it, and a continuation would delete it.
-  bool IsLost() const { return coming == 0 && (away_for ? with_data + stuck < 2 : stuck == 0); }
+  bool IsLost() const { return coming == 0 && (away_for ? NeedsSilentMachine() : stuck == 0); }
+  bool NeedsSilentMachine() const { return away_for && with_data + coming + stuck < 2; }
 
   std::string Awaited() const {
     return absl::StrCat("the disk of ", absl::StrJoin(absent, " or "),
@@ -292,6 +293,15 @@ std::string DescribeLoss(const Cluster& cluster, ShardId shard, const Census& ce
                       " of waiting for ", census.Awaited());
 }
 
+bool SomeShardNeedsSilentMachine(const Cluster& cluster) {
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    if (!AnyMemberReports(cluster, shard) && CountDisks(cluster, shard).NeedsSilentMachine()) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // For a shard of which no replica is at hand that could lead it.
 void EndWaitIfDue(StateEditor& state, ShardId shard) {
   const Cluster& cluster = state.view();
@@ -308,6 +318,9 @@ void EndWaitIfDue(StateEditor& state, ShardId shard) {
   }
   const Duration limit = std::max(kGoneForGood, cluster.continuation.after.value_or(kGoneForGood));
   if (waited < limit) return;
+  // This shard's disks may be unread only because their servers are kept on silent machines, as the
+  // last replicas of another shard. That shard's wait ends in a continuation.
+  if (cluster.continuation.allowed && SomeShardNeedsSilentMachine(cluster)) return;
   const std::string cause = DescribeLoss(cluster, shard, census, limit);
   census.IsLost() ? GiveUp(state, cause) : state.Fail(cause);
 }
