@@ -47,7 +47,7 @@ After a first night of `10001` and `94110`, a later `02134` scored 0.52, and a t
 | Fill to the first night's one width. | After `10` to `99`, a later `7` would be missed. |
 | **Fill only numbers of a length that the column has never had plain.** | Chosen. A later night does decide this spelling, but not what is accepted, and only for numbers that would have scored as unseen. Once plain ones of that length come, they win. |
 
-It still misses `007` in a column that has had `5`: a typed 7 is then `7`.
+It still misses `007` in a column that has had `5`: a typed 7 is then `7`. These guesses later gave way to [kinds and doubts](kinds-of-categories.md).
 
 ## What stays, and why
 

@@ -12,8 +12,8 @@
 
 **Later.** Each whole number under 1,000 got a bit of its own, for 125 more bytes a column. `typed-7-misses-007-among-thousands.py` failed without that.
 
-**Left.** Any other new number is taken for an old one as often as the filter is full: 5% with 100 numbers, and nearly always with thousands. It then still scores as unseen when typed. So it does in a series that an earlier release began.
+**Since then.** In a column of thousands the filter was full, and a typed 4.1 scored 0.12 beside 0.38 for a later `4.10`. The list and the filter gave way to [refusing numbers in doubt](../kinds-of-categories.md).
 
 **Test.** `tests/bugs/spelling/typed-7-misses-later-007.py`, which failed without the fix.
 
-`typed-number-misses-later-spelling.py` beside it shows what is left, and is expected to fail: 4.1 scores 0.12, and `4.10` 0.38.
+`typed-number-misses-later-spelling.py` beside it has the column of thousands.

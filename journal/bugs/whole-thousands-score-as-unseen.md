@@ -8,8 +8,8 @@
 
 **Fix.** It counts as respelt if the column's samples have had 2000 and never 2. A file is refused if most of its sample is so. In memory the weights must agree too.
 
-**Cost.** Not measured. A column that an earlier release began has no record of its numbers, and is not checked.
+**Since then.** A column that an earlier release began had no record of its numbers, and was not checked. Now [the weights judge files too](../kinds-of-categories.md), and that record is gone.
 
 **Test.** `tests/bugs/spelling/whole-thousands-score-as-unseen.py`, which failed without the fix.
 
-`old-column-misses-whole-thousands.py` beside it shows the unchecked column, and is expected to fail.
+`old-column-misses-whole-thousands.py` beside it has the old column.

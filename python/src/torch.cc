@@ -148,6 +148,7 @@ class PublishedModule {
   std::vector<size_t> ScanFiles(const ScoredFiles& files, ModuleBatch& batch) const {
     OrderedScan scan(Labels::kIgnored);
     ThrowIfError(scan.PlanForModule(job(), files));
+    ThrowIfError(scan.CheckReadings(*model_, batch));
     std::vector<size_t> damaged;
     size_t sound = 0;
     for (size_t split = 0; split < scan.splits(); ++split) {

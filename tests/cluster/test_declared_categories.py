@@ -1,4 +1,4 @@
-"""A declared category is its text in every interface, and no night changes its typed values."""
+"""A declared category is its text in every interface, and a typed value in doubt is refused."""
 
 import subprocess
 
@@ -61,7 +61,13 @@ def test_spellings_that_come_later_are_values_of_their_own(lab, stored_as):
         lab.run("train", *flags(**OPTIONS, data=data, init="model", out="model", accept="all"))
         model = test_serving.nightjar.load(lab.folder / "model")
         scores = model.predict({name: [row[name] for row in asked] for name in PAIRS})
-        assert model.predict(typed)[0] == scores[0]
+        if night == 0:
+            assert model.predict(typed)[0] == scores[0]
+    texts = {name: [text] for name, text in usual.items()}
+    assert model.predict(texts | {"consent": [True]})[0] == scores[0]
+    for name in "version", "code", "tags":
+        with pytest.raises(test_serving.nightjar.Error, match=f"--categorical '{name}:number'"):
+            model.predict(texts | {name: typed[name]})
     assert (scores[1:] > 2 * scores[0]).all(), scores
     np.testing.assert_array_equal(predict(lab, stored("asked")), scores)
     rows = [list(row.values()) for row in asked]
@@ -72,7 +78,9 @@ def test_spellings_that_come_later_are_values_of_their_own(lab, stored_as):
 
 @in_process
 def test_an_integer_reaches_a_postcode_whose_zero_comes_on_a_later_night(lab):
-    options = flags(format="csv", label="click", categorical="zip", init="model", out="model")
+    options = flags(
+        format="csv", label="click", categorical="zip:number", init="model", out="model"
+    )
     for night, zips in enumerate([["10001", "94110"], ["10001", "94110", "02134"]]):
         random = np.random.default_rng(night)
         rows = [
@@ -82,6 +90,6 @@ def test_an_integer_reaches_a_postcode_whose_zero_comes_on_a_later_night(lab):
         write_rows(lab.folder / f"{night}.csv", rows)
         lab.run("train", *options, *flags(data=f"{night}.csv", accept="all"))
     model = test_serving.nightjar.load(lab.folder / "model")
-    texts = model.predict({"zip": ["02134", "10001", "2134"]})
+    texts = model.predict({"zip": ["02134", "10001", "2135"]})
     assert texts[0] > 1.5 * texts[2]
     np.testing.assert_array_equal(model.predict({"zip": [2134, 10001]}), texts[:2])

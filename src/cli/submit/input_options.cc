@@ -88,6 +88,17 @@ absl::Status AddFieldNames(const std::string& text, JobRequest& request) {
   return absl::OkStatus();
 }
 
+absl::Status AddCategory(const std::string& text, JobRequest& request) {
+  pb::InputSpec& input = request.job.input;
+  const size_t colon = text.rfind(':');
+  const std::string kind = colon == std::string::npos ? "" : text.substr(colon + 1);
+  const std::string name = kind == "number" || kind == "text" ? text.substr(0, colon) : text;
+  input.add_categorical(name);
+  if (kind == "number") input.add_number_categories(name);
+  if (kind == "text") input.add_text_categories(name);
+  return absl::OkStatus();
+}
+
 absl::Status AddList(const std::string& text, JobRequest& request) {
   const size_t colon = text.find(':');
   if (colon == 0 || colon == std::string::npos || colon + 1 == text.size()) {
@@ -151,8 +162,9 @@ std::vector<OptionInfo> InputOptions() {
       {"Input", "ignore", "A,B", "csv: columns to leave out", kNames, Word(&Spec::add_ignore)},
       {"Input", "numeric", "A,B", "csv: columns of numbers, to be bucketed", kNames,
        Word(&Spec::add_numeric)},
-      {"Input", "categorical", "A,B", "csv: columns of categories, however they look", kNames,
-       Word(&Spec::add_categorical)},
+      {"Input", "categorical", "A,B",
+       "csv: columns of categories. Under A:number 4.10 is 4.1; A:text takes no typed numbers",
+       kNames, AddCategory},
       {"Input", "timestamp", "A,B", "csv: columns of times, which give the hour and the weekday",
        kNames, Word(&Spec::add_timestamps)},
       {"Input", "list", "COL:SEP", "csv: a column that holds several values; repeatable", kRepeated,
@@ -224,6 +236,7 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   const ModelTraits traits = KindOf(options.model).traits();
   SchemaHints hints{
       .infers_types = traits.infers_types,
+      .keeps_texts = !traits.infers_types && !traits.has_network,
       .parquet = options.parquet,
       .keeps_places = traits.custom_worker,
       .tags_items = traits.has_network || (!traits.custom_worker && !options.matrix_tables.empty()),

@@ -1,12 +1,13 @@
 #include "data/arrow_reader/footer.h"
 
-#include <arrow/type.h>
+#include <arrow/util/base64.h>
 #include <arrow/util/key_value_metadata.h>
-#include <parquet/arrow/schema.h>
 #include <parquet/metadata.h>
 #include <parquet/properties.h>
 #include <parquet/schema.h>
 #include <parquet/statistics.h>
+
+#include "data/arrow_reader/arrow_schema.h"
 
 namespace nightjar::arrow_reader {
 namespace {
@@ -83,30 +84,6 @@ FieldType TypeOfField(const parquet::FileMetaData& file, const parquet::schema::
   }
   type.all_null = true;
   return type;
-}
-
-// Parquet has no durations. Arrow stores them as integers, and their units in a schema of its own.
-void MarkDurations(const parquet::FileMetaData& file, std::span<const int> leaves,
-                   std::span<FieldType> types) {
-  parquet::arrow::SchemaManifest manifest;
-  const auto& notes = file.key_value_metadata();
-  if (!notes || !notes->Contains("ARROW:schema") ||
-      !parquet::arrow::SchemaManifest::Make(file.schema(), notes,
-                                            parquet::default_arrow_reader_properties(), &manifest)
-           .ok()) {
-    return;
-  }
-  for (size_t field = 0; field < leaves.size(); ++field) {
-    const auto found = manifest.column_index_to_field.find(leaves[field]);
-    if (types[field].kind != ValueKind::kSigned || found == manifest.column_index_to_field.end())
-      continue;
-    const arrow::DataType& type = *found->second->field->type();
-    if (type.id() != arrow::Type::DURATION) continue;
-    constexpr std::array<int64_t, 4> kTicks{1, 1'000, 1'000'000, 1'000'000'000};
-    types[field].is_duration = true;
-    types[field].ticks_per_second =
-        kTicks.at(dynamic_cast<const arrow::DurationType&>(type).unit());
-  }
 }
 
 StoredType StorageOf(const parquet::ColumnDescriptor& column) {
@@ -197,7 +174,11 @@ void DescribeFooter(Message& question, Message& answer) {
     types.push_back(TypeOfField(*file, *field, leaf));
     stored.push_back(StorageOf(*schema.Column(leaf)));
   }
-  MarkDurations(*file, leaves, types);
+  const auto& notes = file->key_value_metadata();
+  if (notes && notes->Contains("ARROW:schema")) {
+    const auto message = arrow::util::base64_decode(*notes->Get("ARROW:schema"));
+    if (message.ok()) ApplyArrowSchema(*message, types, stored);
+  }
   answer.PutArray(types);
   answer.PutArray(stored);
 

@@ -77,6 +77,8 @@ struct StoredType {
   uint32_t present_level = 0;  // The definition level of a value that is not null.
   uint32_t scale = 0;          // Of a decimal.
   bool is_uuid = false;
+  bool is_int128 = false;    // Polars stores it as a decimal without a fraction would be stored.
+  bool is_unsigned = false;  // With `is_int128`.
   int64_t wanted_ticks = 0;  // Nightjar sets it to read a duration in another unit.
 };
 

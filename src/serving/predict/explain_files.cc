@@ -25,12 +25,13 @@ absl::StatusOr<RowsAndModel> ReadAndLoad(
     const std::string& url, const ScoredFiles& files,
     absl::FunctionRef<absl::StatusOr<Batches>(const OrderedScan&)> read) {
   RowsAndModel both;
+  OrderedScan scan(Labels::kIgnored);
   const auto choose =
       [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
-    OrderedScan scan(Labels::kIgnored);
     NJ_RETURN_IF_ERROR(scan.Plan(index.job(), files));
     scan.KeepAllTexts();
     NJ_ASSIGN_OR_RETURN(both.batches, read(scan));
+    if (scan.needs_all_rows()) return nullptr;
     auto filter = std::make_unique<KeyFilter>(index.job());
     const std::unique_ptr<Batch> batch = NewBatch(index.job());
     for (const ScannedRows& some : both.batches)
@@ -38,6 +39,7 @@ absl::StatusOr<RowsAndModel> ReadAndLoad(
     return filter;
   };
   NJ_ASSIGN_OR_RETURN(both.model, Model::Load(url, choose));
+  NJ_RETURN_IF_ERROR(scan.CheckReadings(*both.model, *NewBatch(both.model->job())));
   return both;
 }
 

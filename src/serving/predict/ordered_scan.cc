@@ -69,8 +69,20 @@ absl::Status OrderedScan::PlanSplits(const pb::JobSpec& job, const ScoredFiles& 
   const auto list = spec_.lists().find(kept_);
   if (!kept_.empty())
     KeepText(kept_, /*optional=*/false, list == spec_.lists().end() ? "," : list->second);
+  other_readings_.clear();
+  for (int column = 0; column < std::ssize(survey.columns); ++column) {
+    const OtherReadings& readings = survey.columns[column].other_readings;
+    if (!readings.empty()) other_readings_[column] = readings;
+  }
   estimated_rows_ = survey.estimated_rows;
   NJ_ASSIGN_OR_RETURN(splits_, CutSplits(survey, kReaders));
+  return absl::OkStatus();
+}
+
+absl::Status OrderedScan::CheckReadings(const Model& model, Batch& batch) const {
+  for (const auto& [column, readings] : other_readings_) {
+    NJ_RETURN_IF_ERROR(CheckOtherReadings(model, column, readings, batch));
+  }
   return absl::OkStatus();
 }
 
@@ -92,7 +104,7 @@ absl::StatusOr<std::unique_ptr<Model>> OrderedScan::PlanAndLoad(const std::strin
     NJ_RETURN_IF_ERROR(Plan(index.job(), files));
     uint64_t model_rows = 0;
     for (const pb::ModelPart& part : index.parts()) model_rows += part.nonzero_rows();
-    if (model_rows / kModelRowsPerDataRow <= estimated_rows_) return nullptr;
+    if (model_rows / kModelRowsPerDataRow <= estimated_rows_ || needs_all_rows()) return nullptr;
     auto filter = std::make_unique<KeyFilter>(index.job());
     NJ_RETURN_IF_ERROR(ForEachInParallel(splits_.size(), [&](size_t split) {
       const std::unique_ptr<Batch> batch = NewBatch(index.job());
@@ -103,7 +115,9 @@ absl::StatusOr<std::unique_ptr<Model>> OrderedScan::PlanAndLoad(const std::strin
     }));
     return filter;
   };
-  return Model::Load(url, choose, {.maps = false});
+  NJ_ASSIGN_OR_RETURN(auto model, Model::Load(url, choose, {.maps = false}));
+  if (needs_all_rows()) NJ_RETURN_IF_ERROR(CheckReadings(*model, *NewBatch(model->job())));
+  return model;
 }
 
 absl::StatusOr<uint64_t> OrderedScan::ReadBatch(SplitReader& reader, uint64_t records,

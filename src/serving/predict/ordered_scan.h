@@ -7,6 +7,7 @@
 #include "data/input/read/split_reader.h"
 #include "serving/predict/key_filter.h"
 #include "serving/predict/model.h"
+#include "serving/predict/other_readings.h"
 
 namespace nightjar {
 
@@ -35,6 +36,10 @@ class OrderedScan {
   absl::Status Plan(const pb::JobSpec& job, const ScoredFiles& files);
   // Likewise for a PyTorch module, whose caller scores the rows. They have its raw numbers.
   absl::Status PlanForModule(const pb::JobSpec& job, const ScoredFiles& files);
+  // After Plan: refuses files whose sampled values the model has learnt in another spelling. If
+  // there are such values to ask about, the model must have all its rows.
+  absl::Status CheckReadings(const Model& model, Batch& batch) const;
+  bool needs_all_rows() const { return !other_readings_.empty(); }
   // After Plan: keeps the text of each of the model's columns but the crosses.
   void KeepAllTexts();
 
@@ -69,6 +74,7 @@ class OrderedScan {
   int texts_ = 0;
   std::vector<pb::Split> splits_;
   uint64_t estimated_rows_ = 0;
+  std::map<int, OtherReadings> other_readings_;  // By column.
   std::atomic<int64_t> damaged_ = 0;
 
   std::mutex mutex_;

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "learn/models/model_kind.h"
 #include "serving/predict/grouped_sums.h"
 #include "serving/predict/scorer.h"
 
@@ -108,6 +109,7 @@ absl::Status PredictFiles(const std::string& url, const ScoredFiles& files,
 absl::Status PredictFiles(const Model& model, const ScoredFiles& files, const LineWriter& write) {
   OrderedScan scan(Labels::kIgnored);
   NJ_RETURN_IF_ERROR(scan.Plan(model.job(), files));
+  if (scan.needs_all_rows()) NJ_RETURN_IF_ERROR(scan.CheckReadings(model, *NewBatch(model.job())));
   return WritePredictions(model, scan, write);
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "data/input/encode/column_encoder.h"
+#include "data/input/encode/learnt_spelling.h"
 
 namespace nightjar {
 
@@ -65,6 +66,12 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_plain_lengths();
     encoding.clear_written_numbers();
     encoding.clear_seen_numbers();
+    encoding.clear_doubted_numbers();
+    encoding.clear_nan_text();
+    encoding.clear_reads_int128();
+    encoding.clear_kind();
+    if (encoding.type() != pb::ColumnEncoding::NUMBER && !encoding.of_numbers())
+      encoding.clear_comma();
     encoding.clear_has_literals();
     encoding.clear_seen_null_words();
     encoding.clear_has_stored_items();
@@ -80,8 +87,12 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
         DropsZerosThatOtherKeeps(given, learnt) || DropsZerosThatOtherKeeps(learnt, given);
     const bool fractions_differ = (RespellsFractions(given) && learnt.has_kept_fractions()) ||
                                   (RespellsFractions(learnt) && given.has_kept_fractions());
+    // Reading a value as its number changes only numbers that are not spelt as typed ones are.
+    const pb::ColumnEncoding& as_text = HoldsNumbers(given) ? learnt : given;
+    const bool kinds_differ = HoldsNumbers(given) != HoldsNumbers(learnt) &&
+                              (RespellsIntegers(as_text) || !as_text.nan_text().empty());
     const uint32_t width = learnt.padded_digits();
-    if (!literals_differ && !zeros_differ && !fractions_differ &&
+    if (!kinds_differ && !literals_differ && !zeros_differ && !fractions_differ &&
         essence(given, width) == essence(learnt, width))
       continue;
     return differs(absl::StrCat("the column '", learnt.source(), "'"));

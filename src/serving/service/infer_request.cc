@@ -33,6 +33,27 @@ absl::Status ReadParameter(JsonValue parameters, std::string_view wanted, std::o
   });
 }
 
+// MLServer's clients name an encoding in content_type. Under base64, the data is not the value.
+absl::Status ReadInputParameters(JsonValue parameters, std::optional<uint64_t>& bytes) {
+  constexpr std::array<std::string_view, 4> kPlainContents{"str", "np", "pd", "datetime"};
+  if (TakeJsonNull(parameters)) return absl::OkStatus();
+  JsonMembers object;
+  if (!TakeJson(parameters, object)) return Malformed("parameters must be an object");
+  return ForEachMember(object, [&](std::string_view name, JsonValue given) {
+    if (name == "content_type" && !TakeJsonNull(given)) {
+      std::string_view type;
+      if (TakeJson(given, type) && std::ranges::count(kPlainContents, type) > 0)
+        return absl::OkStatus();
+      return Malformed(
+          "its content_type is not str, np, pd or datetime. Send the values without encoding them");
+    }
+    if (name == "content_type") return absl::OkStatus();
+    if (name != "binary_data_size") return SkipJson(given);
+    if (TakeJson(given, bytes.emplace())) return absl::OkStatus();
+    return Malformed("the parameter {} cannot be {}", name, ExcerptOfJson(given));
+  });
+}
+
 template <typename T>
 constexpr ValueKind KindOfElement() {
   if (std::is_same_v<T, std::string_view>) return ValueKind::kText;
@@ -342,7 +363,7 @@ class RequestReader {
     int arrays = 0;
     NJ_RETURN_IF_ERROR(ForEachMember(input, [&](std::string_view member, JsonValue value) {
       if (member == "shape") return ReadShape(value, shape.emplace());
-      if (member == "parameters") return ReadParameter(value, "binary_data_size", bytes);
+      if (member == "parameters") return ReadInputParameters(value, bytes);
       if (member != "data" || TypeOfJson(value) != JsonType::array) return SkipMember(value);
       ++arrays;
       return type->read_json(value.get_array().value(), has_escapes_, tensor);

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Polars stores an Int128 in Parquet as 16 plain bytes, and writes its digits to CSV. A model of the
 Parquet file scores every row of the CSV file as unseen.
 

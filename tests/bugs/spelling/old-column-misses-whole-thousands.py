@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Release 0.4.0 learnt ids such as 2000. A file that writes them as 2.000 scores them as unseen,
 where a column that this release began would refuse it.
 

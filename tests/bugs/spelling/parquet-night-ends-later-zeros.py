@@ -34,7 +34,7 @@ def gap():
 
 
 def case():
-    train = "train --label click --categorical zip --out m --init m --data".split()
+    train = "train --label click --categorical zip:number --out m --init m --data".split()
     draw(1, LONG, True).to_csv("1.csv", index=False)
     draw(2, np.r_[LONG, SHORT], True).to_csv("2.csv", index=False)
     draw(3, np.r_[LONG, SHORT[:5]], rig.CONTROL).to_parquet("3.parquet")

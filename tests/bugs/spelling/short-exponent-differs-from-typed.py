@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Polars writes a small float to CSV as 1e-7, and a typed value is spelt 1e-07. Under --categorical,
 a model of the Parquet file scores that value of the CSV file as unseen.
 

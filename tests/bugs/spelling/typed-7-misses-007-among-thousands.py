@@ -15,7 +15,7 @@ PLAIN = ["5"] * 50 + list(map(str, range(1000, 1030 if rig.CONTROL else 21_000))
 for name, share in (("mon.csv", 0), ("tue.csv", 0.05)):
     shop = np.where(rng.random(40_000) < share, "007", rng.choice(PLAIN, 40_000))
     rig.write_csv(name, dict(click=rig.clicks(rng, np.where(shop == "007", -0.5, -2)), shop=shop))
-    data = ["--data", name, "--format", "csv", "--label", "click", "--categorical", "shop"]
+    data = ["--data", name, "--format", "csv", "--label", "click", "--categorical", "shop:number"]
     rig.must("train", *data, "--init", "m", "--out", "m")
 model = nightjar.load("m")
 typed, learnt = (model.predict({"shop": [value]})[0] for value in (7, "007"))

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """In a column of thousands of numbers, a later night brings 4.10 and 01234. A frame has them as 4.1
 and 1234, which score as unseen.
 

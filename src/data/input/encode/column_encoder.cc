@@ -44,6 +44,29 @@ std::optional<Feature> EncodeRawLabel(std::string_view text) {
   return std::bit_cast<Feature>(label.value_or(NAN));
 }
 
+// One spelling for every text of a number: that of the typed number. A 32-bit float that was
+// widened on its way, as 9.600000381469727, is the 9.6 that it came from. Other text stays.
+std::string_view SpellAsNumber(std::string_view text, ColumnEncoding::Comma comma,
+                               SpellingBuffer& buffer) {
+  if (IsMissingNumber(text)) return "";
+  text = AsWholeNumber(text, std::span(buffer).first<24>());
+  const bool is_negative = text.starts_with('-');
+  std::string_view digits = text.substr(is_negative || text.starts_with('+') ? 1 : 0);
+  if (!digits.empty() && std::ranges::all_of(digits, absl::ascii_isdigit)) {
+    digits = WithoutLeadingZeros(digits);  // A long id must not pass through a double.
+    if (!is_negative || digits == "0") return digits;
+    if (digits.size() + 1 == text.size() || digits.size() >= buffer.size()) return text;
+    buffer[0] = '-';
+    return {buffer.data(), 1 + digits.copy(&buffer[1], digits.size())};
+  }
+  std::optional<double> number = ParseNumber(text, INFINITY);
+  if (!number) number = ReadNumber(text, comma);
+  if (!number) return text;
+  const bool is_float = *number != std::trunc(*number) && *number == static_cast<float>(*number);
+  return SpellWord(std::bit_cast<uint64_t>(*number),
+                   {is_float ? ValueKind::kFloat : ValueKind::kDouble}, buffer);
+}
+
 // A cross of lists has the product of their lengths.
 constexpr size_t kMostCrossedItems = 1 << 16;
 
@@ -164,6 +187,7 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
 }
 
 std::string_view ColumnEncoder::Respell(std::string_view text, SpellingBuffer& buffer) const {
+  if (HoldsNumbers(encoding_)) return SpellAsNumber(text, encoding_.comma(), buffer);
   if (of_numbers() && !std::ranges::all_of(text, absl::ascii_isdigit)) {
     const double number = ReadNumber(text, encoding_.comma()).value_or(NAN);
     if (number == std::trunc(number) && std::abs(number) < 0x1p53) {

@@ -25,6 +25,11 @@ inline bool HasWholeSpelling(const pb::ColumnEncoding& encoding) {
          encoding.spelling() == pb::ColumnEncoding::NEVER_PADDED;
 }
 
+// Whether a category's or list's value is its number, however that is written.
+inline bool HoldsNumbers(const pb::ColumnEncoding& encoding) {
+  return encoding.kind() == pb::ColumnEncoding::NUMBERS;
+}
+
 // The seed of the features in Rows::columns. A list's length is its own, even if its items are
 // shared.
 inline uint64_t SeedOfValues(std::string_view name, const pb::ColumnEncoding& encoding) {
@@ -91,8 +96,11 @@ class ColumnEncoder {
   std::span<const uint32_t> crossed() const { return crossed_; }
   size_t padded_digits() const { return encoding_.padded_digits(); }
   // Whether a value that begins with 0 may be another's spelling.
-  bool drops_zeros() const { return encoding_.ignores_zeros() || ShortensYears(encoding_); }
-  bool of_numbers() const { return encoding_.of_numbers(); }
+  bool drops_zeros() const {
+    return encoding_.ignores_zeros() || ShortensYears(encoding_) || HoldsNumbers(encoding_);
+  }
+  // Whether a value with more than digits may be another's spelling.
+  bool of_numbers() const { return encoding_.of_numbers() || HoldsNumbers(encoding_); }
   bool has_spelt_empty() const { return spelt_empty_ != empty_; }
   // For a list, or a cross of one: an item's final feature.
   Feature Tagged(Feature item) const {

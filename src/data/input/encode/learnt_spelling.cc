@@ -1,11 +1,13 @@
 #include "data/input/encode/learnt_spelling.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
 
+#include "data/input/encode/released_spellings.h"
 #include "data/input/encode/values.h"
 
 namespace nightjar {
@@ -21,15 +23,27 @@ absl::Status CannotSpell(
                                     ". Give them as the training files' text");
 }
 
-// Nothing unless the model lists this typed number.
-std::optional<absl::StatusOr<std::string_view>> SpellAsListed(std::string_view typed,
-                                                              const ColumnEncoding& encoding) {
-  const auto& listed = encoding.written_numbers();
-  const auto found = std::partition_point(
-      listed.begin(), listed.end(), [&](const auto& number) { return number.typed() < typed; });
-  if (found == listed.end() || found->typed() != typed) return std::nullopt;
-  if (found->text().empty()) return CannotSpell(encoding, typed);
-  return std::string_view(found->text());
+absl::Status CannotSpellNumber(const ColumnEncoding& encoding, std::string_view typed) {
+  if (encoding.kind() == ColumnEncoding::TEXTS) {
+    return CannotSpell(encoding, typed, "a typed number, but its values were declared to be text");
+  }
+  return absl::InvalidArgumentError(absl::StrCat(
+      CannotSpell(encoding, typed).message(), ". If 4.10 is 4.1 there and 007 is 7, train with ",
+      encoding.type() == ColumnEncoding::LIST ? "--list and " : "", "--categorical ",
+      Excerpt(encoding.source() + ":number")));
+}
+
+bool TakesNoNumbers(const ColumnEncoding& encoding) {
+  return encoding.kind() == ColumnEncoding::TEXTS || encoding.has_written_numbers();
+}
+
+absl::StatusOr<std::string_view> SpellUnlessInDoubt(std::string_view typed,
+                                                    const ColumnEncoding& encoding) {
+  const std::string* listed = ListedTextOf(typed, encoding);
+  if (IsInDoubt(typed, encoding) || (listed != nullptr && listed->empty())) {
+    return CannotSpellNumber(encoding, typed);
+  }
+  return listed == nullptr ? typed : std::string_view(*listed);
 }
 
 absl::StatusOr<std::string_view> SpellTruth(bool truth, const ColumnEncoding& encoding) {
@@ -80,19 +94,40 @@ absl::StatusOr<std::string_view> SpellFloating(uint64_t word, FieldType type,
     return CannotSpell(encoding, text, "an id that has lost digits as a float");
   }
   if (number == std::trunc(number)) return SpellWholeAsLearnt(text, encoding, buffer);
-  if (encoding.has_written_numbers() ||
-      (encoding.form() == ColumnEncoding::PADDED_DECIMALS && !encoding.reads_literals()) ||
-      (encoding.form() == ColumnEncoding::LONG_DECIMALS && is_float)) {
+  if (encoding.form() == ColumnEncoding::LONG_DECIMALS && is_float)
     return CannotSpell(encoding, text);
+  if (HoldsNumbers(encoding)) return text;
+  if (TakesNoNumbers(encoding) ||
+      (encoding.form() == ColumnEncoding::PADDED_DECIMALS && !encoding.reads_literals())) {
+    return CannotSpellNumber(encoding, text);
   }
-  if (RespellsFractions(encoding)) return text;
+  if (RespellsFractions(encoding)) return SpellUnlessInDoubt(text, encoding);
   const bool was_widened = encoding.form() == ColumnEncoding::SHORT_DECIMALS && !FitsFloat(text) &&
                            number == static_cast<float>(number);
   const std::string_view typed = was_widened ? SpellWord(word, {ValueKind::kFloat}, buffer) : text;
-  return SpellAsListed(typed, encoding).value_or(typed);
+  return SpellUnlessInDoubt(typed, encoding);
 }
 
 }  // namespace
+
+std::string ShapeOfNumber(std::string_view typed) {
+  std::string shape(typed);
+  std::ranges::replace_if(shape, absl::ascii_isdigit, '#');
+  return shape;
+}
+
+std::string DoubtOfNumber(std::string_view typed) {
+  return absl::StrCat(ShapeOfNumber(typed), " ", absl::Hex(HashText(0, typed)));
+}
+
+bool IsInDoubt(std::string_view typed, const pb::ColumnEncoding& encoding) {
+  const auto& doubted = encoding.doubted_numbers();
+  if (doubted.empty()) return false;
+  const std::string shape = ShapeOfNumber(typed);
+  const auto first = std::lower_bound(doubted.begin(), doubted.end(), shape);
+  if (first == doubted.end() || !first->starts_with(shape)) return false;
+  return *first == shape || std::binary_search(first, doubted.end(), DoubtOfNumber(typed));
+}
 
 bool FitsFloat(std::string_view number) {
   constexpr size_t kMostFloatDigits = 9;
@@ -127,7 +162,8 @@ absl::StatusOr<std::string_view> SpellAsLearnt(uint64_t word, FieldType type,
   }
   const bool is_real = type.kind == kFloat || type.kind == kDouble;
   if (is_real && std::isnan(std::bit_cast<double>(word))) {
-    return SpellAsListed(kTypedNan, encoding).value_or("");
+    const std::string* listed = ListedTextOf(kListedNan, encoding);
+    return std::string_view(listed == nullptr ? encoding.nan_text() : *listed);
   }
   // To a model that compares bytes, 7.0 may or may not be the 7 of the training files.
   if (encoding.verbatim()) {
@@ -140,15 +176,16 @@ absl::StatusOr<std::string_view> SpellAsLearnt(uint64_t word, FieldType type,
 absl::StatusOr<std::string_view> SpellWholeAsLearnt(std::string_view digits,
                                                     const pb::ColumnEncoding& encoding,
                                                     SpellingBuffer& buffer) {
+  if (HoldsNumbers(encoding)) return digits;
   const size_t width = encoding.written_digits();
   // Release 0.2.0 noted that a column had leading zeros, but not how many.
   const bool lacks_width = encoding.form() == ColumnEncoding::UNNOTED &&
                            encoding.spelling() == ColumnEncoding::ZERO_PADDED;
-  if (encoding.has_written_numbers() || lacks_width) return CannotSpell(encoding, digits);
-  if (auto listed = SpellAsListed(digits, encoding)) return *listed;
-  if (digits.size() >= width || HasPlainLength(digits.size(), encoding) ||
+  if (TakesNoNumbers(encoding) || lacks_width) return CannotSpellNumber(encoding, digits);
+  NJ_ASSIGN_OR_RETURN(const std::string_view text, SpellUnlessInDoubt(digits, encoding));
+  if (text != digits || digits.size() >= width || HasPlainLength(digits.size(), encoding) ||
       !std::ranges::all_of(digits, absl::ascii_isdigit)) {
-    return digits;
+    return text;
   }
   const std::string padded = std::string(width - digits.size(), '0').append(digits);
   return std::string_view(buffer.data(), padded.copy(buffer.data(), buffer.size()));
@@ -157,16 +194,17 @@ absl::StatusOr<std::string_view> SpellWholeAsLearnt(std::string_view digits,
 absl::StatusOr<std::string_view> SpellDecimalAsLearnt(std::string_view text,
                                                       const pb::ColumnEncoding& encoding,
                                                       SpellingBuffer& buffer) {
-  if (!KnowsItsTexts(encoding) || encoding.has_exact_decimals()) return text;
-  if (encoding.has_written_numbers()) return CannotSpell(encoding, text);
+  if (encoding.kind() == ColumnEncoding::TEXTS) return CannotSpellNumber(encoding, text);
+  if (HoldsNumbers(encoding) || !KnowsItsTexts(encoding) || encoding.has_exact_decimals())
+    return text;
+  if (encoding.has_written_numbers()) return CannotSpellNumber(encoding, text);
   const size_t point = text.find('.');
   if (point == text.npos || text.find_first_not_of('0', point + 1) == text.npos) {
     return SpellWholeAsLearnt(text.substr(0, point), encoding, buffer);
   }
   if (RespellsFractions(encoding) || encoding.form() == ColumnEncoding::PADDED_DECIMALS)
     return text;
-  text = text.substr(0, text.find_last_not_of('0') + 1);
-  return SpellAsListed(text, encoding).value_or(text);
+  return SpellUnlessInDoubt(text.substr(0, text.find_last_not_of('0') + 1), encoding);
 }
 
 absl::Status CheckUuid(std::string_view text, const pb::ColumnEncoding& encoding) {

@@ -11,7 +11,6 @@ namespace nightjar {
 inline constexpr std::array<std::array<std::string_view, 2>, 3> kTruthWords{
     {{"false", "true"}, {"False", "True"}, {"FALSE", "TRUE"}}};
 inline constexpr double kLargestFloatId = 0x1p24;
-inline constexpr char kTypedNan[] = "nan";  // Its name among an encoding's written numbers.
 
 inline bool IsTruthForm(pb::ColumnEncoding::Form form) {
   return form >= pb::ColumnEncoding::LOWER_TRUTH && form <= pb::ColumnEncoding::UPPER_TRUTH;
@@ -29,9 +28,19 @@ inline bool HoldsIntegers(const pb::ColumnEncoding& encoding) {
                             : HasWholeSpelling(encoding);
 }
 
-// Whether it has learnt numbers of this many digits without leading zeros.
-inline bool HasPlainLength(size_t digits, const pb::ColumnEncoding& encoding) {
-  return digits < kMostPaddedDigits && (encoding.plain_lengths() >> digits & 1) != 0;
+// The entry of `doubted_numbers` that stands for every number of this one's shape: #.# for 4.1.
+std::string ShapeOfNumber(std::string_view typed);
+// The entry for this number alone: its shape, a space and its hash. The number may be a user's id,
+// which must not be published.
+std::string DoubtOfNumber(std::string_view typed);
+// Whether the training files have written this typed number otherwise, as 4.10 for 4.1.
+bool IsInDoubt(std::string_view typed, const pb::ColumnEncoding& encoding);
+
+// Whether any typed integer may be refused, or have another text than its digits.
+inline bool RespellsIntegers(const pb::ColumnEncoding& encoding) {
+  return encoding.kind() == pb::ColumnEncoding::TEXTS || encoding.has_written_numbers() ||
+         encoding.written_digits() > 0 || !encoding.doubted_numbers().empty() ||
+         !encoding.written_numbers().empty();
 }
 
 // Whether a number has no more digits than a 32-bit float is written with.

@@ -62,25 +62,9 @@ std::optional<std::string> PlainDigitsOf(std::string_view text) {
   return {};
 }
 
-size_t BitOfNumber(std::string_view typed, const pb::ColumnEncoding& encoding) {
-  const bool is_small = typed.size() <= 3 && std::ranges::all_of(typed, absl::ascii_isdigit);
-  return is_small && encoding.seen_numbers().size() == kSeenBytes
-             ? kSeenHashBits + static_cast<size_t>(ParseNumber(typed, 1e3).value_or(0))
-             : HashText(0, typed) % kSeenHashBits;
-}
-
-bool MayHaveSeen(std::string_view typed, const pb::ColumnEncoding& encoding) {
-  const size_t bit = BitOfNumber(typed, encoding);
-  return bit / 8 >= encoding.seen_numbers().size() ||
-         (encoding.seen_numbers()[bit / 8] >> bit % 8 & 1) != 0;
-}
-
-std::optional<std::string> LearntThousandsOf(std::string_view text,
-                                             const pb::ColumnEncoding& encoding) {
+std::optional<std::string> ThousandsOf(std::string_view text) {
   if (!text.ends_with(".000") || text.size() < 5 || text.size() > 7 || text[0] == '0') return {};
-  const std::string units(text.substr(0, text.size() - 4));
-  if (MayHaveSeen(units, encoding) || !MayHaveSeen(units + "000", encoding)) return {};
-  return units + "000";
+  return std::string(text.substr(0, text.size() - 4)) + "000";
 }
 
 std::optional<std::string> UsualUuidOf(std::string_view text) {
@@ -119,7 +103,7 @@ std::optional<std::string> RespellAsLearnt(std::string_view text,
   if (LearntMoments(encoding)) return WithLearntTime(text, encoding);
   // Where zeros count at all, 010 is a value of its own beside 10.
   if (!LearntPlainDigits(encoding) || std::ranges::all_of(text, absl::ascii_isdigit)) return {};
-  if (auto thousands = LearntThousandsOf(text, encoding)) return thousands;
+  if (auto thousands = ThousandsOf(text)) return thousands;
   const std::optional<bool> flag = ParseFlag(text);
   return flag ? (*flag ? "1" : "0") : PlainDigitsOf(text);
 }

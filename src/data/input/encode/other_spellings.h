@@ -11,16 +11,8 @@ namespace nightjar {
 // The digits of a whole number that is written otherwise: 1,234 or 1.234 or ="1234", or true for 1.
 std::optional<std::string> PlainDigitsOf(std::string_view text);
 
-// `seen_numbers` has bits for hashes, and then one for each whole number under 1,000. An older
-// model's column lacks the latter.
-inline constexpr size_t kSeenHashBits = 2048;
-inline constexpr size_t kSeenBytes = (kSeenHashBits + 1000) / 8;
-size_t BitOfNumber(std::string_view typed, const pb::ColumnEncoding& encoding);
-bool MayHaveSeen(std::string_view typed, const pb::ColumnEncoding& encoding);
-
-// 2000 for 2.000, if the column's samples have had that and not 2, which is how the text is read.
-std::optional<std::string> LearntThousandsOf(std::string_view text,
-                                             const pb::ColumnEncoding& encoding);
+// 2000 for 2.000. The encoder reads that text as 2, since a decimal writes 2 so.
+std::optional<std::string> ThousandsOf(std::string_view text);
 
 // A UUID in lower case with dashes, for one that is written as bytes, in capitals or without
 // dashes.

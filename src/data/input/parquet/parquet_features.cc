@@ -154,10 +154,7 @@ class EntryEncoder {
     const bool respelt = (!integers && (kind != ValueKind::kText || reads_digits)) ||
                          encoder_.padded_digits() > 0 || entries_.text.find('.') != kNone ||
                          entries_.text.find('\\') != kNone;
-    const bool is_rewritten =
-        integers && (encoder_.encoding().written_digits() > 0 ||
-                     !encoder_.encoding().written_numbers().empty() ||
-                     (held_out_ && encoder_.encoding().has_written_numbers()));
+    const bool is_rewritten = integers && RespellsIntegers(encoder_.encoding());
     const uint64_t seed = encoder_.seed();
     if (entries_.text.find("\r\n") != kNone) {
       for (size_t i = 0; i < out.size(); ++i) out[i] = FromText(i);

@@ -117,9 +117,10 @@ absl::Status ParquetFile::OpenGroup(uint64_t first, uint64_t end, std::span<cons
   for (size_t i = 0; i < fields.size(); ++i) {
     auto stored = footer_->stored[fields[i]];
     if (wanted_ticks_.contains(fields[i])) stored.wanted_ticks = wanted_ticks_[fields[i]];
-    decoders_.emplace_back(types()[fields[i]], stored,
-                           PageReader(std::move(chunks[i]), chunk_of(i)), chunk_of(i).values,
-                           columns[i]);
+    FieldType type = types()[fields[i]];
+    if (stored.is_int128 && byte_fields_.contains(fields[i])) type.kind = ValueKind::kText;
+    decoders_.emplace_back(type, stored, PageReader(std::move(chunks[i]), chunk_of(i)),
+                           chunk_of(i).values, columns[i]);
   }
   return ForEachDecoder(
       fields, [&](ChunkDecoder& decoder) { return decoder.Seek(first - begin, end - first); });

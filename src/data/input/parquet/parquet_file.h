@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "data/input/parquet/chunk_decoder.h"
 #include "data/input/parquet/parquet_footer.h"
@@ -26,8 +27,9 @@ class ParquetFile {
   // Planning and sampling count bytes of text. For them, row r lies at offset r * row_bytes().
   uint64_t row_bytes() const { return 8 * std::clamp<uint64_t>(names().size(), 2, 32); }
 
-  // Call it before Read.
+  // Call these before Read.
   void SetDurationUnit(uint32_t field, int64_t ticks) { wanted_ticks_[field] = ticks; }
+  void KeepInt128Bytes(uint32_t field) { byte_fields_.insert(field); }
 
   // Gives one column for each of `fields`, for some of the rows from `first` up to `end`, and
   // returns how many. They last until the next call, which must have the same `fields` and
@@ -47,6 +49,7 @@ class ParquetFile {
   std::unique_ptr<PageSource> source_;
   std::shared_ptr<const ParquetFooter> footer_;
   std::map<uint32_t, int64_t> wanted_ticks_;
+  std::set<uint32_t> byte_fields_;
   size_t group_ = 0;
   bool peeks_ = false;  // At a few rows of a remote group.
   std::vector<ChunkDecoder> decoders_;

@@ -4,6 +4,8 @@
 
 #include "data/input/encode/values.h"
 
+#include "data/input/encode/released_spellings.h"
+
 namespace nightjar {
 
 absl::StatusOr<std::unique_ptr<ParquetScanner>> ParquetScanner::Open(const pb::InputSpec& spec,
@@ -41,6 +43,7 @@ absl::StatusOr<std::unique_ptr<ParquetScanner>> ParquetScanner::Open(const pb::I
                              spec.lists().contains(encoding.source());
     NJ_RETURN_IF_ERROR(scanner->Use(layout.columns[column], takes_lists));
     const std::optional<uint32_t> field = layout.columns[column].field;
+    if (field && KeepsInt128Bytes(encoding)) scanner->file_.KeepInt128Bytes(*field);
     if (field && encoding.duration_ticks() > 0 && scanner->file_.types()[*field].is_duration) {
       scanner->file_.SetDurationUnit(*field, encoding.duration_ticks());
     }

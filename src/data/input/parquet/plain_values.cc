@@ -68,6 +68,10 @@ std::string DigitsOfBigEndian(std::string number) {
 }
 
 std::string SpellDecimal(const StoredType& stored, ByteView value) {
+  if (stored.is_int128) {
+    return DigitsOfBigEndian(
+        std::string(stored.is_unsigned ? 1 : 0, '\0').append(value.rbegin(), value.rend()));
+  }
   std::string digits =
       stored.physical == StoredType::kInt32   ? std::to_string(LoadUnaligned<int32_t>(value.data()))
       : stored.physical == StoredType::kInt64 ? std::to_string(LoadUnaligned<int64_t>(value.data()))

@@ -666,7 +666,13 @@ TEST(Schema, LaterZerosRefuseOnlyFilesThatHaveLostThem) {
   const Reading first = TrainDeclared({"90", "120"});
   const Reading later = TrainDeclared({"007", "120"}, &first);
   EXPECT_EQ(Refusal(NightOf({"90", "120"}), later.spec()), "OK");
-  EXPECT_THAT(Refusal(NightOf({"7", "120"}), later.spec()), HasSubstr("with leading zeros"));
+  // The scorer then asks the weights: see tests/cluster/test_category_kinds.py.
+  const auto readings = [&](const Names& values) {
+    return FindOtherReadings(values, later.spec().encodings(0));
+  };
+  EXPECT_EQ(readings({"90", "120"}), OtherReadings());
+  EXPECT_EQ(readings({"7", "007"}), OtherReadings());
+  EXPECT_EQ(readings({"7", "120"}), (OtherReadings{{"7", "007"}}));
 }
 
 TEST(Schema, AListThatMergesSpellingsGainsItsTextAsANewColumn) {

@@ -7,6 +7,7 @@
 #include "data/input/encode/column_encoder.h"
 #include "data/input/encode/durations.h"
 #include "data/input/schema/spelling.h"
+#include "data/input/schema/typed_forms.h"
 
 namespace nightjar {
 namespace {
@@ -117,13 +118,15 @@ void AddFeatures(const ColumnSample& column, bool declared, Encodings& encodings
   const bool may_merge = first.type() == ColumnEncoding::FLAG ||
                          (first.type() == ColumnEncoding::CATEGORY && first.reads_literals()) ||
                          (first.type() == ColumnEncoding::LIST && RespellsFractions(first));
-  if (declared && may_merge && encodings.size() == 1) AddText(column, encodings);
+  if (declared && may_merge && !HoldsNumbers(first) && encodings.size() == 1)
+    AddText(column, encodings);
   if (ColumnEncoding& text = encodings.back().encoding; text.added()) {
     // Python spells a typed value once for both features, so the two must agree on how.
-    text.set_written_digits(encodings[0].encoding.written_digits());
-    text.set_plain_lengths(encodings[0].encoding.plain_lengths());
-    *text.mutable_written_numbers() = encodings[0].encoding.written_numbers();
-    text.set_list_separator(encodings[0].encoding.list_separator());
+    ColumnEncoding& merged = encodings[0].encoding;
+    text.set_written_digits(merged.written_digits());
+    text.set_list_separator(merged.list_separator());
+    NoteDoubts(ValuesOrItems(column.values, text), text);
+    if (HoldsTexts(merged)) *merged.mutable_doubted_numbers() = text.doubted_numbers();
   }
 }
 

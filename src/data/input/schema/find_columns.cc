@@ -7,6 +7,7 @@
 #include <numeric>
 #include <set>
 
+#include "data/input/encode/released_spellings.h"
 #include "data/input/encode/timestamps.h"
 #include "data/input/encode/values.h"
 #include "data/input/read/file_text.h"
@@ -33,6 +34,7 @@ void AddColumn(const std::string& name, const std::string& source, bool optional
   pb::ColumnEncoding& encoding = *spec.add_encodings();
   encoding.set_source(source);
   encoding.set_optional(optional);
+  encoding.set_reads_int128(true);
 }
 
 // Whether a file without a header would be misread if it had this one's order.
@@ -103,6 +105,7 @@ struct Header {
   size_t first_file = 0;
   std::vector<StoredTypes> types;       // By field. Empty for text.
   std::vector<int64_t> duration_ticks;  // Likewise: the finest unit of its durations, or 0.
+  std::set<size_t> real_fields;         // Those that Parquet holds as floats or decimals.
 };
 
 void NoteTypes(const ParquetFile& parquet, size_t file, Header& header) {
@@ -111,6 +114,10 @@ void NoteTypes(const ParquetFile& parquet, size_t file, Header& header) {
   for (size_t field = 0; const FieldType& type : parquet.types()) {
     int64_t& ticks = header.duration_ticks[field];
     if (type.is_duration) ticks = std::max(ticks, type.ticks_per_second);
+    using enum ValueKind;
+    if (!type.all_null && (type.kind == kFloat || type.kind == kDouble || type.kind == kDecimal)) {
+      header.real_fields.insert(field);
+    }
     StoredTypes& types = header.types[field++];
     if (type.all_null && !type.is_list) continue;
     NoteType(type.all_null ? "lists" : DescribeType(type), file, types);
@@ -195,6 +202,7 @@ struct Presence {
   bool is_field = false;  // In some file. Otherwise it is only the key of folders.
   StoredTypes types;
   int64_t duration_ticks = 0;
+  bool has_reals = false;
 };
 
 std::vector<Presence> FindPresence(const Names& all, const std::vector<Header>& headers) {
@@ -207,6 +215,7 @@ std::vector<Presence> FindPresence(const Names& all, const std::vector<Header>& 
       if (!place || *place >= header.fields) continue;
       columns[column].is_field = true;
       if (header.types.empty()) continue;
+      columns[column].has_reals |= header.real_fields.contains(*place);
       int64_t& ticks = columns[column].duration_ticks;
       ticks = std::max(ticks, header.duration_ticks[*place]);
       for (const auto& [type, file] : header.types[*place])
@@ -360,10 +369,15 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
     AddColumn(name, name, optional, spec);
     spec.mutable_encodings()->rbegin()->set_dropout(dropout);
     spec.mutable_encodings()->rbegin()->set_duration_ticks(presence[place].duration_ticks);
+    // Writers of text spell a float in many ways, such as 1e-05, 1e-5 and 0.00001.
+    if (presence[place].has_reals && !hints.keeps_texts)
+      spec.mutable_encodings()->rbegin()->set_kind(pb::ColumnEncoding::NUMBERS);
   }
   for (int column = 0; const pb::ColumnEncoding& learnt : LearntEncodings(hints, spec)) {
     pb::ColumnEncoding& found = *spec.mutable_encodings(column++);
     if (learnt.duration_ticks() > 0) found.set_duration_ticks(learnt.duration_ticks());
+    found.set_reads_int128(learnt.source().empty() || !KeepsInt128Bytes(learnt));
+    if (!found.reads_int128()) found.clear_kind();
   }
   if (spec.columns().empty()) return absl::InvalidArgumentError("no column is left as a feature");
   constexpr int kMostColumns = 50'000;  // Each takes memory in every reader.

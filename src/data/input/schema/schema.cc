@@ -32,7 +32,8 @@ namespace {
 using pb::ColumnEncoding;
 
 bool ReadsNumbers(const ColumnEncoding& encoding) {
-  return encoding.type() == ColumnEncoding::NUMBER || encoding.of_numbers();
+  return encoding.type() == ColumnEncoding::NUMBER || encoding.of_numbers() ||
+         HoldsNumbers(encoding);
 }
 
 // The types that options give, by the column's place in the spec.
@@ -55,7 +56,22 @@ absl::StatusOr<std::map<uint32_t, ColumnEncoding>> DeclaredTypes(const pb::Input
     encoding.set_list_separator(items);
   };
   for (const std::string& name : spec.numeric()) declare(name, ColumnEncoding::NUMBER, "");
-  for (const std::string& name : spec.categorical()) declare(name, ColumnEncoding::CATEGORY, "");
+  for (const std::string& name : spec.categorical()) {
+    // With --list, COL:number and COL:text speak of the items.
+    const bool has_kind = std::ranges::count(spec.number_categories(), name) > 0 ||
+                          std::ranges::count(spec.text_categories(), name) > 0;
+    if (!has_kind || !spec.lists().contains(name)) declare(name, ColumnEncoding::CATEGORY, "");
+  }
+  for (const auto& [kind, given] : {std::pair(ColumnEncoding::NUMBERS, &spec.number_categories()),
+                                    std::pair(ColumnEncoding::TEXTS, &spec.text_categories())}) {
+    for (const std::string& name : *given) {
+      ColumnEncoding& encoding = declared[columns.Find(name).value_or(UINT32_MAX)];
+      if (encoding.kind() != ColumnEncoding::UNSTATED && encoding.kind() != kind) {
+        status = absl::InvalidArgumentError("the column " + Excerpt(name) + " is given two types");
+      }
+      encoding.set_kind(kind);
+    }
+  }
   for (const std::string& name : spec.timestamps()) declare(name, ColumnEncoding::HOUR, "");
   for (const auto& [name, separator] : spec.lists()) declare(name, ColumnEncoding::LIST, separator);
   for (const std::string& name : spec.columns()) {
@@ -228,6 +244,7 @@ absl::Status NoteTexts(const ColumnSample& column, const ColumnEncoding& given, 
   if (is_category) SettleZeros(column.values, /*may_be_codes=*/!is_text, encoding);
   const Names texts = ValuesOrItems(column.values, encoding);
   SettleTypedValues(texts, encoding);
+  NoteDoubts(texts, encoding);
   NoteSpelling(texts, encoding);
   const bool is_inferred = is_category && given.reads_literals() && !given.declared();
   return is_inferred ? CheckIdsAreWhole(texts, std::string(column.name)) : absl::OkStatus();
@@ -243,6 +260,30 @@ absl::Status CheckTypeIsKept(const NamedEncoding& before, const ColumnEncoding& 
   return absl::InvalidArgumentError(absl::StrFormat(
       "cannot start from the model of --init: the column %s is %s there, but %s here",
       Excerpt(before.name), TypeName(before.encoding.type()), TypeName(declared.type())));
+}
+
+// A series whose column has no kind yet may be given one, since that is how doubts end.
+absl::Status GiveKind(ColumnEncoding::Kind kind, Encodings& encodings) {
+  const ColumnEncoding::Kind before = encodings[0].encoding.kind();
+  if (kind == ColumnEncoding::UNSTATED || kind == before) return absl::OkStatus();
+  if (before != ColumnEncoding::UNSTATED) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "cannot start from the model of --init: the values of the column %s are %s there. To "
+        "change "
+        "that, leave the column out for one night with --ignore",
+        Excerpt(encodings[0].name), before == ColumnEncoding::NUMBERS ? "numbers" : "text"));
+  }
+  for (auto& [name, encoding] : encodings) {
+    if (!HoldsTexts(encoding)) continue;
+    encoding.set_kind(kind);
+    encoding.clear_doubted_numbers();
+    // Codes that were always filled with zeros keep their weights.
+    if (kind == ColumnEncoding::NUMBERS && !encoding.ignores_zeros() &&
+        encoding.plain_lengths() == 0) {
+      encoding.set_padded_digits(std::max(encoding.padded_digits(), encoding.written_digits()));
+    }
+  }
+  return absl::OkStatus();
 }
 
 // A model's first list decides for all later ones, since its items' weights must stay where they
@@ -441,11 +482,16 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
     given.set_reads_literals(hints.infers_types || given.type() == ColumnEncoding::LIST);
     Encodings encodings = inheritance.Of(name, tonight);
     // Leaving a column out for a night is the way to give it another type.
-    if (!encodings.empty() && given.declared() && !CheckTypeIsKept(encodings[0], given).ok() &&
-        IsAbsent(encodings[0].name, *hints.previous)) {
+    if (!encodings.empty() && given.declared() && IsAbsent(encodings[0].name, *hints.previous) &&
+        !(CheckTypeIsKept(encodings[0], given).ok() && GiveKind(given.kind(), encodings).ok())) {
       encodings.clear();
     }
     const bool is_new = encodings.empty();
+    if (given.kind() == ColumnEncoding::TEXTS && HoldsNumbers(found)) {
+      return absl::InvalidArgumentError(
+          "the column " + Excerpt(name) +
+          " is declared as text, but Parquet holds it as numbers. Store it as strings");
+    }
     ColumnSample values{name, sample.columns[column], labels, rows};
     if (spec.format() == pb::InputSpec::RATINGS && spec.features().empty() && is_new) {
       NJ_RETURN_IF_ERROR(CheckIsId(values, sample.labels, spec, found.source()));
@@ -475,7 +521,12 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
       if (hints.infers_types) KeepRulesForNumbers(untyped, encodings[0].encoding);
     } else if (given.declared()) {
       NJ_RETURN_IF_ERROR(CheckTypeIsKept(encodings[0], given));
+      NJ_RETURN_IF_ERROR(GiveKind(given.kind(), encodings));
       encodings[0].encoding.set_list_separator(given.list_separator());
+    }
+    if (is_new && HoldsTexts(encodings[0].encoding)) {
+      encodings[0].encoding.set_reads_int128(true);
+      if (given.kind() == ColumnEncoding::UNSTATED) encodings[0].encoding.set_kind(found.kind());
     }
     const bool passing = hints.infers_types && !given.declared() &&
                          PassesWithTime(values, encodings[0].encoding, in_time_order);
@@ -611,6 +662,7 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
     if (column < profiles.size()) {
       profiles.push_back(profiles[column]);
       profiles.back().dates = ReadDates(sample.columns[column], encoding);
+      profiles.back().other_readings.clear();
       continue;
     }
     ColumnEncoding read = encoding;
@@ -619,6 +671,9 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
     const Feature empty = HashText(encoder.seed(), "");
     ColumnProfile& profile = profiles.emplace_back();
     profile.dates = ReadDates(sample.columns[column], encoding);
+    if (spec.dialect().held_out()) {
+      profile.other_readings = FindOtherReadings(sample.columns[column], encoding);
+    }
     absl::flat_hash_set<Feature> distinct;
     Rows lists;
     for (const std::string& value : sample.columns[column]) {

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "data/input/schema/spelling.h"
 #include "data/input/schema/text_sample.h"
 #include "io/blob/blob.h"
 
@@ -13,6 +14,7 @@ struct SchemaHints {
   // That of a warm start's model. The columns that it knows keep their encodings.
   const pb::InputSpec* previous = nullptr;
   bool infers_types = true;     // Otherwise an undeclared column is a category.
+  bool keeps_texts = false;     // A category of floats is its text too, as the user's code expects.
   bool parquet = false;         // The user has said that every file is.
   bool keeps_places = false;    // Of the columns of `previous`, for a worker that knows them so.
   bool tags_items = false;      // The user names each list's matrix.
@@ -27,8 +29,9 @@ struct ColumnProfile {
   uint64_t empty = 0;
   uint64_t distinct = 0;  // Among the others.
   std::string example;
-  std::vector<Feature> dates;  // Of a WEEKDAY column: each sampled date, in days since 1970.
-  std::vector<Feature> items;  // Of all the lists of a LIST column, with their repeats.
+  std::vector<Feature> dates;    // Of a WEEKDAY column: each sampled date, in days since 1970.
+  std::vector<Feature> items;    // Of all the lists of a LIST column, with their repeats.
+  OtherReadings other_readings;  // Only of scored files.
 };
 
 // Gives the spec one column for each feature of the training files, as yet without a type.

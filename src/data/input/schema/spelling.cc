@@ -15,6 +15,7 @@
 
 #include "data/input/encode/learnt_spelling.h"
 #include "data/input/encode/other_spellings.h"
+#include "data/input/encode/released_spellings.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/column_types.h"
 #include "data/input/schema/typed_forms.h"
@@ -156,20 +157,19 @@ Respelt FindRespeltDigits(Values values, const ColumnEncoding& encoding) {
   if (HoldsIntegers(encoding) && Varies(values) && std::ranges::none_of(values, is_number)) {
     return {FindCommon(values, std::not_fn(IsMissingNumber)), "in plain digits"};
   }
+  const ColumnEncoder encoder("", encoding);
+  const auto is_formatted = [&](const std::string& text) {
+    const std::optional<std::string> digits = PlainDigitsOf(text);
+    return digits &&
+           !(HoldsNumbers(encoding) && encoder.EncodeItem(text) == encoder.EncodeItem(*digits));
+  };
   // Only numbers of over three digits get a separator, and those may be few.
   const bool few_tell = encoding.reads_literals() && !encoding.of_numbers();
-  if (few_tell ? std::ranges::count_if(values, IsFormatted) >= kFewestRows
-               : FindCommon(values, IsFormatted) != nullptr) {
-    return {&*std::ranges::find_if(values, IsFormatted), "in plain digits"};
+  if (few_tell ? std::ranges::count_if(values, is_formatted) >= kFewestRows
+               : FindCommon(values, is_formatted) != nullptr) {
+    return {&*std::ranges::find_if(values, is_formatted), "in plain digits"};
   }
-  // A decimal's new id may look so too, by a collision, but not most rows' ids.
-  const auto is_thousands = [&](const std::string& text) {
-    return LearntThousandsOf(text, encoding).has_value();
-  };
-  if (2 * std::ranges::count_if(values, is_thousands) > std::ssize(values) && Varies(values)) {
-    return {FindCommon(values, is_thousands), "in plain digits"};
-  }
-  if (encoding.ignores_zeros() || encoding.padded_digits() > 0) return {};
+  if (encoding.ignores_zeros() || encoding.padded_digits() > 0 || HoldsNumbers(encoding)) return {};
   if (encoding.spelling() == ColumnEncoding::NEVER_PADDED && encoding.longest_padded() == 0) {
     return {FindCommon(values, IsPadded), "without leading zeros"};
   }
@@ -206,7 +206,13 @@ Respelt FindRespelt(Values values, const ColumnEncoding& encoding) {
     return {FindCommon(values, is_other), "as UUIDs in capitals with dashes"};
   }
   if (encoding.spelling() == ColumnEncoding::BYTES) {
-    return {FindCommon(values, IsEscaped), "as the bytes themselves. Use Parquet"};
+    // Up to 0.5.0, Parquet's 128-bit integers were learnt as bytes, and CSV has their digits.
+    const bool had_int128 =
+        !encoding.reads_int128() && encoding.uuids() == ColumnEncoding::RAW_UUIDS;
+    const auto is_other = [&](const std::string& text) {
+      return IsEscaped(text) || (had_int128 && IsWhole(text));
+    };
+    return {FindCommon(values, is_other), "as the bytes themselves. Use Parquet"};
   }
   if (encoding.spelling() == ColumnEncoding::UTF8 &&
       std::ranges::none_of(values, IsUtf8BeyondAscii) &&
@@ -338,6 +344,28 @@ absl::Status CheckIdsAreWhole(Values values, const std::string& column) {
     return RefuseRounded(column, &*std::ranges::find_if(values, IsRounded));
   }
   return RefuseRounded(column, FindRoundedToFloat(values));
+}
+
+OtherReadings FindOtherReadings(Values column, const pb::ColumnEncoding& encoding) {
+  if (!HoldsTexts(encoding) || encoding.passing() || encoding.added()) return {};
+  const std::vector<std::string> values = ValuesOrItems(column, encoding);
+  OtherReadings readings;
+  if (LearntPlainDigits(encoding) && Varies(values) &&
+      2 * std::ranges::count_if(values, &std::optional<std::string>::has_value, ThousandsOf) >
+          std::ssize(values)) {
+    for (const std::string& text : values) {
+      if (const auto thousands = ThousandsOf(text)) readings.emplace(text, *thousands);
+    }
+    return readings;
+  }
+  const size_t width = encoding.longest_padded();
+  if (std::ranges::any_of(values, IsPadded)) return {};
+  for (const std::string& text : values) {
+    if (text.size() < width && IsWhole(text) && IsInDoubt(text, encoding)) {
+      readings.emplace(text, std::string(width - text.size(), '0') + text);
+    }
+  }
+  return readings;
 }
 
 absl::Status CheckSpelling(Values column, const pb::ColumnEncoding& encoding) {

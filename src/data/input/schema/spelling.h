@@ -2,6 +2,7 @@
 // unknown to the model, which would score the rows as if the column were not there.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 
@@ -19,8 +20,8 @@ bool IsUuid(const std::string& text);    // In lower case, with dashes.
 void SettleZeros(std::span<const std::string> values, bool may_be_codes,
                  pb::ColumnEncoding& encoding);
 
-// Notes which of the encoder's rules for rewriting text matter to these values. A reader that lacks
-// such a rule must refuse the model.
+// Notes which of the encoder's rules for rewriting text matter to these values. A model scores a
+// custom worker's encoded rows only if the two agree on those rules.
 void NoteRewrites(std::span<const std::string> values, pb::ColumnEncoding& encoding);
 
 inline bool HoldsTexts(const pb::ColumnEncoding& encoding) {
@@ -38,6 +39,12 @@ void NoteSpelling(std::span<const std::string> values, pb::ColumnEncoding& encod
 // Refuses a scored file's column that is spelt otherwise than the training files' was. Values that
 // are merely new pass.
 absl::Status CheckSpelling(std::span<const std::string> column, const pb::ColumnEncoding& encoding);
+
+// Values of a scored file that may stand for other texts: 2.000 for 2000, or 2134 for a code that
+// training had as 02134. Only the model's weights can tell: see serving/predict/other_readings.h.
+using OtherReadings = std::map<std::string, std::string>;
+OtherReadings FindOtherReadings(std::span<const std::string> column,
+                                const pb::ColumnEncoding& encoding);
 
 // Refuses long ids that were rounded, by a spreadsheet to 1.23457E+11 or by being stored as floats.
 absl::Status CheckIdsAreWhole(std::span<const std::string> values, const std::string& column);

@@ -6,9 +6,10 @@
 #include <bit>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "data/input/encode/learnt_spelling.h"
-#include "data/input/encode/other_spellings.h"
+#include "data/input/encode/released_spellings.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/spelling.h"
 
@@ -179,8 +180,6 @@ void Settle(std::span<const std::string> values, ColumnEncoding& encoding) {
   if (texts.empty()) return;
   encoding.set_settled(texts.size() > 1 && !encoding.untyped());
   const std::optional<Form> numbers = SettleNumbers(texts, encoding);
-  if (numbers && encoding.seen_numbers().empty())
-    encoding.mutable_seen_numbers()->resize(kSeenBytes);
   const std::optional<Form> shapes = FormOfShapes(texts, /*counts_slips=*/false);
   encoding.set_form(shapes    ? *shapes
                     : numbers ? *numbers
@@ -198,83 +197,18 @@ void Settle(std::span<const std::string> values, ColumnEncoding& encoding) {
 // Polars and NumPy write a float's NaN as a word, which a category may learn apart from its empty
 // value. pandas holds both as NaN, so the commoner of the two decides.
 void SettleNan(std::span<const std::string> values, ColumnEncoding& encoding) {
-  if (encoding.type() != ColumnEncoding::CATEGORY || encoding.seen_numbers().empty()) return;
+  const auto is_number = [](const std::string& text) {
+    return !text.empty() && RetypeNumber(text);
+  };
+  if (encoding.type() != ColumnEncoding::CATEGORY || std::ranges::none_of(values, is_number))
+    return;
   const ColumnEncoder encoder("", encoding);
   for (const char* word : {"NaN", "nan"}) {
     const auto rows = static_cast<size_t>(std::ranges::count(values, word));
     const auto empties = static_cast<size_t>(std::ranges::count(values, ""));
     if (!Recurs(rows) || rows <= empties || encoder.Encode(word) == encoder.Encode("")) continue;
-    ColumnEncoding::WrittenNumber& nan = *encoding.add_written_numbers();
-    nan.set_typed(kTypedNan);
-    nan.set_text(word);
-    return;
+    return encoding.set_nan_text(word);
   }
-}
-
-// Once the files leave such values empty, a typed NaN must not keep a weight that goes stale.
-void ForgetNan(std::span<const std::string> values, ColumnEncoding& encoding) {
-  auto& listed = *encoding.mutable_written_numbers();
-  const auto nan = std::ranges::find(listed, kTypedNan, &ColumnEncoding::WrittenNumber::typed);
-  if (nan != listed.end() &&
-      std::ranges::count(values, "") > std::ranges::count(values, nan->text())) {
-    listed.erase(nan);
-  }
-}
-
-// A first night of 10001 and 94110 cannot show how 2134 is written. If 02134 comes later, a typed
-// 2134 stands for it, unless the column has plain numbers of four digits too.
-void NoteLengths(std::span<const std::string> values, ColumnEncoding& encoding) {
-  const bool began_with_zeros = encoding.written_digits() > 0 && encoding.plain_lengths() == 0;
-  if (began_with_zeros || encoding.has_written_numbers() || encoding.ignores_zeros()) return;
-  std::map<std::pair<size_t, size_t>, size_t> rows;  // By digits without and with leading zeros.
-  for (const std::string& text : values) {
-    std::array<char, 24> buffer{};
-    const std::string_view digits = AsWholeNumber(text, buffer);
-    if (!IsWhole(text) || text[0] == '-' || digits.size() >= kMostPaddedDigits) continue;
-    ++rows[{WithoutLeadingZeros(digits).size(), digits.size()}];
-  }
-  for (const auto& [lengths, count] : rows) {
-    const auto [bare, written] = lengths;
-    if (!Recurs(count) || HasPlainLength(bare, encoding)) continue;
-    if (bare == written) {
-      encoding.set_plain_lengths(encoding.plain_lengths() | uint64_t{1} << bare);
-    } else if (encoding.written_digits() == 0) {
-      encoding.set_written_digits(written);
-    }
-  }
-}
-
-// Where that cannot serve, as for 007 after 5, or 4.10 after 4.9, each such number is listed. One
-// that an earlier night had is not, since typed values must keep what they have learnt.
-void NoteWrittenNumbers(std::span<const std::string> values, ColumnEncoding& encoding) {
-  constexpr int kMostListed = 256;
-  if (encoding.has_written_numbers() || encoding.seen_numbers().empty()) return;
-  std::map<std::string, RowsOfTexts> spellings;
-  for (const auto& [text, rows] : CountRows(values)) {
-    if (const auto typed = RetypeNumber(text)) spellings[*typed][text] = rows;
-  }
-  const ColumnEncoder before("", encoding);
-  std::string& seen = *encoding.mutable_seen_numbers();
-  for (auto& [typed, texts] : spellings) {
-    if (MayHaveSeen(typed, before.encoding())) continue;
-    SpellingBuffer buffer;  // NOLINT(*-member-init)
-    const auto usual =
-        FeatureOf(before, SpellWholeAsLearnt(typed, before.encoding(), buffer).value_or(""));
-    const auto is_usual = [&](const auto& each) { return FeatureOf(before, each.first) == usual; };
-    if (std::ranges::none_of(texts, is_usual)) {
-      std::erase_if(texts, [](const auto& each) {
-        return !Recurs(each.second) || !(IsPadded(each.first) || IsPlainDecimal(each.first));
-      });
-      if (texts.empty() || encoding.written_numbers_size() == kMostListed) continue;
-      ColumnEncoding::WrittenNumber& number = *encoding.add_written_numbers();
-      number.set_typed(typed);
-      number.set_text(texts.size() == 1 ? texts.begin()->first : "");
-    }
-    const size_t bit = BitOfNumber(typed, encoding);
-    seen[bit / 8] = static_cast<char>(seen[bit / 8] | 1 << bit % 8);
-  }
-  auto& listed = *encoding.mutable_written_numbers();
-  std::sort(listed.begin(), listed.end(), [](auto& a, auto& b) { return a.typed() < b.typed(); });
 }
 
 }  // namespace
@@ -309,18 +243,50 @@ Form FormOfText(std::string_view text) {
 }
 
 void SettleTypedValues(std::span<const std::string> values, pb::ColumnEncoding& encoding) {
+  UpgradeSpellings(encoding);
   if (!encoding.settled() && TookIntegers(encoding)) {
     encoding.set_settled(true);
     encoding.set_form(ColumnEncoding::INTEGERS);
   }
   if (!encoding.settled()) {
     Settle(values, encoding);
-    if (!encoding.settled()) return;
-    SettleNan(values, encoding);
+    if (encoding.settled()) SettleNan(values, encoding);
   }
-  ForgetNan(values, encoding);
-  NoteLengths(values, encoding);
-  NoteWrittenNumbers(values, encoding);
+  // Once the files leave such values empty, a typed NaN must not keep a weight that goes stale.
+  if (std::ranges::count(values, "") > std::ranges::count(values, encoding.nan_text())) {
+    encoding.clear_nan_text();
+  }
+}
+
+void NoteDoubts(std::span<const std::string> values, pb::ColumnEncoding& encoding) {
+  // A sample with more of one shape has probably missed others, so the whole shape is in doubt.
+  constexpr size_t kMostOfOneShape = 8;
+  if (!encoding.settled() || encoding.kind() != ColumnEncoding::UNSTATED) return;
+  const ColumnEncoder encoder("", encoding);
+  std::map<std::string, std::array<size_t, 2>>
+      rows;  // Spelt as the typed number is, and otherwise.
+  for (const auto& [text, count] : CountRows(values)) {
+    const std::optional<std::string> typed = RetypeNumber(text);
+    if (!typed || typed->size() > kMostPaddedDigits) continue;
+    SpellingBuffer buffer;  // NOLINT(*-member-init)
+    const auto usual = SpellWholeAsLearnt(*typed, encoding, buffer);
+    if (usual.ok()) rows[*typed][FeatureOf(encoder, *usual) != FeatureOf(encoder, text)] += count;
+  }
+  std::map<std::string, std::vector<std::string>> shapes;
+  for (const std::string& old : encoding.doubted_numbers())
+    shapes[old.substr(0, old.find(' '))].push_back(old);
+  for (const auto& [typed, counts] : rows) {
+    // One 01 among many rows of 1 is a slip, which must not stop the calls that pass 1.
+    const auto [usual, other] = counts;
+    if (Recurs(other) || (other > 0 && !Recurs(usual)))
+      shapes[ShapeOfNumber(typed)].push_back(DoubtOfNumber(typed));
+  }
+  std::set<std::string> doubted;
+  for (auto& [shape, numbers] : shapes) {
+    if (numbers.size() > kMostOfOneShape) numbers = {shape};
+    doubted.insert(numbers.begin(), numbers.end());
+  }
+  encoding.mutable_doubted_numbers()->Assign(doubted.begin(), doubted.end());
 }
 
 }  // namespace nightjar

@@ -10,9 +10,12 @@
 
 namespace nightjar {
 
-// For the values of a category, or the items of a list, before NoteSpelling. A later night can
-// only show how the column writes numbers that it has not had.
+// For the values of a category, or the items of a list, before NoteSpelling.
 void SettleTypedValues(std::span<const std::string> values, pb::ColumnEncoding& encoding);
+
+// Adds to `doubted_numbers` each typed number that the values spell otherwise than it is read.
+// After a night with 4.10, a typed 4.1 may be that value, or the version before 4.2.
+void NoteDoubts(std::span<const std::string> values, pb::ColumnEncoding& encoding);
 
 // A date or time in the manner of ISO 8601, with 0 for each digit and + for any zone but Z, or the
 // word for true in the case that `text` has. Empty for other text.

@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cmath>
+#include <set>
 
 #include "data/input/encode/learnt_spelling.h"
 
@@ -31,6 +32,7 @@ void Train(const Texts& usual, const Texts& lone, pb::ColumnEncoding& encoding) 
   Texts values = lone;
   for (const std::string& text : usual) values.insert(values.end(), 10, text);
   SettleTypedValues(values, encoding);
+  NoteDoubts(values, encoding);
 }
 
 pb::ColumnEncoding FirstNight(const Texts& usual, const Texts& lone = {}) {
@@ -110,28 +112,94 @@ TEST(TypedForms, ANanIsTheFilesWordUntilTheyLeaveItEmpty) {
   EXPECT_EQ(Spell(Double(NAN), encoding), "");
 }
 
-TEST(TypedForms, NoLaterNightChangesThat) {
+TEST(TypedForms, ALaterNightChangesNoSpellingAndRefusesOnlyNumbersInDoubt) {
   for (const Case& first : Cases()) {
     for (const Case& later : Cases()) {
       pb::ColumnEncoding encoding = FirstNight(first.usual, first.lone);
+      const auto doubts = encoding.doubted_numbers();
       Train(later.usual, later.lone, encoding);
+      const std::string text = Spell(first.typed, encoding);
+      if (text == kRefused) *encoding.mutable_doubted_numbers() = doubts;
       EXPECT_EQ(Spell(first.typed, encoding), first.text)
           << testing::PrintToString(first.usual) << testing::PrintToString(later.usual);
     }
   }
 }
 
-TEST(TypedForms, AnIntegerReachesZerosThatComeLaterUnlessItsLengthIsKnownWithout) {
-  pb::ColumnEncoding encoding = FirstNight({"10001", "0", "90.0", "unknown"}, {"1234"});
-  Train({"10001"}, {"02134"}, encoding);
-  EXPECT_EQ(Spell(Integer(2134), encoding), "2134");
-  Train({"02134", "00090", "00501"}, {}, encoding);
-  EXPECT_EQ(Spell(Integer(2134), encoding), "02134");
+TEST(TypedForms, ALaterSpellingPutsOnlyItsOwnNumberInDoubt) {
+  pb::ColumnEncoding encoding = FirstNight({"10001", "1", "2.5", "90", "unknown"});
+  Train({"1", "2.5", "90", "0090"}, {"4.10", "02134", "01"}, encoding);
+  EXPECT_EQ(Spell(Double(4.1), encoding), kRefused);
+  EXPECT_EQ(Spell(Float(4.1F), encoding), kRefused);
+  EXPECT_EQ(Spell(Integer(2134), encoding), kRefused);
+  EXPECT_EQ(Spell(Double(90), encoding), kRefused);
+  EXPECT_EQ(Spell(Integer(1), encoding), "1");
+  EXPECT_EQ(Spell(Double(2.5), encoding), "2.5");
+  EXPECT_EQ(Spell(Integer(2135), encoding), "2135");
+  Train({"4.1", "2134"}, {}, encoding);
+  EXPECT_EQ(Spell(Double(4.1), encoding), kRefused);
+}
+
+TEST(TypedForms, ManyDoubtsCoverTheirShapeInOneEntry) {
+  pb::ColumnEncoding encoding = FirstNight({"10001", "90"});
+  for (int code = 2000; code < 2100; ++code) Train({"0" + std::to_string(code)}, {}, encoding);
+  EXPECT_EQ(encoding.doubted_numbers_size(), 1);
+  EXPECT_EQ(Spell(Integer(7000), encoding), kRefused);
+  EXPECT_EQ(Spell(Integer(10001), encoding), "10001");
   EXPECT_EQ(Spell(Integer(90), encoding), "90");
-  EXPECT_EQ(Spell(Integer(0), encoding), "0");
-  Train({"2134", "10001"}, {}, encoding);
-  EXPECT_EQ(Spell(Integer(2134), encoding), "2134");
-  EXPECT_EQ(Spell(Double(501), encoding), "00501");
+}
+
+TEST(TypedForms, AColumnOfNumbersReadsEverySpellingAsTheTypedOne) {
+  pb::ColumnEncoding encoding;
+  encoding.set_kind(pb::ColumnEncoding::NUMBERS);
+  Train({"4.1", "4.10", "007", "90"}, {}, encoding);
+  const ColumnEncoder encoder("bid", encoding);
+  const std::vector<std::pair<Typed, Texts>> numbers{
+      {Double(4.1), {"4.1", "4.10", "04.1", "41e-1", "4,1"}},
+      {Double(1e-5), {"1e-05", "1e-5", "1.0E-5", "0.00001"}},
+      {Float(9.6F), {"9.6", "9.600000381469727"}},
+      {Integer(7), {"7", "007", "+7", "7.00", "$7"}},
+      {Integer(-7), {"-7", "-007", "-7.0"}},
+      {Integer(0), {"0", "-0", "-0.0", "0E-10"}},
+      {Integer(INT64_MAX), {"9223372036854775807", "09223372036854775807"}},
+      {Integer(INT64_MAX - 1), {"9223372036854775806.00"}},
+      {Double(INFINITY), {"inf", "Infinity"}},
+      {Double(NAN), {"", "NaN", "NA"}}};
+  std::set<std::optional<Feature>> features{encoder.Encode("unknown")};
+  for (const auto& [typed, texts] : numbers) {
+    const std::optional<Feature> feature = encoder.Encode(Spell(typed, encoding));
+    EXPECT_TRUE(features.insert(feature).second) << texts[0];
+    for (const std::string& text : texts) EXPECT_EQ(encoder.Encode(text), feature) << text;
+  }
+}
+
+TEST(TypedForms, AColumnOfTextTakesNoTypedNumber) {
+  pb::ColumnEncoding encoding = FirstNight({"7", "4.1"});
+  encoding.set_kind(pb::ColumnEncoding::TEXTS);
+  EXPECT_EQ(Spell(Integer(7), encoding), kRefused);
+  EXPECT_EQ(Spell(Double(4.1), encoding), kRefused);
+  EXPECT_EQ(Spell(Double(NAN), encoding), "");
+}
+
+TEST(TypedForms, AReleasedModelKeepsItsGuessesThroughLaterNights) {
+  pb::ColumnEncoding released = FirstNight({"10001", "90"});  // Then as release 0.5.0 went on.
+  released.set_written_digits(5);
+  released.set_plain_lengths(1 << 2 | 1 << 5);
+  for (const auto& [typed, text] :
+       {std::pair("4.1", "4.10"), {"7", "007"}, {"8", ""}, {"nan", "NaN"}}) {
+    pb::ColumnEncoding::WrittenNumber& number = *released.add_written_numbers();
+    number.set_typed(typed);
+    number.set_text(text);
+  }
+  for (int night = 0; night < 2; ++night) {
+    EXPECT_EQ(Spell(Integer(2134), released), "02134");
+    EXPECT_EQ(Spell(Integer(90), released), "90");
+    EXPECT_EQ(Spell(Integer(7), released), "007");
+    EXPECT_EQ(Spell(Integer(8), released), kRefused);
+    EXPECT_EQ(Spell(Double(4.1), released), "4.10");
+    EXPECT_EQ(Spell(Double(NAN), released), "NaN");
+    Train({"02134", "90", "007", "4.10", "NaN"}, {}, released);
+  }
 }
 
 TEST(TypedForms, AnUpgradeTakesNoIntegersFromAColumnOfPlainOnes) {

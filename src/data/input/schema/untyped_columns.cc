@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "data/input/encode/column_encoder.h"
 #include "data/input/read/row_hasher.h"
 #include "data/input/schema/absent_columns.h"
 
@@ -49,8 +50,11 @@ void NoteUntypedValues(const TextSample& sample, const pb::InputSpec* previous,
     pb::ColumnEncoding& encoding = *spec.mutable_encodings(column);
     if (const auto found = earlier.find(spec.columns(column)); found != earlier.end()) {
       const pb::ColumnEncoding& before = found->second;
+      // Under COL:number, a column that wrote $5 or 4.10 throughout gets other features.
+      const bool respelt =
+          before.has_written_numbers() && HoldsNumbers(encoding) != HoldsNumbers(before);
       const bool retyped =
-          before.untyped() ? !encoding.untyped() : before.type() != encoding.type();
+          before.untyped() ? !encoding.untyped() : before.type() != encoding.type() || respelt;
       // The items of a list's crosses are part of a row's hash, so other crosses change it too.
       const bool recrossed = encoding.type() == pb::ColumnEncoding::LIST &&
                              CrossesOf(found->first, previous) != CrossesOf(found->first, &spec);
