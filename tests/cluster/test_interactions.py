@@ -146,6 +146,23 @@ def test_fm_seldom_misses_an_interaction_at_the_greatest_delay(lab):
     assert sum(json.loads(run)["eval"]["logloss"] > 0.53 for run in runs) <= 4
 
 
+def test_a_series_that_began_small_ends_with_the_settings_of_a_large_one(lab):
+    def settings(model):
+        matrices = json.loads((lab.folder / model / "report.json").read_text())["model"]["job"]
+        return [
+            own[name] for own in matrices["matrices"][-2:] for name in ("beta", "learning_rate")
+        ]
+
+    options = CSV | {"model": "fm", "ignore": "request", "accept": "all"}
+    seen = []
+    for day, rows in enumerate([2000, 2000, 130_000]):
+        night(lab.folder / f"night{day}", rows, day)
+        lab.run("train", *flags(**options, data=f"night{day}", init="model", out="model"))
+        seen.append(settings("model"))
+    assert seen[0] == pytest.approx(seen[1], rel=0.1) and seen[0][0] < 0.2
+    assert seen[2] == pytest.approx([3, 0.1, 10, 0.06], rel=1e-4)
+
+
 @pytest.mark.skipif(SANITIZED, reason="it needs many rows to leave time for the faults")
 def test_fm_survives_a_killed_worker_and_server(lab, brake):
     night(lab.folder / "monday", 30_000, 1)

@@ -2,6 +2,8 @@
 
 #include "core/table/matrix_spec.h"
 #include "learn/models/deep/kind.h"
+#include "learn/models/fm/kind.h"
+#include "learn/models/fm/machine.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/heirs.h"
 
@@ -60,6 +62,9 @@ void KeepLearningSettings(const JobOptions& options, const Manifest& parent, pb:
   // Matrices that --matrices adds are like the first. A new table has the job's own settings.
   for (int i = LinearMatrices(old); options.matrix_tables.empty() && i < LinearMatrices(job); ++i) {
     keep(old.matrices(0), i);
+  }
+  if (job.model() == pb::JobSpec::FM && old.model() == pb::JobSpec::FM) {
+    ApplyBetaShare(FactorBetaShare(job) / FactorBetaShare(old), job);
   }
   if (job.model() == pb::JobSpec::FM && old.model() == pb::JobSpec::LR && !options.l2) {
     job.mutable_matrices(LinearMatrices(job))->set_l2(job.matrices(0).l2());

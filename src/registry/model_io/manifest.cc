@@ -54,7 +54,7 @@ Json IndexToJson(const pb::ModelIndex& index) {
                             "highest_rating", "factor_l2", "input", "matrices"}) {
     kept[field] = job[field];
   }
-  for (const char* field : {"averages", "series", "module"}) {
+  for (const char* field : {"averages", "series", "module", "factor_beta_share"}) {
     if (job.contains(field)) kept[field] = job[field];
   }
   if (index.job().cross_layers() > 0) kept["cross_layers"] = job["cross_layers"];

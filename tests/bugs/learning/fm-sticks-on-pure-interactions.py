@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Where no column predicts alone, `fm` now and then never learns one of three interactions.
 
 Jobs are replayed in one process, so that a seed always gives the same model. One with all three has

@@ -35,6 +35,19 @@ float FeaturesInBag(const Rows& sample, const pb::InputSpec& input) {
   return FeaturesInRow(sample, input) - static_cast<float>(others);
 }
 
+// Factors start as noise with tiny gradients, so under the full beta a small night can end before
+// they have found an interaction. The full beta keeps them from learning noise, which grows with a
+// row's pairs of features. So only a small series of narrow rows gets a lower share of it, and the
+// share never falls. The constants are measured in journal/bugs/fm-sticks-on-pure-interactions.md.
+float ChooseBetaShare(const ModelRequest& request, const pb::JobSpec& job) {
+  if (job.input().format() == pb::InputSpec::LIBSVM) return 1;
+  const float width = FeaturesInRow(request.input.sample, job.input()) / 20;
+  const uint64_t rows = job.series().rows() + request.input.estimated_rows * job.epochs();
+  const float size = static_cast<float>(rows) / 120e3F;
+  const float least = RankOfFm(request.previous) ? FactorBetaShare(*request.previous) : 0.03F;
+  return std::min(std::max({width * width * width, size * size * size, least}), 1.0F);
+}
+
 class Machine : public ModelKind {
  public:
   ModelTraits traits() const override {
@@ -73,6 +86,8 @@ class Machine : public ModelKind {
     pb::MatrixSpec& pairs = AddSparseMatrix("pairs", 1, job);
     pairs.set_learning_rate(0.06F);
     pairs.set_beta(10 * WeightUnit(sample));
+    job.set_factor_beta_share(ChooseBetaShare(request, job));
+    ApplyBetaShare(job.factor_beta_share(), job);
     // A larger input can ask for more evidence, and has more features that would pass on less.
     const double repeats = std::sqrt(static_cast<double>(request.input.estimated_rows)) / 500;
     job.set_repeats_for_factors(std::max(static_cast<uint32_t>(repeats), 4U));
@@ -87,6 +102,16 @@ class Machine : public ModelKind {
 };
 
 }  // namespace
+
+// A pair's weight that wanders to 0 stops the gradients of its factors. So under a low share the
+// factors also get a higher rate, and the pairs' weights wait for them.
+void ApplyBetaShare(float share, pb::JobSpec& job) {
+  pb::MatrixSpec& factors = *job.mutable_matrices(LinearMatrices(job));
+  pb::MatrixSpec& pairs = *job.mutable_matrices(LinearMatrices(job) + 1);
+  factors.set_beta(factors.beta() * share);
+  factors.set_learning_rate(factors.learning_rate() * std::pow(share, -0.15F));
+  pairs.set_beta(pairs.beta() * std::pow(share, -2.0F / 3));
+}
 
 const ModelKind& MachineKind() {
   static const Machine kind;

@@ -272,6 +272,12 @@ double MachineBatch::Learn(const StepContext& step) {
   return loss;
 }
 
+// Under a low beta, weekdays' factors would take a first week's drift for those days' tastes.
+bool MachineBatch::WaitsForFactors(uint32_t column) const {
+  return FactorBetaShare(job_) < 0.5F && column < columns_ &&
+         job_.input().encodings(static_cast<int>(column)).type() == pb::ColumnEncoding::WEEKDAY;
+}
+
 // Each time that a feature without factors recurs within a step, it has a small chance of being
 // admitted. So nothing counts features across steps, and one that is seen once never gets factors.
 void MachineBatch::AssignSlots(const StepContext& step) {
@@ -288,7 +294,7 @@ void MachineBatch::AssignSlots(const StepContext& step) {
       Slot use = uses_[key];
       const bool absent = AreZeros(std::span(factors_).subspan(key * rank_, rank_));
       const uint64_t draw = (Mix64(seed ^ keys_[key]) >> 32) * repeats >> 32;
-      use.admitted = absent && draw + 1 < use.count;
+      use.admitted = absent && draw + 1 < use.count && !WaitsForFactors(use.column);
       if (use.count == 0 || (absent && !use.admitted)) {
         slot_of_key_[key] = use.column;
         slots_[use.column].count += use.count;

@@ -12,6 +12,10 @@ namespace nightjar {
 // For the level sample. In one epoch a row leaves too little in the factors to matter.
 inline bool KeepsFactorGradients(const pb::JobSpec& job) { return job.epochs() > 1; }
 
+inline float FactorBetaShare(const pb::JobSpec& job) {
+  return job.has_factor_beta_share() ? job.factor_beta_share() : 1;
+}
+
 class MachineBatch : public Batch {
  public:
   explicit MachineBatch(const pb::JobSpec& job);
@@ -51,6 +55,7 @@ class MachineBatch : public Batch {
   void WriteIds(size_t column, auto id_of_key);
   void VisitFeatures(size_t row, size_t first_of_bag, auto visit) const;
   std::vector<float> PairWeights() const;
+  bool WaitsForFactors(uint32_t column) const;
   void AssignSlots(const StepContext& step);
   void AddSlot(size_t key, Slot slot);
   void CentreGradients(std::span<FactorSlice> slices) const;
