@@ -186,6 +186,9 @@ class Task {
   // Any thread may call this at any time.
   KeySet Route(MatrixId matrix, std::span<const Key> keys,
                std::span<const uint32_t> counts = {}) const;
+  // For the built-in trainers. `place` is the Feed's, for the rows that have these keys.
+  KeySet Route(MatrixId matrix, std::span<const Key> keys, std::span<const uint32_t> counts,
+               EpochPlace place) const;
 
   // Starts one read of all `sets`, without blocking. It travels with the next Commit, or alone if
   // it is waited for first. At most 16 may be unanswered.
@@ -263,6 +266,9 @@ class Feed {
   bool Read(Rows& rows, size_t max_rows);
   // A step that is redone has its old size, whatever the limits, and must be read to its end.
   bool redoing() const;
+  // For the built-in trainers: of the last row read, if a matrix restarts in each epoch. A step of
+  // such a job never has rows of two epochs.
+  EpochPlace place() const;
   // Ends the step after the rows read so far. The caller adds the loss.
   StepSummary EndStep();
 

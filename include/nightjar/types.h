@@ -28,6 +28,15 @@ struct Cursor {
   bool operator==(const Cursor&) const = default;
 };
 
+// How far some rows lie in the job's epochs. Only an embedding table that restarts in each epoch
+// needs it: see core/table/embedding_table.cc.
+struct EpochPlace {
+  static constexpr uint16_t kEnd = UINT16_MAX;
+
+  uint16_t epochs_left = 0;  // After that of the rows.
+  uint16_t progress = 0;     // Through the input, from 0 to kEnd.
+};
+
 // What a worker says about a step. The servers add the totals exactly once.
 struct StepSummary {
   Cursor cursor;

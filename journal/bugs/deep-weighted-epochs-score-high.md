@@ -1,4 +1,4 @@
-# After several weighted epochs, `deep` scores new rows too high (open)
+# After several weighted epochs, `deep` scores new rows too high
 
 **Found by** the general check of new rows, which a model wrote. Three epochs over rare ids, with one unclicked row in ten kept, score 15% high.
 
@@ -19,4 +19,6 @@ No share of the wear suits all five, so it stays as it was. Setting the ids of o
 
 **Not built.** A second network that never sees the sample would be exact, at twice the work. The held-out rows could set the level, but they may be of another day, and the gate must judge rows that set nothing.
 
-**Test.** `tests/bugs/learning/deep-weighted-epochs-score-high.py`. It needs `--accept all`, since `deep` takes `--epochs` only with `--eval`.
+**Fix.** The level was only a symptom of a ruined model. [Each epoch now starts its embeddings afresh](../epochs-of-deep.md), and the level sample is drawn in the last epoch alone.
+
+**Test.** `tests/bugs/learning/deep-weighted-epochs-score-high.py`.

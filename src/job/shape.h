@@ -1,6 +1,8 @@
 // What the core is told of a job.
 #pragma once
 
+#include <algorithm>
+
 #include "job/job.pb.h"
 
 namespace nightjar {
@@ -11,6 +13,12 @@ pb::JobShape ShapeOf(const pb::JobSpec& job);
 inline uint64_t RowsInFlight(const pb::JobSpec& job) {
   if (job.rows_in_flight() > 0) return job.rows_in_flight();
   return job.window_rows() * (job.staleness() + uint64_t{1});
+}
+
+// The embedding table that restarts in each epoch, or null.
+inline const pb::MatrixSpec* RestartingMatrix(const pb::JobSpec& job) {
+  const auto found = std::ranges::find_if(job.matrices(), &pb::MatrixSpec::restarts_each_epoch);
+  return found == job.matrices().end() ? nullptr : &*found;
 }
 
 }  // namespace nightjar

@@ -10,7 +10,8 @@ redone   The worker is struck too. A redone step may read its own first half, so
          network must be within a part of one step of the calm job's.
 crowd    Several workers in one lane. Each id must have a row, trained once.
 lanes    Several workers in two lanes, with weights, damaged lines and zstd. The job is also
-         suspended. Each row must reach each lane once an epoch, and the totals must be exact.
+         suspended. Each row must reach each lane once in the last epoch, no earlier epoch may leave
+         a trace in the embeddings, and the totals must be exact.
 admitted Two lanes again. Exactly the ids that occur --min-count times must have a row.
 replicas Several workers in one lane, on a local cluster. The export is made to fail, and the job is
          resumed from each server's disk alone. All three must export the same bits.

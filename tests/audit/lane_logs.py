@@ -16,21 +16,24 @@ SLOT_BITS, ENTRY_BITS, MOST_SHARING = 14, 24, 1 / 1000  # As id_counts.h promise
 FILES = 8
 ROWS_PER_DAMAGED_LINE = 100
 # Gradients travel as bfloat16, so the prediction is known to 0.001. A run's weights add up to at
-# most 12, in each of two epochs. The least gradient of a row is 0.3.
+# most 12. The least gradient of a row is 0.3.
 ROUNDING = {"rtol": 0.004, "atol": 0.017}
 
 
-def possible_squares(gradients: np.ndarray, epochs: int) -> np.ndarray:
+def possible_squares(gradients: np.ndarray) -> np.ndarray:
     """For each run's gradients, the sum of squared pushes under each way to cut it into steps."""
     ways = []
     for cuts in product([False, True], repeat=gradients.shape[1] - 1):
         pieces = np.split(gradients, np.flatnonzero(cuts) + 1, axis=1)
         ways.append(sum(piece.sum(axis=1) ** 2 for piece in pieces))
-    return np.column_stack([sum(chosen) for chosen in product(ways, repeat=epochs)])
+    return np.column_stack(ways)
 
 
 class LaneTracers:
-    """For a model that barely learns, so that a row's label and weight fix its gradient."""
+    """For a model that barely learns, so that a row's label and weight fix its gradient.
+
+    Embeddings start afresh in each epoch, so the model must show each row exactly once.
+    """
 
     def __init__(self, rows: int, epochs: int, seed: int) -> None:
         self.file_rows = rows // FILES // max(RUNS) * max(RUNS)
@@ -83,10 +86,10 @@ class LaneTracers:
             for column, run in enumerate(RUNS)
         ]
         # Rows without a click give the prediction. If all were doubled, clicks would not fit it.
-        sizes = np.sqrt(squares[0] / self.epochs) / self.weights
+        sizes = np.sqrt(squares[0]) / self.weights
         gradients = self.weights * (np.median(sizes[self.labels == 0]) - self.labels)
         for name, run, sums in zip(COLUMNS, RUNS, squares, strict=True):
-            possible = possible_squares(gradients.reshape(-1, run), self.epochs)
+            possible = possible_squares(gradients.reshape(-1, run))
             fits = np.isclose(np.sqrt(sums)[:, None], np.sqrt(possible), **ROUNDING).any(axis=1)
             if len(wrong := np.flatnonzero(~fits) * run):
                 yield f"{len(wrong)} ids of column {name} were not trained once: row {wrong[0]}"

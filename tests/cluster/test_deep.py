@@ -297,6 +297,13 @@ def test_losing_workers_a_server_and_the_master_loses_no_row_and_no_quality(lab,
     assert report["eval"]["logloss"] < 1.03 * best
 
 
+def test_a_warm_start_takes_one_epoch(lab):
+    for night in range(2):
+        write_night(lab.folder / f"night{night}", 2000, night)
+    train(lab, data="night0", epochs=2, accept="all", **SMALL)
+    assert "Give --epochs 1" in refusal(lab, data="night1", epochs=2, init="model")
+
+
 def test_a_network_that_diverges_is_not_published(lab):
     write_night(lab.folder / "night", 20_000, 1)
     assert "diverged" in refusal(lab, data="night", learning_rate=1e9, layers="8,8,8,8,8,8")

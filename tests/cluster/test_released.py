@@ -181,6 +181,14 @@ def test_a_deep_model_scores_as_before_and_keeps_its_counts_of_ids(lab):
     assert report["model"]["version"] == 6
 
 
+def test_an_interrupted_deep_job_of_two_epochs_resumes_with_its_embeddings(lab):
+    options = unpack(lab, "0.5.0-deep-epochs", "job")
+    done = lab.run("train", *flags(**options, json=True))
+    assert "Resuming" in done.stderr
+    assert json.loads(done.stdout)["rows_trained"] == 12_000
+    check_predictions(lab, 0.05)
+
+
 def test_an_interrupted_deep_job_keeps_its_counts_of_ids(lab):
     options = unpack(lab, "0.4.0", "jobs/deep")
     done = lab.run("train", *flags(**options, json=True))

@@ -285,6 +285,9 @@ int Main(int argc, char** argv) {
   if (fresh.rows > 0) train.estimated_rows = fresh.rows;
   options.model = data.model();
   if (options.model == pb::JobSpec::DEEP) options.span_steps = 1;  // A replay has one lane.
+  if (options.model == pb::JobSpec::DEEP && options.epochs > 1) {
+    throw std::runtime_error("a replay cannot restart the embeddings, so deep takes one epoch");
+  }
   if (plain_adam) options.optimizer = pb::MatrixSpec::WINDOW_ADAM;
   pb::JobSpec job;
   const absl::Status status =

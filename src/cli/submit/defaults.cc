@@ -59,10 +59,11 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   if (options.span_steps && !kind.traits().has_network) {
     return absl::InvalidArgumentError("--span-steps is for --model deep");
   }
-  if (options.epochs > 1 && kind.traits().has_network && options.eval.empty()) {
+  // A module may be all embeddings, so it cannot start them afresh in each epoch as `deep` does.
+  if (options.epochs > 1 && options.model == pb::JobSpec::TORCH && options.eval.empty()) {
     return absl::InvalidArgumentError(
-        "--epochs needs --eval with --model deep: a second pass learns rare values by heart, which "
-        "only held-out rows show");
+        "--epochs needs --eval with a PyTorch module: a second pass learns rare values by heart, "
+        "which only held-out rows show");
   }
   if (options.expire_after && options.model == pb::JobSpec::COUNT) {
     return absl::InvalidArgumentError(

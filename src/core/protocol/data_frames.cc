@@ -45,9 +45,9 @@ std::optional<ByteView> TakePushedValues(const pb::JobShape& job, const SectionH
                                          ByteReader& reader) {
   const pb::MatrixSpec& matrix = job.matrices(header.matrix);
   if (!IsEmbedding(matrix) || header.count == 0) return reader.TakePadded(ValuesSize(job, header));
-  const auto gradients = ByteReader(reader).Take<uint64_t>();
-  if (!gradients || *gradients > header.count) return std::nullopt;
-  return reader.TakePadded(EmbeddingPushBytes(matrix, header, *gradients));
+  const auto head = ByteReader(reader).Take<EmbeddingHead>();
+  if (!head || head->gradients > header.count) return std::nullopt;
+  return reader.TakePadded(EmbeddingPushBytes(matrix, header, head->gradients));
 }
 
 }  // namespace
@@ -79,7 +79,9 @@ absl::Status ParseSections(const pb::JobShape& job, SectionKind kind, ByteView b
       return absl::InvalidArgumentError("a step's sections are out of order");
     }
     const auto keys = TakeKeys(job, kind, *header, reader);
-    const auto values = is_step ? TakePushedValues(job, *header, reader) : reader.TakePadded(0);
+    const size_t head_of_read = ReadHasHead(matrix, header->count) ? sizeof(EmbeddingHead) : 0;
+    const auto values =
+        is_step ? TakePushedValues(job, *header, reader) : reader.TakePadded(head_of_read);
     if (!keys || !values) return absl::InvalidArgumentError("a section is cut short");
     // Filled in place: copying a temporary would wait for its narrower stores.
     Section& section = sections.emplace_back();

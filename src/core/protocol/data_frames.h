@@ -140,7 +140,7 @@ struct ReplyHeader {
 // Points into a frame or a log entry.
 struct Section : SectionHeader {
   ByteView keys;          // Plain. In any other form, empty unless they are unpacked or recalled.
-  ByteView values;        // count * width of them, or see embedding_sections.h. Empty in a read.
+  ByteView values;        // count * width of them, or none in a read. Or see embedding_sections.h.
   ByteView coded_keys;    // In any other form.
   bool distinct = false;  // Known to repeat no key, nor one of another section beside it.
 

@@ -1,7 +1,8 @@
 // The values of an embedding table in frames and in the log. Most ids never get a row, so such an
 // id costs a push one byte, and a reply one bit. Every part is padded to 8 bytes.
 //
-//   push  = u64 gradients, a mark for each key, a gradient for each mark that says so
+//   push  = EmbeddingHead, a mark for each key, a gradient for each mark that says so
+//   read  = EmbeddingHead, if the table restarts in each epoch
 //   reply = a bit for each key, set if it has a row, then those rows
 //
 // A section with no keys has none of this. A gradient under kInt8 is a bfloat16 for each bias
@@ -13,6 +14,20 @@
 #include "core/protocol/word_masks.h"
 
 namespace nightjar {
+
+struct EmbeddingHead {
+  uint32_t gradients = 0;
+  EpochPlace place;
+};
+static_assert(sizeof(EmbeddingHead) == 8, "the logs of release 0.5.0 have a 64-bit count here");
+
+inline bool ReadHasHead(const pb::MatrixSpec& matrix, uint32_t keys) {
+  return matrix.restarts_each_epoch() && keys > 0;
+}
+
+inline EpochPlace PlaceOfSection(const Section& section) {
+  return ByteReader(section.values).Take<EmbeddingHead>().value_or(EmbeddingHead{}).place;
+}
 
 // A mark's other bits count the key's occurrences.
 constexpr uint8_t kHasGradient = 0x80;
@@ -27,15 +42,15 @@ inline size_t GradientBytes(const pb::MatrixSpec& matrix, Encoding encoding) {
 inline size_t EmbeddingPushBytes(const pb::MatrixSpec& matrix, const SectionHeader& section,
                                  size_t gradients) {
   if (section.count == 0) return 0;
-  return sizeof(uint64_t) + PadTo8(section.count) +
+  return sizeof(EmbeddingHead) + PadTo8(section.count) +
          gradients * GradientBytes(matrix, section.encoding);
 }
 
 // The parts of a parsed section that has keys.
 struct EmbeddingPush {
   explicit EmbeddingPush(const Section& section)
-      : marks(AsSpan<uint8_t>(section.values.substr(sizeof(uint64_t), section.count))),
-        gradients(section.values.substr(sizeof(uint64_t) + PadTo8(section.count))) {}
+      : marks(AsSpan<uint8_t>(section.values.substr(sizeof(EmbeddingHead), section.count))),
+        gradients(section.values.substr(sizeof(EmbeddingHead) + PadTo8(section.count))) {}
 
   std::span<const uint8_t> marks;
   ByteView gradients;

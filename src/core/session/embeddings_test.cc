@@ -78,9 +78,15 @@ class ShardedTable {
     reply_bytes = 0;
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
       if (!read.Awaits(shard)) continue;
-      const Section section{keys->HeaderFor(shard, 0, encoding), keys->KeysIn(shard)};
+      Bytes request;
+      read.AppendRequest(shard, 1, request);
+      std::vector<Section> sections;
+      NJ_CHECK(ParseSections(job_, SectionKind::kRead, request.view().substr(sizeof(ReadHeader)),
+                             sections)
+                   .ok());
+      NJ_CHECK(shards_[shard]->Check(sections).ok());
       Bytes reply;
-      shards_[shard]->Read({&section, 1}, reply);
+      shards_[shard]->Read(sections, reply);
       reply_bytes += reply.size();
       EXPECT_FALSE(read.Accept({.shard = shard}, Bytes(reply.view().substr(0, reply.size() - 8))));
       EXPECT_TRUE(read.Accept({.shard = shard}, std::move(reply)));
@@ -183,6 +189,33 @@ TEST(EmbeddingsTest, EachValueReadsTheSquaresThatSetItsSteps) {
   ShardedTable table(2, matrix);
   table.Push(*table.Route({7}), {2, 1, 3});
   EXPECT_THAT(table.Pull(table.Route({8, 7}), Encoding::kSquares), ElementsAre(0, 0, 0, 4, 5, 5));
+}
+
+TEST(EmbeddingsTest, ARestartingTableEndsWithTheLastEpochsPushesInAnyOrder) {
+  pb::MatrixSpec matrix = Embeddings(3, 1, /*bfloat16=*/false);
+  matrix.set_restarts_each_epoch(true);
+  const std::vector<Key> keys = IdRange(1, 200);
+  const std::vector<Key> more = IdRange(1, 300);  // The last epoch lacks some of them.
+  const auto push = [](ShardedTable& table, const std::vector<Key>& ids, uint16_t epochs_left) {
+    table.Push(**RouteKeys(table.job(), 0, ids, {}, {epochs_left}),
+               std::vector<float>(3 * ids.size(), 1.0F + static_cast<float>(epochs_left)));
+  };
+  ShardedTable last_alone(2, matrix);
+  for (int i = 0; i < 2; ++i) push(last_alone, keys, 0);
+  const std::vector<float> expected = last_alone.Pull(last_alone.Route(more));
+  ASSERT_EQ(last_alone.WithRows(more), keys.size());
+
+  std::vector<uint16_t> order = {0, 0, 1, 2, 5};
+  do {
+    ShardedTable table(2, matrix);
+    for (const uint16_t epochs_left : order)
+      push(table, epochs_left > 0 ? more : keys, epochs_left);
+    EXPECT_EQ(table.Pull(table.Route(more)), expected);
+    EXPECT_EQ(table.WarmStart(3, 0).Usage().rows, keys.size());
+    // An earlier epoch sees its own rows, and never those that hold the labels of a later one.
+    const std::vector<float> earlier = table.Pull(*RouteKeys(table.job(), 0, more, {}, {1}));
+    for (size_t i = 0; i < earlier.size(); ++i) ASSERT_EQ(earlier[i] != 0, i >= 3 * keys.size());
+  } while (std::ranges::next_permutation(order).found);
 }
 
 TEST(EmbeddingsTest, EveryProcessorGivesTheSameBits) {

@@ -37,9 +37,12 @@ Time MasterLink::Poll(Time now, const std::function<pb::WorkerReport()>& make_re
 
 void MasterLink::OnGrants(const pb::Grants& grants) {
   uint64_t sequence = grants.first_sequence();
-  for (const std::string& split : grants.splits()) {
-    if (sequence >= saved_split_) grants_.try_emplace(sequence, split);
-    ++sequence;
+  const uint64_t in_epoch = std::max<uint64_t>(grants.splits_in_epoch(), 1);
+  for (int i = 0; i < grants.splits_size(); ++i, ++sequence) {
+    if (sequence < saved_split_) continue;
+    const uint64_t number = i < grants.numbers_size() ? grants.numbers(i) : 0;
+    grants_.try_emplace(
+        sequence, HeldSplit{grants.splits(i), {number / in_epoch, number % in_epoch, in_epoch}});
   }
   if (grants.last()) split_count_ = sequence;
   CountKnownSplits();
@@ -70,7 +73,7 @@ void MasterLink::SetReadingSplit(uint64_t sequence) {
 
 const std::string* MasterLink::Granted(uint64_t sequence) const {
   const auto grant = grants_.find(sequence);
-  return grant == grants_.end() ? nullptr : &grant->second;
+  return grant == grants_.end() ? nullptr : &grant->second.split;
 }
 
 void MasterLink::DescribeSplits(pb::WorkerReport& report) const {

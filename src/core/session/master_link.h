@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/protocol/control.h"
+#include "core/session/split_origin.h"
 
 namespace nightjar {
 
@@ -24,6 +25,7 @@ class MasterLink {
   uint64_t known_splits() const { return known_splits_; }
   void SetReadingSplit(uint64_t sequence);
   const std::string* Granted(uint64_t sequence) const;
+  SplitOrigin OriginOf(uint64_t sequence) const { return grants_.at(sequence).origin; }
   bool BeyondLastSplit(uint64_t sequence) const { return sequence >= split_count_; }
   bool LacksGrant() const {
     return reading_split_ >= known_splits_ && known_splits_ < split_count_;
@@ -34,6 +36,11 @@ class MasterLink {
   void SetEvalResult(const pb::EvalResult& result);
 
  private:
+  struct HeldSplit {
+    std::string split;
+    SplitOrigin origin;
+  };
+
   void OnGrants(const pb::Grants& grants);
   void OnEvalOrder(const pb::EvalOrder& order);
   void CountKnownSplits();
@@ -44,7 +51,7 @@ class MasterLink {
   bool urgent_ = true;  // The first report tells the agent that this process can be called on.
   Time next_report_;
 
-  std::map<uint64_t, std::string> grants_;
+  std::map<uint64_t, HeldSplit> grants_;
   uint64_t saved_split_ = 0;
   uint64_t reading_split_ = 0;
   uint64_t reported_split_ = 0;  // As `reading_split_`, in the last report.

@@ -34,6 +34,8 @@ absl::StatusOr<Read> Read::Create(const pb::JobShape& job, std::vector<ReadPart>
       share.reply_bytes += MostReplyBytes(job, part.keys->HeaderFor(shard, 0, part.encoding));
       share.has_embeddings |= IsEmbedding(read.SpecOf(part));
       request_bytes[shard] += sizeof(SectionHeader) + PadTo8(part.keys->KeysIn(shard).size());
+      if (ReadHasHead(read.SpecOf(part), part.keys->CountIn(shard)))
+        request_bytes[shard] += sizeof(EmbeddingHead);
       // With the largest step beside it, the request must still fit one frame.
       if (std::max(share.reply_bytes, request_bytes[shard]) + sizeof(ReplyHeader) > kMaxStepBytes) {
         return absl::InvalidArgumentError(
@@ -57,6 +59,8 @@ void Read::AppendRequest(ShardId shard, ReadId id, Bytes& frame) const {
     if (!GoesTo(part, shard)) continue;
     frame.Put(part.keys->HeaderFor(shard, part.clock, part.encoding));
     frame.AppendPadded(part.keys->KeysIn(shard));
+    if (ReadHasHead(SpecOf(part), part.keys->CountIn(shard)))
+      frame.Put(EmbeddingHead{.place = part.keys->place});
   }
   if (wants_kept_) AppendTrailer({.kept = ByteView()}, frame);
 }

@@ -194,7 +194,8 @@ void MarkOccurrences(std::span<const uint32_t> counts, RoutedKeys& routed) {
 absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& job,
                                                             MatrixId matrix,
                                                             std::span<const Key> keys,
-                                                            std::span<const uint32_t> counts) {
+                                                            std::span<const uint32_t> counts,
+                                                            EpochPlace place) {
   NJ_RETURN_IF_ERROR(CheckMatrix(matrix, job.matrices_size()));
   if (!counts.empty() && counts.size() != keys.size()) {
     return absl::InvalidArgumentError(
@@ -205,6 +206,7 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& 
     return absl::InvalidArgumentError("a key set holds under 2^32 keys");
   auto routed = std::make_shared<RoutedKeys>();
   routed->matrix = matrix;
+  if (spec.restarts_each_epoch()) routed->place = place;
   routed->starts.resize(ShardMap(job).shards() + 1);
   const uint32_t shards = ShardMap(job).shards();
   std::optional<DistinctKeys> distinct;

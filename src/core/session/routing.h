@@ -27,6 +27,7 @@ struct RoutedKeys {
   // For an embedding table: the marks that a push will give the keys, sorted by shard. Each pull
   // notes here which keys need a gradient, so only the task's own thread may use them.
   mutable std::vector<uint8_t> marks;
+  EpochPlace place;  // For an embedding table that restarts in each epoch.
 
   size_t size() const { return ids.empty() ? sent() : ids.size(); }  // As the caller counts.
   size_t sent() const { return starts.back(); }
@@ -51,7 +52,8 @@ struct RoutedKeys {
 absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& job,
                                                             MatrixId matrix,
                                                             std::span<const Key> keys,
-                                                            std::span<const uint32_t> counts = {});
+                                                            std::span<const uint32_t> counts = {},
+                                                            EpochPlace place = {});
 
 inline Encoding ExactEncoding(const pb::MatrixSpec& matrix) {
   return matrix.rule() == pb::MatrixSpec::INTEGER_SUM ? Encoding::kInt64 : Encoding::kFloat32;

@@ -217,6 +217,9 @@ class SessionImpl final : public Session {
     if (dry_run_) return sequence == dry_run_->sequence ? &dry_run_->split : nullptr;
     return master_.Granted(sequence);
   }
+  SplitOrigin OriginOf(uint64_t sequence) const override {
+    return dry_run_ ? SplitOrigin() : master_.OriginOf(sequence);
+  }
   bool BeyondLastSplit(uint64_t sequence) const override {
     if (dry_run_) return sequence > dry_run_->sequence;
     return resume_.retired || master_.BeyondLastSplit(sequence);

@@ -9,6 +9,7 @@
 #include "core/protocol/master.pb.h"
 #include "core/protocol/ports.h"
 #include "core/session/read.h"
+#include "core/session/split_origin.h"
 #include "core/session/step_builder.h"
 
 namespace nightjar {
@@ -111,6 +112,7 @@ class Session : public Node {
   virtual void SetAwaitsSeek(bool awaits) = 0;
   // Null until granted, and again once saved steps have passed it.
   virtual const std::string* Granted(uint64_t sequence) const = 0;
+  virtual SplitOrigin OriginOf(uint64_t sequence) const = 0;  // Only while it is Granted.
   // The master has said that this task gets no split with this number.
   virtual bool BeyondLastSplit(uint64_t sequence) const = 0;
   bool Decided(uint64_t sequence) const {

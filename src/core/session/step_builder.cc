@@ -138,14 +138,14 @@ absl::Status StepBuilder::AddEmbeddings(const RoutedKeys& keys, std::span<const 
     AddHeader(shard, keys.HeaderFor(shard, 0, encoding));
     const std::span<const uint8_t> marks = keys.MarksIn(shard);
     if (marks.empty()) continue;
-    uint64_t gradients = 0;
+    uint32_t gradients = 0;
     for (const uint8_t* mark = marks.data(); const uint32_t origin : keys.OriginsIn(shard)) {
       chosen[gradients] = origin;
       gradients += *mark++ / kHasGradient;
     }
     Bytes& frame = frames_[shard];
     frame.AppendPadded(keys.KeysIn(shard));
-    frame.Put(gradients);
+    frame.Put(EmbeddingHead{gradients, keys.place});
     frame.AppendPadded(AsBytes(marks));
     char* const wire = frame.ExtendPadded(gradients * GradientBytes(spec, encoding));
     if (encoding == Encoding::kInt8) {

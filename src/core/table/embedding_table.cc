@@ -3,6 +3,12 @@
 // There is no window: each push is one update, made where the row lies. The log holds the pushes as
 // they came, and every replica counts and admits for itself, from the same counts to the same end.
 // Rows are dropped only between jobs. See journal/embedding-table.md.
+//
+// A table may restart in each epoch. Tasks cross from one epoch to the next at different times, so
+// each row restarts by itself. Every read and push names its epoch, and a row's age tells the epoch
+// of its last push. A read finds only the rows of its own epoch. A push of a later epoch empties
+// the row first, and a push of an earlier one is ignored. So whatever the order of the pushes, a
+// row ends with exactly those of the last epoch. See journal/epochs-of-deep.md.
 
 #include "core/table/id_counts.h"
 #include "core/table/key_index.h"
@@ -25,6 +31,7 @@ class EmbeddingTable final : public Table {
         value_bytes_(RowBytes(spec_)),
         row_bytes_(HeldRowBytes(spec_)),
         age_(static_cast<uint16_t>(spec_.age())),
+        restarts_(spec_.restarts_each_epoch()),
         rule_(spec_),
         index_(row_bytes_),
         tracked_(row_bytes_),
@@ -39,6 +46,7 @@ class EmbeddingTable final : public Table {
   }
 
   void Apply(const Section& section) override {
+    if (restarts_) EnterEpoch(PlaceOfSection(section));
     UpdateRows(section);
     CountNewcomers();
     AddNewcomers(section);
@@ -48,8 +56,9 @@ class EmbeddingTable final : public Table {
     auto* const mask = reinterpret_cast<uint64_t*>(out);
     out += MaskBytes(section.count);
     Bytes unconverted;
+    const uint16_t epochs_left = PlaceOfSection(section).epochs_left;
     Search(section, value_bytes_, [&](const KeyIndex::Search& search) {
-      const uint64_t held = HeldIn(search);
+      const uint64_t held = HeldIn(search, std::equal_to(), epochs_left);
       mask[search.first / kBatch] = held;
       char* rows[kBatch];
       size_t count = 0;
@@ -129,11 +138,14 @@ class EmbeddingTable final : public Table {
     if (plane == Plane::kCounts) return counts_.Export(visit);
     const size_t bytes = RowBytes(spec_, plane);
     std::vector<char*> rows(RowsPerBlock(std::max(bytes, sizeof(Key))));
-    const std::vector<uint32_t> places = OrderByPosition(index_.keys());
+    std::vector<uint32_t> places = OrderByPosition(index_.keys());
+    // A late push of an earlier epoch can admit an id that the last epoch has passed.
+    if (restarts_)
+      std::erase_if(places, [&](uint32_t place) { return EpochsLeftAt(index_.RowAt(place)) > 0; });
     std::vector<Key> keys;
     Bytes block;
-    for (size_t first = 0; first < index_.size(); first += rows.size()) {
-      rows.resize(std::min(rows.size(), index_.size() - first));
+    for (size_t first = 0; first < places.size(); first += rows.size()) {
+      rows.resize(std::min(rows.size(), places.size() - first));
       keys.resize(rows.size());
       // A block's rows fit in the cache, so all are asked for before the first is copied.
       for (size_t i = 0; i < rows.size(); ++i) {
@@ -215,9 +227,28 @@ class EmbeddingTable final : public Table {
     }
   }
 
-  // A bit for each key that has a row.
-  static uint64_t HeldIn(const KeyIndex::Search& search) {
-    return ~search.absent & UINT64_MAX >> (kBatch - search.count);
+  // A row's age lies below the matrix's by the epochs that were left at its last push.
+  uint16_t EpochsLeftAt(char* row) const { return static_cast<uint16_t>(age_ - StateOf(row).age); }
+  uint16_t AgeOfPush() const { return static_cast<uint16_t>(age_ - epochs_left_); }
+
+  // The job's count of rows cannot tell where an epoch began, so the push's own place sets the
+  // rate.
+  void EnterEpoch(EpochPlace place) {
+    epochs_left_ = place.epochs_left;
+    SetJobRows(RowsAt(spec_.schedule(), place));
+  }
+
+  // A bit for each key that has a row. If the table restarts in each epoch, only for the rows with
+  // `compare(EpochsLeftAt(row), epochs_left)`.
+  uint64_t HeldIn(const KeyIndex::Search& search, auto compare, uint16_t epochs_left) const {
+    const uint64_t held = ~search.absent & UINT64_MAX >> (kBatch - search.count);
+    if (!restarts_) return held;
+    uint64_t chosen = 0;
+    ForEachBit(held, [&](size_t i) {
+      if (compare(EpochsLeftAt(index_.RowAt(search.places[i])), epochs_left))
+        chosen |= uint64_t{1} << i;
+    });
+    return chosen;
   }
 
   template <typename Visit>
@@ -263,9 +294,10 @@ class EmbeddingTable final : public Table {
         found.updates[count++] = {first_row + place * row_bytes, push.gradients.data() + offsets[i],
                                   search.keys[i]};
       };
-      ForEachBit(HeldIn(search) & with_gradient, note);
+      const uint64_t held = HeldIn(search, std::greater_equal(), epochs_left_);
+      ForEachBit(held & with_gradient, note);
       found.gradients = count;
-      ForEachBit(HeldIn(search) & ~with_gradient, note);
+      ForEachBit(held & ~with_gradient, note);
       found.count = count;
       Key* key = newcomers_.keys.data() + newcomers_.count;
       uint8_t* mark = newcomers_.marks.data() + newcomers_.count;
@@ -275,7 +307,7 @@ class EmbeddingTable final : public Table {
         *mark++ = marks[i];
         *gradient++ = offsets[i];
       });
-      newcomers_.count += search.count - count;
+      newcomers_.count = key - newcomers_.keys.data();
       if (newcomers_.count - newcomers_.admitted >= kCachedNewcomers) CountNewcomers();
     });
     Update(section, found);
@@ -301,7 +333,11 @@ class EmbeddingTable final : public Table {
     for (size_t i = 0, count = found.count; i < count; ++i) {
       char* const row = found.updates[i].row;
       tracked_.BeforeChange(found.places[i], row);
-      StateOf(row).age = age_;
+      if (restarts_ && EpochsLeftAt(row) != epochs_left_) {
+        std::memset(row, 0, row_bytes_);
+        StartRow(found.places[i]);
+      }
+      StateOf(row).age = AgeOfPush();
     }
     rule_.Apply({found.updates, found.gradients}, section.encoding, section.clock);
   }
@@ -327,7 +363,7 @@ class EmbeddingTable final : public Table {
   }
 
   void StartRow(KeyIndex::Place place) {
-    StateOf(index_.RowAt(place)).age = age_;
+    StateOf(index_.RowAt(place)).age = AgeOfPush();
     if (!noise_) return;
     noise_->Fill(index_.KeyAt(place), fresh_);
     EncodeFloats(stored_, fresh_.data(), width_, index_.RowAt(place));
@@ -373,6 +409,8 @@ class EmbeddingTable final : public Table {
   const size_t value_bytes_;
   const size_t row_bytes_;
   const uint16_t age_;
+  const bool restarts_;
+  uint16_t epochs_left_ = 0;  // Of the push at hand.
   RowwiseAdagrad rule_;
   std::optional<Noise> noise_;
 

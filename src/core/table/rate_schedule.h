@@ -4,8 +4,14 @@
 #include <algorithm>
 
 #include "core/protocol/shape.pb.h"
+#include "nightjar/types.h"
 
 namespace nightjar {
+
+// For a schedule of one epoch: the rows of that epoch which come before `place`.
+inline uint64_t RowsAt(const pb::RateSchedule& schedule, EpochPlace place) {
+  return schedule.job_rows() * place.progress / EpochPlace::kEnd;
+}
 
 // The share of the full rate, once the job has applied this many rows.
 inline float ShareOfRate(const pb::RateSchedule& schedule, uint64_t rows) {

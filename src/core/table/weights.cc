@@ -1,4 +1,5 @@
 #include "core/table/weights.h"
+#include "core/protocol/embedding_sections.h"
 
 #include <absl/strings/str_cat.h>
 
@@ -106,7 +107,8 @@ class ShardWeights final : public Weights {
         return absl::InvalidArgumentError(
             absl::StrCat("a key of matrix ", slice.spec.name(), " is not in shard ", slice.shard));
       }
-      if (section.values.empty()) continue;
+      // A read has no values, or only a head, which is shorter than any push to an embedding table.
+      if (section.values.size() <= (IsEmbedding(slice.spec) ? sizeof(EmbeddingHead) : 0)) continue;
       if (IsEmbedding(slice.spec) ? !IsSoundPush(slice.spec, section)
                                   : !AllFinite(section.encoding, section.values)) {
         return absl::InvalidArgumentError("a value for matrix " + slice.spec.name() +

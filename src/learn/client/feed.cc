@@ -7,6 +7,7 @@
 #include "core/session/feed_state.h"
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/read/tallying_reader.h"
+#include "job/shape.h"
 #include "learn/client/forked_child.h"
 #include "learn/client/input.h"
 #include "learn/client/label_sums.h"
@@ -76,6 +77,8 @@ class Feed::Impl {
 
   bool redoing() const { return state_.redo().has_value(); }
 
+  EpochPlace place() const { return place_; }
+
   StepSummary EndStep() {
     CheckInStep();
     if (const auto& redo = state_.redo(); redo && state_.position() != redo->cursor.end) {
@@ -109,6 +112,7 @@ class Feed::Impl {
       case FeedOrder::kEndStep:
         return false;
       case FeedOrder::kOpen:
+        if (WouldMixEpochs()) return false;
         OpenSplit();
         break;
       case FeedOrder::kRead:
@@ -118,6 +122,29 @@ class Feed::Impl {
         worker_->Await([split](const Session& session) { return session.Decided(split); });
     }
     return true;
+  }
+
+  SplitOrigin OriginAtPosition() const {
+    return worker_->Use(
+        [this](Session& session) { return session.OriginOf(state_.position().split); });
+  }
+
+  // A step that is redone ended here the first time too, so it never gets this far.
+  bool WouldMixEpochs() const {
+    return restarting_ != nullptr && state_.summary().rows > 0 &&
+           OriginAtPosition().epoch != origin_.epoch;
+  }
+
+  // Takes the splits to be equally long. The place depends on the input alone, so an error in the
+  // estimate of its rows does not add up over the epochs.
+  EpochPlace PlaceOfRecord(uint64_t record) const {
+    const auto splits = static_cast<double>(origin_.splits_in_epoch);
+    const auto rows = static_cast<double>(restarting_->schedule().job_rows() + 1);
+    const double done = static_cast<double>(origin_.number) / splits +
+                        std::min(static_cast<double>(record) / rows, 1 / splits);
+    const uint64_t left = worker_->job().epochs() - 1 - origin_.epoch;
+    return {static_cast<uint16_t>(std::min<uint64_t>(left, UINT16_MAX)),
+            static_cast<uint16_t>(std::min(done, 1.0) * EpochPlace::kEnd)};
   }
 
   // Returns when the place is found, or when it is time for an empty step.
@@ -141,6 +168,7 @@ class Feed::Impl {
     const AwaitingInput awaiting;
     if (!next_reader_.valid()) OpenAhead(state_.position(), std::launch::deferred);
     reader_ = CheckInput(*worker_, next_reader_.get());
+    if (restarting_ != nullptr) origin_ = OriginAtPosition();
     state_.Opened();
   }
 
@@ -159,6 +187,7 @@ class Feed::Impl {
     const uint64_t read = CheckInput(*worker_, reader_->Read(wanted, rows, tallies_));
     const std::span<const DamagedRecord> damaged = reader_->source().damaged();
     for (const DamagedRecord& record : damaged) NoteDamaged(record.message);
+    if (restarting_ != nullptr) place_ = PlaceOfRecord(state_.position().record + read);
     const absl::Status status = state_.DidRead(wanted, read - damaged.size(), damaged.size());
     if (!status.ok()) worker_->Fail(std::string(status.message()));
     if (!state_.split_is_open()) reader_.reset();
@@ -173,7 +202,10 @@ class Feed::Impl {
   const pb::InputSpec input_;
   const std::shared_ptr<FedSteps> uncommitted_;
   const bool counts_labels_ = worker_->job().model() == pb::JobSpec::CUSTOM;
+  const pb::MatrixSpec* const restarting_ = RestartingMatrix(worker_->job());
   FeedState state_;
+  SplitOrigin origin_;  // Of the split that was opened last. These two need `restarting_`.
+  EpochPlace place_;
   LabelSums labels_;                      // Of the open step.
   Tallies tallies_;                       // Of the open step.
   std::optional<TallyingReader> reader_;  // At the state's position.
@@ -192,6 +224,7 @@ bool Feed::BeginStep(size_t max_rows, std::optional<std::chrono::nanoseconds> ma
 }
 bool Feed::Read(Rows& rows, size_t max_rows) { return impl_->Read(rows, max_rows); }
 bool Feed::redoing() const { return impl_->redoing(); }
+EpochPlace Feed::place() const { return impl_->place(); }
 StepSummary Feed::EndStep() { return impl_->EndStep(); }
 
 }  // namespace nightjar

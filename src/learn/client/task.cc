@@ -274,7 +274,12 @@ std::optional<Redo> Task::redo(StepNumber step) const {
 
 KeySet Task::Route(MatrixId matrix, std::span<const Key> keys,
                    std::span<const uint32_t> counts) const {
-  return KeySet(ValueOrThrow(RouteKeys(state_->worker->shape(), matrix, keys, counts)));
+  return Route(matrix, keys, counts, {});
+}
+
+KeySet Task::Route(MatrixId matrix, std::span<const Key> keys, std::span<const uint32_t> counts,
+                   EpochPlace place) const {
+  return KeySet(ValueOrThrow(RouteKeys(state_->worker->shape(), matrix, keys, counts, place)));
 }
 
 Pulled Task::Pull(const std::vector<KeySet>& sets, PullOptions options) {

@@ -4,8 +4,10 @@
 
 #include "base/time_spent.h"
 #include "core/protocol/span.h"
+#include "core/table/rate_schedule.h"
 #include "core/table/row_block.h"
 #include "data/input/read/level_sample.h"
+#include "job/shape.h"
 #include "learn/calibration/counted_hours.h"
 #include "learn/client/label_sums.h"
 #include "learn/models/model_kind.h"
@@ -243,8 +245,11 @@ void Trader::FailIfOverflowed(const Exchange& exchange, double loss) const {
 }
 
 void Trader::KeepSample(const Lot& lot) {
+  const pb::MatrixSpec* restarting = RestartingMatrix(job_);
+  const uint64_t scheduled_rows =
+      restarting != nullptr ? RowsAt(restarting->schedule(), lot.place) : task_.pace().job_rows;
   KeepDrawn(job_.input(), lot.batch->residuals(), lot.sample.view(),
-            std::bind_front(&Batch::AddOwnGradients, lot.batch.get(), task_.pace().job_rows),
+            std::bind_front(&Batch::AddOwnGradients, lot.batch.get(), scheduled_rows),
             [this](uint64_t id, ByteView row) { task_.KeepSample(id, row); });
 }
 

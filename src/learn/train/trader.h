@@ -23,6 +23,7 @@ struct Exchange {
 struct Lot {
   std::unique_ptr<Batch> batch;
   StepSummary summary;
+  EpochPlace place;
   LabelSums labels;
   Targets targets;             // Only of a span, or beside `hours`.
   std::vector<Feature> hours;  // By row, if the job counts them.

@@ -168,6 +168,7 @@ class Trainer {
   const Exchange& PullFor(const Rows& rows) {
     now_.batch->Clear();
     now_.batch->Add(rows);
+    now_.place = {};  // The last epoch's rows are the model's.
     Route(now_, /*in_lanes=*/false);
     trader_.PullInPieces(now_.fast, {});  // In full precision, as the exported model has them.
     return now_.fast;
@@ -244,10 +245,14 @@ class Trainer {
       if (has_spans_ || job_.has_counted_hours()) lot.targets.Add(rows_);
       const std::span<const Feature> hours = CountedHoursOf(job_, rows_);
       lot.hours.insert(lot.hours.end(), hours.begin(), hours.end());
-      if (!job_.level_sample().reread()) sampler_.Draw(rows_, lot.labels.rows, lot.sample);
+      // The embeddings of earlier epochs are not published, so those have no level sample.
+      if (!job_.level_sample().reread() && feed.place().epochs_left == 0) {
+        sampler_.Draw(rows_, lot.labels.rows, lot.sample);
+      }
       AddLabels(rows_, lot.labels);
       if (job_.input().format() == pb::InputSpec::RATINGS) WidenRange(rows_.labels, lot.labels);
     }
+    lot.place = feed.place();
     lot.summary = feed.EndStep();
     VisitDrawn(job_.input(), lot.sample.view(),
                std::bind_front(&Batch::NoteSampled, lot.batch.get()));
@@ -260,7 +265,7 @@ class Trainer {
     for (const KeyedValues& part : lot.batch->Seal()) {
       Exchange& exchange = in_lanes && part.slow ? lot.slow : lot.fast;
       exchange.parts.push_back(part);
-      exchange.keys.push_back(task_.Route(part.matrix, part.keys, part.counts));
+      exchange.keys.push_back(task_.Route(part.matrix, part.keys, part.counts, lot.place));
     }
   }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the error depends on the order in which steps land.
 """`deep` trains three epochs over a night that keeps one unclicked row in ten, with rare ids. New rows
 must score within 3% of the night's click rate.
 

@@ -186,9 +186,11 @@ void Outbox::Grants(const Route& worker, TaskIndex id, uint64_t first) {
   pb::Grants& grants = *message.mutable_grants();
   grants.set_first_sequence(first);
   grants.set_last(task.last());
+  grants.set_splits_in_epoch(plan_.splits.size());
   for (uint64_t sequence = first; sequence < GrantCount(task); ++sequence) {
     const uint64_t split = task.splits(static_cast<int>(sequence - task.first_sequence()));
     grants.add_splits(plan_.splits[split % plan_.splits.size()]);
+    grants.add_numbers(split);
   }
   Send(worker, std::move(message));
 }

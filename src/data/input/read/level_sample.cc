@@ -197,6 +197,8 @@ absl::StatusOr<SampledRows> SampledRows::Join(const pb::JobSpec& job, ByteView s
   SampledRows joined;
   joined.columns_ = job.input().columns_size();
   joined.has_residuals_ = !job.level_sample().reread();
+  // `deep` draws in its last epoch only, but a job that release 0.5.0 began draws in each.
+  const bool last_epoch_only = job.model() == pb::JobSpec::DEEP;
   absl::flat_hash_map<uint64_t, size_t> places;
   while (!sample.empty()) {
     const std::optional<StoredRow> stored = ByteReader(sample).Take<StoredRow>();
@@ -215,11 +217,12 @@ absl::StatusOr<SampledRows> SampledRows::Join(const pb::JobSpec& job, ByteView s
     if (is_new) joined.rows_.push_back({stored->chance, {}});
     Joined& row = joined.rows_[place->second];
     row.chance = std::min(row.chance, stored->chance);
+    if (last_epoch_only) row.stored.clear();
     row.stored.push_back(sample.substr(0, bytes));
     sample.remove_prefix(bytes);
   }
   // Chances fall where the plan's estimate was too low. A row is then complete with its lowest.
-  const size_t epochs = joined.has_residuals_ ? std::max(job.epochs(), 1U) : 1;
+  const size_t epochs = joined.has_residuals_ && !last_epoch_only ? std::max(job.epochs(), 1U) : 1;
   std::erase_if(joined.rows_, [&](const Joined& row) { return row.stored.size() != epochs; });
   if (!joined.empties_.empty() && !joined.rows_.empty()) {
     joined.rows_.push_back({1, joined.rows_.front().stored, true});

@@ -99,7 +99,7 @@ double ShareOfUsualJob(const ModelRequest& request, const pb::JobSpec& job) {
 // takes this share of their rate, unless it has much left to learn or is of the usual length. See
 // journal/hourly-jobs.md.
 double ShareOfShortJob(const ModelRequest& request, const pb::JobSpec& job) {
-  const double fades = static_cast<double>(request.input.estimated_rows * job.epochs()) /
+  const double fades = static_cast<double>(request.input.estimated_rows) /
                        static_cast<double>(FadingRows(request.input.sample) + 1);
   const double share =
       std::max({fades / 2, 6 * NewShare(request, job), ShareOfUsualJob(request, job)});
@@ -124,7 +124,10 @@ void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job
   const float share = std::min(1.0F, 64.0F / EmbeddingsInRow(request.input));
   matrix.set_bias_unit(0.018F * share * share);
   for (int column = 0; column < job.input().columns_size(); ++column) matrix.add_columns(column);
-  const uint64_t rows = request.input.estimated_rows * job.epochs();
+  // In a second pass each row's label would be in its own embeddings, and the network would learn
+  // to read it there. So only the network goes on. See journal/epochs-of-deep.md.
+  matrix.set_restarts_each_epoch(job.epochs() > 1);
+  const uint64_t rows = request.input.estimated_rows;
   matrix.mutable_schedule()->set_job_rows(rows);
   matrix.mutable_schedule()->set_late_rows(RowsInFlight(job));
   matrix.mutable_schedule()->set_earlier_rows(job.series().rows());
@@ -181,10 +184,10 @@ absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
     PlanDays(input.sample, input.columns, job);
     PlanWeekdayEmbeddings(input.sample, job);
   }
-  // In one epoch over rows of one weight, what clicks and other rows teach their own ids cancels.
-  const bool keeps_slopes = !input.sample.weights.empty() || job.epochs() > 1;
+  // Where all rows have one weight, what clicks and other rows teach their own ids cancels.
+  const bool keeps_slopes = !input.sample.weights.empty();
   *job.mutable_level_sample() =
-      PlanLevelSample(input.sample, input.estimated_rows, job.epochs(), job.servers(),
+      PlanLevelSample(input.sample, input.estimated_rows, /*epochs=*/1, job.servers(),
                       keeps_slopes ? 1 : 0, keeps_slopes ? KeptSlopes(job).OfUse(0) : 0);
   job.mutable_level_sample()->set_keeps_slopes(keeps_slopes);
   if (!job.shifts_level()) {
@@ -224,6 +227,11 @@ class Deep : public ModelKind {
     }
     if (options.l1 > 0) {
       return absl::InvalidArgumentError("--model deep has no --l1: --min-count keeps it small");
+    }
+    if (job.epochs() > 1 && request.previous != nullptr) {
+      return absl::InvalidArgumentError(
+          "--model deep starts its embeddings afresh in each epoch, which would lose those of the "
+          "model of --init. Give --epochs 1 for a warm start");
     }
     job.mutable_input()->set_distinct_items(HasLists(job.input()));
     NJ_ASSIGN_OR_RETURN(const DeepShape shape, ChooseDeepShape(request));
@@ -310,7 +318,9 @@ void SetLayerOptimizer(const ModelRequest& request, const pb::JobSpec& job,
 }
 
 uint64_t NetworkRowsInFlight(const ModelRequest& request, const pb::JobSpec& job) {
-  const auto rows = static_cast<double>(request.input.estimated_rows * job.epochs());
+  // `deep` learns its embeddings anew in each epoch, so each needs all the trips.
+  const uint32_t epochs = job.model() == pb::JobSpec::DEEP ? 1 : job.epochs();
+  const auto rows = static_cast<double>(request.input.estimated_rows * epochs);
   const double trips = DeepKind().traits().round_trips * (UsesShampoo(request) ? 1 : 2);
   if (job.model() == pb::JobSpec::DEEP) {
     return static_cast<uint64_t>(

@@ -12,28 +12,24 @@ OwnUpdates::OwnUpdates(const pb::JobSpec& job, const Rows& sample, const StepFea
       values_(values),
       squares_(squares),
       places_(job),
-      epochs_(sample.residuals.size() / sample.size()),
       unit_(job.series().weight_unit()),
       others_(sample),
-      rule_(job.matrices(kEmbeddingMatrix)),
-      own_squares_(epochs_),
-      own_(epochs_) {
+      rule_(job.matrices(kEmbeddingMatrix)) {
   for (size_t row = 0, at = 0; row < sample.size(); ++row) {
     size_t uses = 0;
     features.VisitUses(row, [&](IdUse) { ++uses; });
-    for (size_t epoch = 0; epoch < epochs_; ++epoch, at += places_.OfUse(uses)) {
-      NJ_CHECK(at + places_.OfUse(uses) <= sample.gradients.size());
-      kept_.push_back(&sample.gradients[at]);
-    }
+    NJ_CHECK(at + places_.OfUse(uses) <= sample.gradients.size());
+    kept_.push_back(&sample.gradients[at]);
+    at += places_.OfUse(uses);
   }
   for (size_t column = 0; column < places_.columns; ++column) likeness_.push_back(Likeness(column));
 }
 
 float OwnUpdates::Likeness(size_t column) const {
   double sum = 0;
-  for (size_t i = epochs_; i < kept_.size(); ++i) {
+  for (size_t i = 1; i < kept_.size(); ++i) {
     const std::span one(kept_[i] + places_.OfColumn(column), places_.width);
-    const std::span other(kept_[i - epochs_] + places_.OfColumn(column), places_.width);
+    const std::span other(kept_[i - 1] + places_.OfColumn(column), places_.width);
     const double product = std::inner_product(one.begin(), one.end(), other.begin(), 0.0);
     const double squares = double{SumOfSquares(one)} * SumOfSquares(other);
     if (squares > 0) sum += std::min(product * product / squares, 1.0);
@@ -49,10 +45,7 @@ float OwnUpdates::Without(size_t row, float* inputs) {
   features_.VisitUses(row, [&](IdUse use) {
     const auto add = [&](Part part, float growth, float* sums) {
       for (size_t i = 0; i < part.size; ++i) {
-        float value = values_[use.id * (1 + width) + part.first + i];
-        for (size_t epoch = 0; epoch < epochs_; ++epoch) {
-          value -= own_[epoch] * gradients_[epoch * part.size + i];
-        }
+        const float value = values_[use.id * (1 + width) + part.first + i] - own_ * gradients_[i];
         sums[i] += use.share * growth * value;
       }
     };
@@ -67,30 +60,25 @@ float OwnUpdates::Without(size_t row, float* inputs) {
 }
 
 float OwnUpdates::FindGradients(size_t row, size_t number, IdUse use, Part part) {
-  gradients_.resize(epochs_ * part.size);
+  gradients_.resize(part.size);
   const float all = squares_[use.id * (1 + places_.width) + part.first];
-  float others = all;
-  for (size_t epoch = 0; epoch < epochs_; ++epoch) {
-    const float residual = sample_.residuals[row * epochs_ + epoch] / unit_;
-    const float* kept = Kept(row, epoch);
-    const std::span slopes(part.first == 0 ? &residual : kept + places_.OfColumn(use.column),
-                           part.size);
-    const float applied = all > 0 ? kept[places_.OfUse(number)] : 0;
-    std::ranges::transform(slopes, &gradients_[epoch * part.size],
-                           [&](float slope) { return applied * use.share * slope; });
-    own_squares_[epoch] =
-        applied * use.share * use.share * SumOfSquares(slopes) / static_cast<float>(part.size);
-    others -= own_squares_[epoch];
-  }
-  return std::max(others, 0.0F);
+  const float residual = sample_.residuals[row] / unit_;
+  const std::span slopes(part.first == 0 ? &residual : kept_[row] + places_.OfColumn(use.column),
+                         part.size);
+  const float applied = all > 0 ? kept_[row][places_.OfUse(number)] : 0;
+  std::ranges::transform(slopes, gradients_.begin(),
+                         [&](float slope) { return applied * use.share * slope; });
+  own_squares_ =
+      applied * use.share * use.share * SumOfSquares(slopes) / static_cast<float>(part.size);
+  return std::max(all - own_squares_, 0.0F);
 }
 
 // As in WeightReplay, the other rows are spread evenly. But the rate has a schedule, so the row
 // keeps its real place among them.
 float OwnUpdates::Replay(size_t row, Part part, float others_squares, float others_residuals) {
-  const double epoch_rows = static_cast<double>(schedule_.job_rows() + 1) / epochs_;
-  const auto step_size = [&](double epochs, float squares) {
-    const auto rows = static_cast<uint64_t>(epochs * epoch_rows);
+  const auto job_rows = static_cast<double>(schedule_.job_rows() + 1);
+  const auto step_size = [&](double time, float squares) {
+    const auto rows = static_cast<uint64_t>(time * job_rows);
     rule_.SetShare(ShareOfRate(schedule_, rows));
     rule_.SetLateShare(ShareOfLateRows(schedule_, rows));
     return rule_.StepSize(/*of_bias=*/part.first == 0, squares);
@@ -103,38 +91,26 @@ float OwnUpdates::Replay(size_t row, Part part, float others_squares, float othe
   WeightCourse without;
   float own_so_far = 0;
   float others_so_far = 0;
-  std::ranges::fill(own_, 0);
-  const auto keep = [&](float left) {
-    for (float& own : own_) own *= left;
-  };
-  const auto follow = [&](const OtherRows& others, float share, double time) {
-    const float middle = others_so_far + others_squares * others.share * share / 2;
-    others_so_far += others_squares * others.share * share;
-    const float pull = share * std::sqrt(others.share);
+  const OtherRows others = others_.OthersOf(others_residuals * unit_ * unit_, /*epoch=*/0);
+  const auto follow = [&](float share, double time) {
+    const float middle = others_so_far + others_squares * share / 2;
+    others_so_far += others_squares * share;
     const float stiffness = share * others.rows * (response * others.curvature + rule_.l2());
-    with.own = 1;
-    with.Follow(pull, stiffness, step_size(time, middle + own_so_far));
-    without.Follow(pull, stiffness, step_size(time, middle));
-    keep(with.own);
-  };
-  const auto others_in = [&](size_t epoch) {
-    return others_.OthersOf(others_residuals * unit_ * unit_, epoch);
+    with.Follow(share, stiffness, step_size(time, middle + own_so_far));
+    without.Follow(share, stiffness, step_size(time, middle));
   };
   const auto tonight =
-      static_cast<float>(epoch_rows / (epoch_rows + static_cast<double>(schedule_.earlier_rows())));
-  for (size_t epoch = 0; epoch < epochs_; ++epoch) follow(others_in(epoch), 1 - tonight, 0);
-  for (size_t epoch = 0; epoch < epochs_; ++epoch) {
-    const OtherRows others = others_in(epoch);
-    const auto start = static_cast<double>(epoch);
-    const double time = Kept(row, epoch)[KeptSlopes::kJobRows] / epoch_rows;
-    const auto before = static_cast<float>(std::clamp(time - start, 0.0, 1.0));
-    follow(others, tonight * before, start + before / 2);
-    const float step = step_size(time, others_so_far + (own_so_far += own_squares_[epoch]));
-    keep(1 - rule_.l2() * step);
-    with.pulled *= 1 - rule_.l2() * step;
-    own_[epoch] = -step;
-    follow(others, tonight * (1 - before), start + (1 + before) / 2);
-  }
+      static_cast<float>(job_rows / (job_rows + static_cast<double>(schedule_.earlier_rows())));
+  const double time = kept_[row][KeptSlopes::kJobRows] / job_rows;
+  const auto before = static_cast<float>(std::clamp(time, 0.0, 1.0));
+  follow(1 - tonight, 0);
+  follow(tonight * before, before / 2);
+  own_so_far = own_squares_;
+  const float step = step_size(time, others_so_far + own_so_far);
+  with.pulled *= 1 - rule_.l2() * step;
+  with.own = -step;
+  follow(tonight * (1 - before), (1 + before) / 2);
+  own_ = with.own;
   return with.pulled > 0 ? without.pulled / with.pulled : 1;
 }
 

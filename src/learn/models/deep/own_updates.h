@@ -9,12 +9,12 @@
 
 namespace nightjar {
 
-// The places of what a sampled row keeps in each epoch, among its Rows::gradients.
+// The places of what a sampled row keeps, among its Rows::gradients.
 struct KeptSlopes {
   explicit KeptSlopes(const pb::JobSpec& job)
       : columns(InputColumns(job.input())), width(EmbeddingWidth(job)) {}
 
-  static constexpr size_t kJobRows = 0;  // How many the job had trained by then.
+  static constexpr size_t kJobRows = 0;  // Where the embeddings' schedule stood by then.
   // The loss's derivatives by a column's inputs to the network.
   size_t OfColumn(size_t column) const { return 1 + column * width; }
   // For each of the row's ids in turn: the chance that the servers applied its gradient.
@@ -43,11 +43,10 @@ class OwnUpdates {
     float likeness;  // The mean squared cosine between the gradients of two rows.
   };
 
-  const float* Kept(size_t row, size_t epoch) const { return kept_[row * epochs_ + epoch]; }
   float Likeness(size_t column) const;
   // Fills `gradients_`, and returns how much of the part's squares other rows have added.
   float FindGradients(size_t row, size_t number, IdUse use, Part part);
-  // Leaves in `own_` how much of each epoch's gradient is in the part, and returns how many times
+  // Leaves in `own_` how much of the row's gradient is in the part, and returns how many times
   // further the other rows would have moved it alone.
   float Replay(size_t row, Part part, float others_squares, float others_residuals);
 
@@ -57,15 +56,14 @@ class OwnUpdates {
   const std::span<const float> values_;
   const std::span<const float> squares_;
   const KeptSlopes places_;
-  const size_t epochs_;
   const float unit_;
   const WeightReplay others_;
   RowwiseAdagrad rule_;
-  std::vector<const float*> kept_;  // [row][epoch]
+  std::vector<const float*> kept_;  // By row.
   std::vector<float> likeness_;     // By column.
-  std::vector<float> gradients_;    // [epoch][value] of the part at hand.
-  std::vector<float> own_squares_;  // These two are by epoch.
-  std::vector<float> own_;
+  std::vector<float> gradients_;    // These three are of the row and the part at hand.
+  float own_squares_ = 0;
+  float own_ = 0;
 };
 
 }  // namespace nightjar

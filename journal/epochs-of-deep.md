@@ -1,0 +1,77 @@
+# Epochs of `deep`
+
+## The problem
+
+After three epochs over weighted rows, `deep` [scored new rows 5 to 60% too high](bugs/deep-weighted-epochs-score-high.md). We first took that for a fault of the level, and tuned the replay of each row's own updates. But the held-out loss had risen by 16 to 113% too, so the model itself was ruined.
+In a second pass each row's label is in its own embeddings, and the network learns to read it there.
+
+## The cure
+
+Each epoch starts from empty embeddings, and only the network goes on. A chain of one-epoch jobs that spelt all values anew showed that this works. Keeping the embeddings of frequent values left new rows 4% high, so all are restarted.
+
+Each cell has the predicted over the true clicks on new rows, and their loss. Each is one run on 50,000 rows.
+
+| Night | 1 epoch | 3 epochs before | 3 epochs | 3, with 3 workers | 10 epochs |
+| --- | --: | --: | --: | --: | --: |
+| 16 columns of rare ids | 0.996, 0.1453 | 1.089, 0.3088 | 0.997, 0.1453 | 0.998, 0.1453 | 0.996, 0.1454 |
+| 12 columns of 1,000 ids | 0.997, 0.1450 | 1.142, 0.1682 | 0.996, 0.1449 | 0.994, 0.1450 | 1.000, 0.1451 |
+| Zipf ids, one unclicked row in 30 kept | 1.000, 0.0717 | 1.371, 0.1319 | 1.000, 0.0717 | 1.000, 0.0717 | 1.002, 0.0718 |
+| True interactions | 0.991, 0.1576 | 1.172, 0.2592 | 0.997, 0.1534 | 0.998, 0.1532 | 0.996, 0.1541 |
+
+Another run of the last night with three workers, on a crowded machine, gave 0.969 and 0.1574.
+
+## How a table restarts
+
+Tasks cross from one epoch to the next at different times, and a task may hold splits for an eighth of the job. We weighed four ways, and built only the last.
+
+| Way | Against it |
+| --- | --- |
+| A barrier in the master, and then an empty table | Every task waits for the slowest at each boundary, and snapshots and deltas assume that rows are dropped only between jobs. |
+| The servers empty the table at a count of rows | The count is an estimate, and epochs overlap. Some rows would be in the model twice, and some not at all. |
+| Other keys in each epoch | It needs no change to the servers, but the table grows with every epoch. Jobs that fit today would be refused. |
+| **Each row restarts by itself** | Reads and pushes must name their epoch. |
+
+- A grant tells the worker each split's number in the job, and so its epoch. A step or span ends where the epoch changes. A redone step has the same cursor, and so the same epoch.
+- A push names the epochs that are left, in the upper half of a 64-bit count that was always 0 there. The logs of release 0.5.0 therefore read as before.
+- A row already records its age, for expiry. In such a job the age lies below the matrix's by the epochs that were left at the row's last push. So the last epoch leaves ordinary ages, and snapshots and models need no new field.
+- A push of a later epoch empties the row first, and a push of an earlier epoch is ignored. Whatever their order, a row ends with exactly the pushes of the last epoch.
+- A read finds only the rows of its own epoch. We thought of giving a late task the newer row, but a task that is a whole epoch late would find its own labels there.
+- The export leaves out the rows that the last epoch has not pushed to.
+
+The embeddings' rate fades at the end of each epoch, and their damping depends on the rows so far. The job's count of rows cannot tell where an epoch began: an error of 2% in the estimate would be two whole epochs after a hundred. So each push also carries its place in the input, from its split's number and its record.
+
+The first build crashed every server, since `Weights::Check` took the epoch in a read for the values of a push. The unit tests' reads now go through the same parser and check as real ones.
+
+## Round trips
+
+A network gets 300 round trips in a job, and at first the last epoch had only its share of those. The table above is from that build. With 40 epochs the share was 7, and the night with interactions ended at 0.178, where steps of 256 rows gave 0.156.
+We guessed that 30 trips in an epoch would do, and two of our tests said otherwise. Their night has interactions whose columns predict nothing alone, and empty embeddings must find those anew. This is its loss over the true model's, for four seeds:
+
+| Job | Loss |
+| --- | --- |
+| One epoch | 1.006 to 1.023 |
+| 3 epochs that share 300 trips | 1.030 to 1.039 |
+| 3 epochs of 300 trips each | 1.004 to 1.037, with three seeds under 1.01 |
+| 4 epochs at a rate of 0.006, sharing 300 trips | 1.08 to 1.33 |
+| The same, with 300 trips each | 1.004 to 1.008 |
+
+So each epoch now has the steps and the rows in flight of a job of its own. The night with true interactions then ends at 0.1560, 0.1550 and 0.1530 after 3, 10 and 40 epochs. The smaller steps make a job of many epochs slower than before.
+
+## What went
+
+`OwnUpdates` replays one epoch, and the level sample is drawn in the last epoch only. Unweighted rows need no replay at all. `deep` no longer demands `--eval` for several epochs.
+
+A job that release 0.5.0 began keeps its embeddings, as it did. Its level is now found from each sampled row's last epoch alone. On the job in `tests/released/0.5.0-deep-epochs.tar.xz`, which has no weights, both programs end at a mean prediction of 0.429 to 0.430. Weighted rows were not compared. Such a job always has `--eval`.
+
+## Warm starts
+
+Each epoch would have to begin from the parent's embeddings, which takes a second copy of every row that tonight touches. That is not built, so a warm start with several epochs is refused.
+
+## PyTorch modules
+
+They share the fault. A module of embeddings under two layers, trained for three epochs on the Zipf night, had a held-out loss of 0.144, where a constant has 0.073. It predicted 4.8 times the clicks, and the gate refused it.
+The cure does not carry over, since a module may be little but embeddings, as a factorization is, and would then keep only its last epoch. So modules keep their embeddings, and still need `--eval` for several epochs.
+
+## Tests
+
+`ARestartingTableEndsWithTheLastEpochsPushesInAnyOrder` tries all orders of five pushes. The audit `lanes` of `tests/audit/deep.py` strikes a job of two epochs and several workers, and reads from the model's sums of squares that each row is in it exactly once.
