@@ -2,6 +2,8 @@
 
 A warm start of `mf` used to treat its own ratings as all there are: up to ten passes at the full rate, under the first night's L2. Now a model records how many ratings its series has had.
 
+A young series now also [starts from a refit](refit-of-ratings.md). The figures below are from before that, and still hold for a series whose files are gone.
+
 ## What was tried
 
 Held-out RMSE, one run each. *History* is 2 million generated ratings and then four nights of 100,000. The others deal one set to several nights. *Share* is tonight's part of all ratings so far.

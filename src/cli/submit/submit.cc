@@ -20,6 +20,7 @@
 #include "cli/submit/same_out.h"
 #include "cli/submit/trained_once.h"
 #include "cli/submit/vector_options.h"
+#include "cli/submit/young_series.h"
 #include "cluster/records/continuations.h"
 #include "cluster/store/etcd_outage.h"
 #include "core/master/master.h"
@@ -421,6 +422,7 @@ class Submitter {
     }
     NJ_RETURN_IF_ERROR(admitted);
     NJ_RETURN_IF_ERROR(WriteInitialVectors(vectors_, job));
+    NJ_RETURN_IF_ERROR(RefitYoungSeries(night_->history(), input_->train, job));
     NJ_RETURN_IF_ERROR(std::move(*night_).Record(job));
     if (job.has_module() && job.init().empty()) {
       NJ_RETURN_IF_ERROR(WriteInitialValues(request_.job.initial_values, job));

@@ -31,6 +31,7 @@ class NightlyInput {
   // AdmitJob.
   absl::Status Admit(const InputSurvey& eval, pb::GatePlan& plan);
 
+  const pb::InputHistory& history() const { return history_; }  // Of the parent.
   pb::InputSummary Summary(const InputSurvey& eval) const;
 
   // Stores the history of the job's future model, which its master completes. Call after

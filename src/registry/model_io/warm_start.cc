@@ -15,6 +15,7 @@
 #include "registry/model_io/model_folder.h"
 #include "registry/model_io/parent.h"
 #include "registry/model_io/part_file.h"
+#include "registry/model_io/refit_files.h"
 #include "registry/model_io/row_importer.h"
 #include "registry/model_io/table_size.h"
 
@@ -153,6 +154,10 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
   }
   NJ_RETURN_IF_ERROR(ImportInitialVectors(job, shard, *weights));
   if (job.init().empty()) return weights;
+  if (job.has_refit()) {
+    NJ_RETURN_IF_ERROR(ImportRefit(job, shard, *weights));
+    return weights;
+  }
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadParent(job));
   const pb::JobSpec& old = manifest.index.job();
   NJ_RETURN_IF_ERROR(CheckSuits(old, job));

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A month of nights of ratings should end at most 4% above one job's RMSE, and ends 9% above it.
-Over 10% is a new fault, which this script must not pass off as the known one.
+"""A month of nights of ratings should end at most 4% above one job's RMSE.
 
 3,000 users rate 300 items, about once a night each, and nothing drifts. --control trains the same
 files as a history of 29 days and one more night.
@@ -36,6 +34,6 @@ with scratch():
     must(*train, "--out", "one", "--data", "logs")
     nights, one = (np.sqrt(np.mean((predict(m, "test.csv") - held_out) ** 2)) for m in ("m", "one"))
     end(
-        2 if nights > 1.10 * one else int(nights > 1.04 * one),
+        nights > 1.04 * one,
         f"the nights end at an RMSE of {nights:.4f}, {nights / one - 1:.1%} above one job's {one:.4f}",
     )

@@ -144,6 +144,15 @@ class Factorization : public ModelKind {
 
 }  // namespace
 
+void MakeFirstJobOfRatings(uint64_t rows, pb::JobSpec& job) {
+  job.mutable_series()->set_rows(0);
+  job.set_epochs(FactorizationKind().DefaultEpochs(rows, 0));
+  job.set_cooled_at_rows(rows * job.epochs());
+  if (!job.series().default_l2()) return;
+  const float scale = job.matrices(kUserMatrix).beta() / kBetaOfDeviation;
+  job.set_factor_l2(scale * DefaultFactorL2(rows, 0));
+}
+
 const ModelKind& FactorizationKind() {
   static const Factorization kind;
   return kind;

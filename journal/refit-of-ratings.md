@@ -1,0 +1,51 @@
+# Refitting a young series of ratings
+
+## The problem
+
+Thirty nights of 4,000 ratings ended 8.8% above one job's RMSE, and ten nights of 200,000 about 1.5% above it. A series' first ratings meet factors that are still noise, and never come again. [No update rule](nights-of-ratings.md) closed the gap. Even variational Bayes that hands on each row's whole precision ended the month 25% above one job.
+
+## The options
+
+| Option | Outcome |
+| --- | --- |
+| Keep each user's last 64 ratings in the model, and train them with tonight's | Worse than before on the ten nights, at 2.7 to 4.3% above one job |
+| Keep all ratings beside the model, and start from a rival that is trained on them | 0.9% for the month and 0.2% for ten nights, in a prototype. But ratings are personal data, and a model's folder travels further than the logs do. |
+| **The same, but read the earlier nights' files again** | Built. It stores nothing new, and needs the files. |
+
+## The design
+
+- The parent's record of nights already has each night's paths, and a hash of each file's place, size and stamp. So a refit uses exactly the files that the parent was trained on, and follows a rollback by itself.
+- A refit is due when the last night took the series past a power of 1.25. That needs no stored state either.
+- It needs every file, and their rows must add up to the series' count. A refit's factors are rotated against the parent's, so a user whom it lacked could not keep the parent's row. For the same reason it replaces all rows, and would bring back expired ones, so a series with `--expire-after` has none.
+- It runs in the submitting process, with the job's own batch and tables. A second job would need a place in the queue, a folder and a way to resume. The price is the limit of 4 million ratings, which are held in memory. A larger series of sparse ratings might still gain from a refit; we did not measure that.
+- Tonight's sample is new to both the refit and the parent, and chooses between them. On drifting tastes the choice went both ways.
+- The refit reaches the servers in scratch files, as initial vectors do. The job keeps its parent, its tallies and its record of nights, and a replica that starts late needs none of the old files.
+
+## What it gains
+
+One run each. The last three are on draws that chose no setting.
+
+| Series | Before | Now |
+| --- | --: | --: |
+| 30 nights of 4,000, above one job | 8.8% | 0.3% |
+| 10 nights of 200,000, above one job | about 1.5% | 0.4% |
+| 10 nights of 440,000, RMSE | 0.5231 | 0.5156 |
+| ml-latest-small in 5 nights, RMSE | 0.8647 | 0.8572 |
+| 12 nights of drifting tastes, RMSE | 0.5964 | 0.5896 |
+
+## What it costs
+
+These are the CPU-seconds of a whole night, with all its processes, on a crowded machine. The refit runs on one core before the job starts, so its time also adds to the night's wall time.
+
+| Night | Before | With a refit |
+| --- | --: | --: |
+| The 5th of ml-latest-small | 1.19 | 1.14 |
+| The 11th of 15,000 ratings | 1.31 | 1.39 |
+| The 3rd of 440,000 | 2.18 | 2.52 |
+| The 10th of 440,000, which refits 3.96 million | 2.47 | 3.32 |
+
+So such a night costs up to a third more, which is far over the 2% that we allow a fix. We accept it because it is under a second, and ends for good at 4 million ratings. Files on remote storage add their download.
+
+## What stays
+
+We hoped to delete `YoungFactorGains`, the laggards and `WeakDirections`. They stay, since a series whose files are moved or overwritten each night has only them. Without the first, that month [ended 20% above one job](nights-of-ratings.md#factors-that-have-yet-to-grow). With them it ends 8.8% above, as before, which is a known issue.
