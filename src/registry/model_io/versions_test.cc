@@ -536,9 +536,14 @@ TEST_F(VersionsTest, TheHistoryOutlivesTheReport) {
   ASSERT_TRUE(RollBack(out_, {}).ok());
   const Night night = Train(std::nullopt);
   ASSERT_EQ(RemoveBlob(out_ + "/report.json"), absl::OkStatus());
-  EXPECT_THAT(night.Publish().ToString(), HasSubstr("rollback"));
-  ASSERT_TRUE(RollBack(out_, {}).ok());
-  EXPECT_EQ(Kept(), "1e 2c 3b");
+  if (IsWebUrl(out_)) {  // A MOVE may have lost it, so the job restores it.
+    EXPECT_EQ(night.Publish(), absl::OkStatus());
+    EXPECT_EQ(Kept(), "1e 2e 3b 4c");
+  } else {
+    EXPECT_THAT(night.Publish().ToString(), HasSubstr("rollback"));
+    ASSERT_TRUE(RollBack(out_, {}).ok());
+    EXPECT_EQ(Kept(), "1e 2c 3b");
+  }
   EXPECT_EQ(ReadManifest(out_)->history.value_or(History()).keep, 30);
 }
 
