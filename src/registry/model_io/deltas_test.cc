@@ -194,13 +194,11 @@ TEST_F(DeltasTest, EveryKindOfMatrixIsWrittenInPartAndReadWhole) {
   EXPECT_LT(WrittenBytes(deltas_), 200);
 }
 
-TEST_F(DeltasTest, OnlyADeltaNeedsANewReader) {
+TEST_F(DeltasTest, AVersionWithMostlyNewRowsIsWhole) {
   shape_.mutable_matrices()->DeleteSubrange(1, 6);
-  EXPECT_EQ(Publish({.keys = 2000}).version(), 3);
-  EXPECT_EQ(Publish({}).version(), 5);
-  const pb::ModelIndex mostly_new = Publish({.keys = 8000});
-  EXPECT_EQ(mostly_new.version(), 3);
-  EXPECT_EQ(mostly_new.bases_size(), 0);
+  EXPECT_EQ(Publish({.keys = 2000}).bases_size(), 0);
+  EXPECT_EQ(Publish({}).bases_size(), 1);
+  EXPECT_EQ(Publish({.keys = 8000}).bases_size(), 0);
 }
 
 TEST_F(DeltasTest, AShardOfSeveralPartsHasADeltaInEach) {
