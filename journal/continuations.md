@@ -64,7 +64,7 @@ It also found an older stall, in seed 1370. A job lost its servers' machines twi
 
 In seed 36 of `--elastic`, one shard was lost, and its silent servers kept a second shard from reading two good disks. The second shard's five minutes ended first, and failed the job with no continuation. Such a failure now waits for the lost shard's verdict.
 
-Reading the rule again found another mistake, which no weather had reached. A job that has waited over five minutes for room failed at the first report of its own returning machines, before their servers could start. A disk whose machine has just come back now gets 8 s to be read.
+Reading the rule again found another mistake, which no weather had reached. A job that has waited over five minutes for room failed at the first report of its own returning machines, before their servers could start. A disk whose machine has just come back now gets 8 s to be read, and the wait begins again while it is read. My first form of that rule waited for ever for a replica whose parent model was gone (seed 394 of `--costs`).
 
 `tests/cluster/test_continuations.py` has the cases on real processes, with exact counts.
 

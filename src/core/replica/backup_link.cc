@@ -277,8 +277,9 @@ void BackupLink::RefreshCheckpoints() {
   const uint64_t stored = state.stored_snapshot_bytes + state.StoredDeltaBytes() + log_bytes;
   const uint64_t fresh = state.weights->SnapshotBytes();
   // The job stands still while a large shard's last replica is copied, so no byte is sent twice.
-  if (storage_.replicas_in_sync() < 2 && fresh > context_.setup.limits.large_snapshot_bytes &&
-      stored > fresh + fresh / 16 && !checkpointer.draft() && !checkpointer.finishing()) {
+  if (storage_.replicas_in_sync() < 2 && state.applied() > 0 &&
+      fresh > context_.setup.limits.large_snapshot_bytes && stored > fresh + fresh / 16 &&
+      !checkpointer.draft() && !checkpointer.finishing()) {
     return checkpointer.DemandSnapshot();
   }
   if (checkpointer.busy() || state.applied() == state.checkpoint_index || log_bytes <= ShortLog()) {

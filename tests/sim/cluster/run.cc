@@ -178,6 +178,8 @@ class Run {
       audit.Require(moving && stage_.world.now() - healed < stage_.scenario.job_limit, "job ends",
                     "the master says: ", status().explanation());
     }
+    // A job that may be continued gives up sooner than the waits above end.
+    if (status().has_continuation() && faults.FindStrandedShard()) return DemandRefusal(faults);
     if (CouldNotStart()) return;
     audit.Require(status().state() == pb::JobStatus::SUCCEEDED && audit.published(), "job succeeds",
                   status().explanation());

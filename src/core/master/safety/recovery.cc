@@ -125,6 +125,13 @@ void ForgetBadDisksWithTwins(StateEditor& state, ShardId shard) {
 // not read this shard's disk.
 bool WillReadDisk(const Cluster& cluster, ShardId shard, ServerId id) {
   const ServerView& server = cluster.servers[id];
+  // While the shard names a primary, even a silent one, a replica that cannot load waits for that
+  // primary's snapshot, and never fails.
+  if (const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, id);
+      replica != nullptr && cluster.config(shard).has_primary() &&
+      (!replica->error().empty() || cluster.clock.Since(server.first_heard) >= kGoneForGood)) {
+    return false;
+  }
   return cluster.attempt(Slot::Server(id)).crashes() == 0 && !cluster.HasFailed(shard, id) &&
          !(server.heard && cluster.clock.Since(server.last_heard) >= kLastReplicaLimit);
 }
