@@ -174,6 +174,33 @@ def master_pid():
     assert (lab.folder / "killed").exists()
 
 
+def test_a_worker_with_its_own_parser_gets_the_final_check(lab):
+    # Its loss is the weight that it pulls, which only its last push raises.
+    worker = """
+import numpy as np, nightjar
+task = nightjar.join()
+keys = task.route(0, np.zeros(1, np.uint64))
+while not (grant := task.await_grant(task.position.split)).no_more:
+    end = nightjar.Position(task.position.split + 1, 0) if grant.pieces else task.position
+    loss = len(grant.pieces) * (0.5 + float(task.pull([keys]).wait()[0].ravel()[0]))
+    task.tick(0)
+    task.commit(nightjar.StepSummary(task.position, end, rows=len(grant.pieces), loss=loss))
+if not task.retired:
+    task.push(keys, np.full(1, SHIFT, np.float32))
+    task.commit(nightjar.StepSummary(task.position, task.position))
+task.finish()
+"""
+    assert night(lab, day(0), worker, held_out=False, workers=1, shift=2) == (3, {"constant"})
+    assert night(lab, day(1), worker, held_out=False, workers=1) == (0, set())
+
+
+def test_a_range_of_workers_gets_the_final_check(lab):
+    assert night(lab, day(0), LAST_PUSH, held_out=False, workers="1..3", shift=2) == (
+        3,
+        {"constant"},
+    )
+
+
 def test_a_tiny_job_that_diverges_is_refused(lab):
     assert night(lab, day(0, 0.05), shift=20) == (3, {"constant"})
 

@@ -80,6 +80,10 @@ bool Audit::MayBeReplaced(const pb::ProcessId& slot, AttemptNumber attempt,
   if (slot.role() == pb::ProcessId::WORKER && tasks_[slot.id()].leaving && HasFinished(slot.id())) {
     return true;
   }
+  // The final check needs a new attempt of a task that has finished.
+  if (slot.role() == pb::ProcessId::WORKER && scenario_.final_check && HasFinished(slot.id())) {
+    return true;
+  }
   return faulted_->struck_.contains(place.name) ||
          faulted_->struck_machines_.contains(place.machine) ||
          (slot.role() == pb::ProcessId::SERVER &&
@@ -350,6 +354,7 @@ void Audit::Published(const pb::JobResults& publication) {
 
   double held_out = 0;
   for (const WorkPlan::Scoring& scoring : scenario_.plan.scoring) {
+    if (scoring.reruns && publication.status().rows_trained() == 0) continue;  // It has no loss.
     held_out += static_cast<double>(Unpack<Records>(scoring.split).end);
   }
   const auto scored = Unpack<double>(publication.eval());

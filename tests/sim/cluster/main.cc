@@ -168,6 +168,8 @@ int Main(int argc, char** argv) {
   app.add_option("--workers", options.overrides.workers)->check(CLI::PositiveNumber);
   app.add_option("--servers", options.overrides.servers)->check(CLI::Range(2, 1000));
   app.add_flag("--spread", options.overrides.spread, "Each replica has a server of its own");
+  app.add_flag("--final-check", options.overrides.final_check,
+               "A worker is restarted for a dry run");
   app.add_flag("--elastic", options.overrides.elastic, "Tasks join and leave");
   app.add_flag("--two-jobs", options.overrides.two_jobs, "A second job shares the machines");
   app.add_flag("--costs", options.overrides.with_costs, "Traffic takes processor time");

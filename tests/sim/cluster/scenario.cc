@@ -117,6 +117,9 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   for (uint32_t left = random.OneOf({0, 1, 5}); left > 0; --left) {
     plan.scoring.push_back({.split = Pack(Records{.end = left}), .closes = left > 3});
   }
+  final_check = overrides.final_check;
+  if (final_check)
+    plan.scoring = {{.split = Pack(Records{.end = 7}), .closes = true, .reruns = true}};
   for (uint32_t shard = 0; keeps_sample && shard < job.servers(); ++shard) {
     plan.scoring.push_back({.split = Pack(Records{.kept_by = shard}), .settles = true});
   }

@@ -73,8 +73,9 @@ struct Overrides {
   std::optional<uint32_t> steps;
   std::optional<Weather> weather;
   std::optional<LastingDamage> damage;
-  bool spread = false;   // As JobShape.spread_replicas.
-  bool elastic = false;  // The job has a range of workers, and machines come late or leave.
+  bool spread = false;       // As JobShape.spread_replicas.
+  bool elastic = false;      // The job has a range of workers, and machines come late or leave.
+  bool final_check = false;  // Steps report a loss, and the last order needs a new attempt.
   bool two_jobs = false;
   bool with_costs = false;  // A trial always has them.
   std::optional<Trial> trial;
@@ -155,6 +156,7 @@ struct Scenario {
   pb::JobShape job;
   // Steps give the shards their records to keep, from which the model is settled.
   bool keeps_sample = false;
+  bool final_check = false;
   bool has_parent = false;  // Its servers take it for a warm start.
   WorkPlan plan;
   uint64_t records = 0;

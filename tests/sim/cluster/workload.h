@@ -64,6 +64,7 @@ class Workload : public Node {
   void PushRecords(const PlannedStep& planned);
   void PushEmbeddings(StepNumber step, const PlannedStep& planned);
   void Score();
+  void DryRun(const std::string& split);
   std::optional<double> ScoreSample(ShardId shard);
 
   const Scenario& scenario_;
