@@ -1,5 +1,7 @@
 # A level for each weekday
 
+[The level table](level-table.md) has replaced this design.
+
 With weekends 0.25 higher in log odds, a nightly series predicted 1.2 times Monday's clicks and 0.82 times Saturday's, every week. Within one night the weekday is in every row, so it cannot be told from the bias, and the bias followed the last night.
 
 ## Options

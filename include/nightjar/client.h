@@ -143,9 +143,7 @@ struct Scores {
   std::vector<double> histogram;
   std::vector<double> columns = {};  // Only the built-in trainers have the rest.
   std::vector<std::pair<uint64_t, float>> covariances = {};
-  std::vector<double> course = {};
-  std::vector<double> weekdays = {};
-  std::vector<double> hours = {};
+  std::string level_sums = {};
   std::vector<std::pair<Feature, uint32_t>> zeros = {};
 };
 
@@ -207,8 +205,8 @@ class Task {
   // Optional. Gives the open step the sums of its labels, which must be finite, in place of those
   // that a Feed has counted.
   void CountLabels(const LabelSums& sums);
-  // For the built-in trainers. Gives the open step its weight by hour and label.
-  void CountHours(std::vector<double> weights);
+  // For the built-in trainers. Gives the open step the counts of its rows by day and hour.
+  void CountCells(std::string_view counters);
   // For the built-in trainers. Gives the open step one of the rows that will set the level.
   void KeepSample(uint64_t id, std::string_view row);
   // For the built-in trainers, in a job with two lanes. The first makes the open step a fast one,

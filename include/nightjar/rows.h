@@ -35,6 +35,8 @@ struct Rows {
     uint64_t first_id;
   };
   std::vector<Run> runs;
+  // Each row's date in days since 1970, or 0 if the row has none. Empty if the input has no dates.
+  std::vector<uint32_t> days;
   // In a level sample: each row's chance of being drawn, and its gradient in each epoch.
   std::vector<float> chances;
   std::vector<float> residuals;  // [row][epoch]. Empty if the sample was drawn after training.
@@ -52,6 +54,7 @@ struct Rows {
     features.clear();
     values.clear();
     runs.clear();
+    days.clear();
     chances.clear();
     residuals.clear();
     gradients.clear();

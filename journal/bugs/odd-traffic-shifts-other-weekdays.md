@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/days/odd-traffic-shifts-other-weekdays.py`.
 After the busy Friday, 45 series gave 0.912 to 0.978, with a mean of 0.95 and a deviation of 0.018. So one series would now and then cross the limit of 0.9, and that case takes the median of three.
 Without the fix, six series gave 0.83 to 0.90 there, and 0.71 to 0.85 after the late file. We did not look for the cause of the remaining 5%.
+
+[The level table](../level-table.md#figures) has since replaced these rules. Most of the error that remained was the luck of the script's seed.

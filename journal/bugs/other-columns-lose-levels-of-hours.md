@@ -21,3 +21,5 @@
 
 **Left.** In 14 series of `deep`, the worst quarter scored 0.924 to 0.986, with a mean of 0.96 and a deviation of 0.017. One of those missed the limit of 7%, as did one run of CI.
 The script now takes the mean of four series, which was not run without the fix. We did not look for the cause of the remaining 4%.
+
+[The level table](../level-table.md#figures) has since replaced these rules. Most of the error that remained was the luck of the script's seed.

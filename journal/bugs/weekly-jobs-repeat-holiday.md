@@ -1,4 +1,4 @@
-# Weekly jobs repeat a holiday (open)
+# Weekly jobs repeat a holiday
 
 **Found by** a model acting as an independent tester, at ca09daa0.
 
@@ -10,6 +10,8 @@
 
 **Fixed on the way.** At ca09daa0, four weeks after two nights learnt no weekend, which scored 0.89. They are now learnt by gradients, though a single weekday was 12% off with 6,000 rows a day.
 
-**Also open.** Four weeks in one job give `lr` 0.69 to 0.75. Their days cannot count by themselves, since the level sample has each row's weekday and not its date.
+**The same in a history.** Four weeks in one job give `lr` 0.69 to 0.75. Their days cannot count by themselves, since the level sample has each row's weekday and not its date.
 
-**Tests.** `tests/bugs/days/history-after-two-nights-learns-no-weekend.py` failed without its fix. `weekly-jobs-repeat-holiday.py` and `history-repeats-its-last-holiday.py` are open.
+**Fixed** by [the level table](../level-table.md). Each day now counts by itself, however long its job is.
+
+**Tests.** `tests/bugs/days/history-after-two-nights-learns-no-weekend.py` failed without its fix. `weekly-jobs-repeat-holiday.py` and `history-repeats-its-last-holiday.py` failed until the table came.

@@ -33,9 +33,7 @@ inline void MergeSums(const pb::EvalSums& from, pb::EvalSums& into) {
   add_each(from.totals(), *into.mutable_totals());
   add_each(from.histogram(), *into.mutable_histogram());
   add_each(from.columns(), *into.mutable_columns());
-  add_each(from.course(), *into.mutable_course());
-  add_each(from.weekdays(), *into.mutable_weekdays());
-  add_each(from.hours(), *into.mutable_hours());
+  into.mutable_level_sums()->append(from.level_sums());
   // The sums are saved with the master's state. Every scorer finds the pairs that matter.
   constexpr size_t kMostPairs = 1 << 15;
   for (const auto& [pair, sum] : from.covariances()) {
@@ -54,7 +52,6 @@ inline void MergeSums(const pb::EvalSums& from, pb::EvalSums& into) {
   if (from.has_training_sample()) *into.mutable_training_sample() = from.training_sample();
   if (from.has_comparison()) *into.mutable_comparison() = from.comparison();
   into.set_unchanged_files(into.unchanged_files() + from.unchanged_files());
-  if (from.has_parent_fit()) *into.mutable_parent_fit() = from.parent_fit();
   if (from.has_final_check()) *into.mutable_final_check() = from.final_check();
   if (from.has_probe()) *into.mutable_probe() = from.probe();
 }

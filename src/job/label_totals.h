@@ -1,5 +1,4 @@
 // Which of a step's counters stands for which sum of labels. Logs and snapshots store them so.
-// Any further sums are TrainedTotals.hours.
 #pragma once
 
 #include "core/protocol/step_trailer.h"

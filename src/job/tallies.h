@@ -23,6 +23,11 @@ constexpr uint64_t kWatchedRows = 1;
 constexpr uint64_t kKeyedRows = 2;
 constexpr uint64_t kOutcomeBits = 0xfff;
 
+// The keyed counters with keys from the first to the last of these are no tallies. They count the
+// cells of the level tables: see learn/calibration/cells.h.
+constexpr uint64_t kFirstCellKey = uint64_t{1} << 32;
+constexpr uint64_t kLastCellKey = (uint64_t{1} << 40) - 1;
+
 // How often one sampled hash came in a file or, if `hash` is 0, the file's totals. The totals of a
 // column have its seed for `file`, and only a `sum`: see RowHasher::AddClicks.
 struct Tally {
@@ -38,7 +43,11 @@ class Tallies {
  public:
   void Add(const Tally& tally) { counters_.Add(std::bit_cast<KeyedCounter>(tally)); }
   // Takes any number of results of Serialize, joined.
-  void Add(ByteView serialized) { counters_.Add(serialized); }
+  void Add(ByteView serialized) {
+    for (ByteReader reader(serialized); const auto each = reader.Take<KeyedCounter>();) {
+      if (each->key < kFirstCellKey || each->key > kLastCellKey) counters_.Add(*each);
+    }
+  }
 
   std::string Serialize() const { return counters_.Serialize(); }
 

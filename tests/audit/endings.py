@@ -64,7 +64,8 @@ def hide_values(file: Path) -> None:
 def forget_level(model: Path) -> None:
     """A small night is otherwise calibrated to a blend of its own level and its parent's."""
     report = json.loads((model / "report.json").read_text())
-    del report["checksum"], report["model"]["job"]["averages"]["level"]
+    job = report["model"]["job"]
+    del report["checksum"], job["averages"]["level"], job["averages"]["tables"]
     (model / "report.json").write_text(json.dumps(report))
 
 

@@ -1,4 +1,4 @@
-"""A series keeps each weekday's level. day_levels_test.cc has the many shapes of series."""
+"""A series keeps each weekday's level. table_fit_test.cc has the many shapes of series."""
 
 import json
 

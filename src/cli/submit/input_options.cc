@@ -5,6 +5,7 @@
 
 #include "cli/submit/option_values.h"
 #include "data/input/encode/column_names.h"
+#include "data/input/encode/timestamps.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/absent_columns.h"
 #include "learn/models/model_kind.h"
@@ -50,6 +51,13 @@ absl::Status SetQuote(const std::string& text, JobRequest& request) {
                                                              {"none", pb::Dialect::NONE}}));
   request.job.input.mutable_dialect()->set_quote(quote);
   request.job.input.mutable_dialect()->set_quote_given(true);
+  return absl::OkStatus();
+}
+
+absl::Status SetDay(const std::string& text, JobRequest& request) {
+  const std::optional<uint32_t> day = ParseDay(text);
+  if (!day) return absl::InvalidArgumentError("expected a date like 2024-01-31");
+  request.job.input.set_day(*day);
   return absl::OkStatus();
 }
 
@@ -167,6 +175,11 @@ std::vector<OptionInfo> InputOptions() {
        kNames, AddCategory},
       {"Input", "timestamp", "A,B", "csv: columns of times, which give the hour and the weekday",
        kNames, Word(&Spec::add_timestamps)},
+      {"Input", "event-time", "COL",
+       "csv: the column that says when each row happened (the latest of the times)", kValue,
+       Word(&Spec::mutable_event_time)},
+      {"Input", "day", "DATE", "The day of rows that do not say, as YYYY-MM-DD (from the paths)",
+       kValue, SetDay},
       {"Input", "list", "COL:SEP", "csv: a column that holds several values; repeatable", kRepeated,
        AddList},
       {"Input", "cross", "A:B", "Makes the combination of these columns a feature too; repeatable",
@@ -244,6 +257,9 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
       .octave_bits = traits.octave_bits};
   if (!options.input.shares().empty() && !traits.has_network) {
     return absl::InvalidArgumentError("--share is for --model deep");
+  }
+  if (!traits.has_day_levels && (!options.input.event_time().empty() || options.input.day() > 0)) {
+    return absl::InvalidArgumentError("--event-time and --day are for --model lr, fm and deep");
   }
   pb::JobSpec previous;
   if (!options.init.empty()) {

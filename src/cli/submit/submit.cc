@@ -14,7 +14,6 @@
 #include "cli/submit/option_values.h"
 #include "cli/submit/outgrown.h"
 #include "cli/submit/overview.h"
-#include "cli/submit/parent_sample.h"
 #include "cli/submit/paths.h"
 #include "cli/submit/queue_place.h"
 #include "cli/submit/same_out.h"
@@ -395,9 +394,6 @@ class Submitter {
     NJ_RETURN_IF_ERROR(PrepareModelFolders(job));
     if (previous && job.has_module())
       NJ_RETURN_IF_ERROR(CheckConstantsRemain(options, *previous, job));
-    if (previous && KindOf(job.model()).traits().has_network && job.has_level_sample()) {
-      *job.mutable_parent_sample()->mutable_model() = previous->index;
-    }
     return job;
   }
 
@@ -408,9 +404,6 @@ class Submitter {
     if (!request_.job.data.empty()) {
       RemoveRestartFiles(job);
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
-      if (job.has_parent_sample()) {
-        NJ_RETURN_IF_ERROR(PlanParentSample(input_->train, *job.mutable_parent_sample()));
-      }
     }
     absl::Status admitted =
         AdmitJob(kKnownModels, input_->train, input_->eval, request_.job.accept, job, plan);

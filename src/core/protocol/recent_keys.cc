@@ -87,7 +87,9 @@ bool TakeSubset(const Section& pulled, Section& section, Bytes& room) {
 void RecentKeys::Note(const pb::JobShape& job, ByteView read) {
   std::vector<Section> sections;
   sections.reserve(reads_[0].sections.size());
-  NJ_CHECK(ParseSections(job, SectionKind::kRead, read.substr(sizeof(ReadHeader)), sections).ok());
+  const ByteView body = read.substr(sizeof(ReadHeader));
+  StepTrailer trailer;
+  NJ_CHECK(ParseSections(job, SectionKind::kRead, body, sections, &trailer).ok());
   Note(job, read, sections);
 }
 

@@ -81,8 +81,11 @@ std::vector<KeyedCounter> KeyedCounters::Sorted() const {
   return sorted;
 }
 
-std::string KeyedCounters::Serialize() const {
-  return std::string(AsBytes<KeyedCounter>(Sorted()));
+std::string KeyedCounters::Serialize(uint64_t first_key, uint64_t last_key) const {
+  std::vector<KeyedCounter> wanted = Sorted();
+  std::erase_if(wanted,
+                [&](const auto& each) { return each.key < first_key || each.key > last_key; });
+  return std::string(AsBytes<KeyedCounter>(wanted));
 }
 
 void AppendTrailer(const StepTrailer& trailer, Bytes& step) {

@@ -41,7 +41,8 @@ constexpr size_t kMaxCountersBytes = (3 + kMaxCounterSums) * sizeof(double);
 
 void AddCounters(const StepCounters& step, pb::Counters& totals);
 
-// Only this shard gets a step's keyed counters. It hands their totals over with its export.
+// Only this shard gets a step's keyed counters. It hands their totals over with its export, and to
+// a read that asks for them.
 constexpr ShardId kKeyedCounterKeeper = 0;
 
 struct KeyedCounter {
@@ -71,7 +72,8 @@ class KeyedCounters {
   KeyedCounter Find(uint64_t key, uint64_t subkey) const;
   // By key, and then by subkey.
   std::vector<KeyedCounter> Sorted() const;
-  std::string Serialize() const;
+  // Only the totals whose keys lie from `first_key` to `last_key`.
+  std::string Serialize(uint64_t first_key = 0, uint64_t last_key = UINT64_MAX) const;
 
  private:
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, KeyedCounter> totals_;
@@ -84,6 +86,7 @@ constexpr size_t kMaxKeptBytes = size_t{120} << 20;
 // The views point into a frame or a log entry.
 struct StepTrailer {
   StepCounters counters;
+  // In a read, one counter asks for the totals whose keys lie from its `key` to its `subkey`.
   ByteView keyed_counters;
   // Whole 64-bit words, which the shard appends to those that it has. In a read, empty ones ask for
   // all of those.

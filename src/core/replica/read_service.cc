@@ -149,6 +149,9 @@ void ReadService::Answer(WorkerSession& session, uint64_t read, Duration parked)
     if (auto sparse = OmitZeros(values.view())) values = *std::move(sparse);
   }
   values.Append(WantedKept());
+  if (const auto range = ByteReader(trailer_.keyed_counters).Take<KeyedCounter>()) {
+    values.Append(committed().totals().keyed_counters.Serialize(range->key, range->subkey));
+  }
   replies_.OnSent(session.connection, values.size());
   bytes_read_ += values.size();
   session.read_at = context_.now;

@@ -62,7 +62,11 @@ void Read::AppendRequest(ShardId shard, ReadId id, Bytes& frame) const {
     if (ReadHasHead(SpecOf(part), part.keys->CountIn(shard)))
       frame.Put(EmbeddingHead{.place = part.keys->place});
   }
-  if (wants_kept_) AppendTrailer({.kept = ByteView()}, frame);
+  if (counters_) {
+    AppendTrailer({.keyed_counters = AsBytes<KeyedCounter>(std::span(&*counters_, 1))}, frame);
+  } else if (wants_kept_) {
+    AppendTrailer({.kept = ByteView()}, frame);
+  }
 }
 
 bool Read::Accept(const ReplyHeader& header, Bytes values) {

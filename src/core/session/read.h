@@ -24,6 +24,8 @@ class Read {
   void SetTurnRows(uint64_t rows) { turn_rows_ = rows; }  // See ReadHeader.
   // For a read of no keys: also asks the `home` shard for all its kept bytes.
   void WantKept() { wants_kept_ = true; }
+  // After WantKept: asks for the totals of these keyed counters in place of the kept bytes.
+  void WantCounters(uint64_t first_key, uint64_t last_key) { counters_ = {first_key, last_key}; }
   ByteView kept() const { return shards_[home_].reply.view(); }
 
   bool Awaits(ShardId shard) const { return shards_[shard].awaited; }
@@ -82,6 +84,7 @@ class Read {
   StepNumber mean_steps_ = 0;
   uint32_t workers_ = 1;
   bool wants_kept_ = false;
+  std::optional<KeyedCounter> counters_;  // The range of keys: see StepTrailer.
 };
 
 }  // namespace nightjar

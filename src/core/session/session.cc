@@ -184,6 +184,12 @@ class SessionImpl final : public Session {
     return id;
   }
 
+  absl::StatusOr<ReadId> StartCountersRead(uint64_t first_key, uint64_t last_key) override {
+    NJ_ASSIGN_OR_RETURN(const ReadId id, StartKeptRead(kKeyedCounterKeeper));
+    outbox_.reads.at(id).read.WantCounters(first_key, last_key);
+    return id;
+  }
+
   bool SendReads(ReadId last) override {
     last = std::min(last, last_read_);
     if (last <= outbox_.released_read) return false;

@@ -92,6 +92,8 @@ class Session : public Node {
   virtual size_t matrices_pulled() const = 0;
   // For one shard's kept bytes, once every task has retired: see Read::kept.
   virtual absl::StatusOr<ReadId> StartKeptRead(ShardId shard) = 0;
+  // The same for the totals of the keyed counters with these keys, which Read::kept then holds.
+  virtual absl::StatusOr<ReadId> StartCountersRead(uint64_t first_key, uint64_t last_key) = 0;
   // Releases the reads up to `last`, and says whether any was still held back.
   virtual bool SendReads(ReadId last) = 0;
   void SendReads() { SendReads(UINT64_MAX); }

@@ -53,7 +53,7 @@ constexpr size_t PairsOf(size_t columns) {
   return columns > kMostPairedColumns ? 0 : columns * (columns - 1) / 2;
 }
 
-// How many sums those are in all. Those of day_levels.h may follow.
+// How many sums those are in all.
 constexpr size_t SumsOfAverages(size_t columns) {
   return columns * kColumnSums + kBiasSums + PairsOf(columns);
 }

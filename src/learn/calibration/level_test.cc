@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "job/eval_sums.h"
-#include "learn/calibration/column_averages.h"
 
 namespace nightjar {
 namespace {
@@ -46,27 +45,6 @@ TEST_F(BiasShiftTest, LeavesTheBiasWithoutClicksOrWithoutASample) {
   Add(0, 1, 1000);
   totals_.mutable_labels()->set_labels(0);
   EXPECT_EQ(BiasShift(sample_, totals_), 0);
-}
-
-TEST_F(BiasShiftTest, AWarmStartKeepsItsLevelThroughChanceAndFollowsARealChange) {
-  const auto bias = static_cast<float>(log_odds_);
-  pb::JobSpec job;
-  job.mutable_averages()->mutable_level()->set_bias(bias);
-  job.mutable_averages()->mutable_level()->set_variance(1e-4F);
-  Add(0, bias + 1, 900);  // Training has left the bias too high.
-  Add(1, bias + 1, 100);
-  sample_.mutable_columns()->Resize(kBiasSums, 1);
-  sample_.set_columns(kBiasTotal, bias + 1);
-  const auto predicted_clicks = [&](double clicks) {
-    totals_.mutable_labels()->set_labels(clicks);
-    return 1000 / (1 + std::exp(-bias - 1 - FindLevel(job, sample_, totals_).bias_shift));
-  };
-  EXPECT_NEAR(predicted_clicks(115), 100, 2);
-  EXPECT_NEAR(predicted_clicks(200), 200, 5);
-  EXPECT_NEAR(predicted_clicks(30), 30, 5);
-  // The click rate is as before, so it is the weights that have moved.
-  job.mutable_averages()->mutable_level()->set_rate(0.115F);
-  EXPECT_NEAR(predicted_clicks(115), 115, 1);
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "io/os/process.h"
 #include "job/carried.h"
 #include "job/label_totals.h"
+#include "job/level_table.pb.h"
 #include "learn/client/forked_child.h"
 #include "learn/client/input.h"
 #include "learn/client/label_sums.h"
@@ -85,16 +86,31 @@ Grant ToGrant(Worker& worker, Grant::State state, const pb::Split& split,
   return grant;
 }
 
-Scores ScoreLevelSample(Worker& worker, ShardId shard,
-                        const std::function<Scores(const RowSource&)>& score) {
-  const ReadId id = worker.Use([shard](Session& session) {
-    const ReadId started = ValueOrThrow(session.StartKeptRead(shard));
+Read AwaitRead(Worker& worker, absl::FunctionRef<absl::StatusOr<ReadId>(Session&)> start) {
+  const ReadId id = worker.Use([start](Session& session) {
+    const ReadId started = ValueOrThrow(start(session));
     session.SendReads();
     return started;
   });
   worker.Flush();
   worker.Await([id](const Session& session) { return session.Answered(id); });
-  const Read read = worker.Use([id](Session& session) { return session.TakeRead(id); });
+  return worker.Use([id](Session& session) { return session.TakeRead(id); });
+}
+
+// What the level table needs beside the level sample: the ledger's counts and the probe's scores.
+std::string MeasureForTable(Worker& worker, const std::function<std::string(int)>& score_probe) {
+  const Read read = AwaitRead(worker, [](Session& session) {
+    return session.StartCountersRead(kFirstCellKey, kLastCellKey);
+  });
+  pb::LevelSums sums;
+  sums.set_counters(std::string(read.kept()));
+  return sums.SerializeAsString() + score_probe(pb::Split::LEVEL);
+}
+
+Scores ScoreLevelSample(Worker& worker, ShardId shard,
+                        const std::function<Scores(const RowSource&)>& score) {
+  const Read read =
+      AwaitRead(worker, [shard](Session& session) { return session.StartKeptRead(shard); });
   SampledRows sample = CheckInput(worker, SampledRows::Join(worker.job(), read.kept()));
   return score([&](Rows& rows, size_t max_rows) { return sample.Take(max_rows, rows); });
 }
@@ -121,9 +137,7 @@ void AddSums(const Scores& scores, pb::EvalSums& sums) {
   sums.mutable_totals()->Add(scores.totals.begin(), scores.totals.end());
   sums.mutable_histogram()->Add(scores.histogram.begin(), scores.histogram.end());
   sums.mutable_columns()->Add(scores.columns.begin(), scores.columns.end());
-  sums.mutable_course()->Add(scores.course.begin(), scores.course.end());
-  sums.mutable_weekdays()->Add(scores.weekdays.begin(), scores.weekdays.end());
-  sums.mutable_hours()->Add(scores.hours.begin(), scores.hours.end());
+  sums.set_level_sums(scores.level_sums);
   for (const auto& [feature, column] : scores.zeros) (*sums.mutable_zeros())[feature] = column;
   for (const auto& [pair, sum] : scores.covariances) (*sums.mutable_covariances())[pair] = sum;
 }
@@ -133,7 +147,7 @@ pb::EvalSums Evaluate(Worker& worker, const pb::InputSpec& input, const pb::Spli
                       const std::function<std::string(int)>& compare) {
   pb::EvalSums result;
   pb::EvalSums* sums = &result;
-  if (split.purpose() == pb::Split::COMPARISON || split.purpose() == pb::Split::PARENT_SAMPLE) {
+  if (split.purpose() == pb::Split::COMPARISON) {
     if (compare) result.ParseFromString(compare(split.purpose()));
     return result;
   }
@@ -147,6 +161,9 @@ pb::EvalSums Evaluate(Worker& worker, const pb::InputSpec& input, const pb::Spli
     AddSums(worker.job().level_sample().reread() ? RereadLevelSample(worker, split, score)
                                                  : ScoreLevelSample(worker, split.shard(), score),
             *sums);
+    if (split.shard() == 0 && !worker.job().averages().tables().empty()) {
+      sums->mutable_level_sums()->append(MeasureForTable(worker, compare));
+    }
     return result;
   }
   const bool held_out = split.purpose() == pb::Split::HELD_OUT;
@@ -327,7 +344,7 @@ void Task::CountLabels(const LabelSums& sums) {
   state_->labels = sums;
 }
 
-void Task::CountHours(std::vector<double> weights) { state_->hours = std::move(weights); }
+void Task::CountCells(std::string_view counters) { state_->step.AddKeyedCounters(counters); }
 
 void Task::MarkFastStep(Position end) { state_->step.SetSpanEnd(end); }
 uint64_t Task::resumed_span_rows() const {
@@ -354,10 +371,7 @@ StepNumber Task::Commit(const StepSummary& summary) {
           AddLabels(fed.front().labels, labels);
         }
         if (state_->final_losses) state_->final_losses->Add(summary, labels);
-        StepCounters counters = AsCounters(std::exchange(state_->labels, {}).value_or(labels));
-        for (const double weight : std::exchange(state_->hours, {}))
-          counters.sums.push_back(weight);
-        state_->step.SetCounters(counters);
+        state_->step.SetCounters(AsCounters(std::exchange(state_->labels, {}).value_or(labels)));
         NJ_RETURN_IF_ERROR(session.Commit(state_->step, summary));
         return session.next_step() - 1;
       });
@@ -407,6 +421,9 @@ void Task::Finish(const std::function<Scores(const RowSource&)>& score,
         (found.has_averages() ? found.averages() : worker.job().averages()).SerializeAsString();
     try {
       const auto split = Carried<pb::Split>(order->split());
+      if (split.purpose() == pb::Split::TRAINING_SAMPLE) {
+        state_->bias_shift += found.shift_of_own_rows();
+      }
       pb::EvalResult result;
       result.set_index(order->index());
       pb::EvalSums sums;

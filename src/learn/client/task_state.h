@@ -33,7 +33,6 @@ struct Task::State {
   std::map<std::string, bool> packed_files = {};
   bool has_feed = false;
   std::optional<LabelSums> labels = {};          // What CountLabels has given the open step.
-  std::vector<double> hours = {};                // Likewise for CountHours.
   std::optional<FinalLosses> final_losses = {};  // Set in the attempt that runs the final check.
   float bias_shift = 0;
   std::string column_averages = {};

@@ -141,8 +141,7 @@ void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job) {
     if (previous->averages().has_level()) *averages.mutable_level() = previous->averages().level();
     averages.set_bias(previous->averages().bias());
     averages.set_usual_rows(previous->averages().usual_rows());
-    *averages.mutable_stretches() = previous->averages().stretches();
-    *averages.mutable_parts() = previous->averages().parts();
+    *averages.mutable_tables() = previous->averages().tables();
     InheritCovariances(*previous, job);
   }
   pb::ColumnAverage unknown;

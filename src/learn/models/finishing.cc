@@ -6,7 +6,6 @@
 #include "job/carried.h"
 #include "job/eval_sums.h"
 #include "job/label_totals.h"
-#include "learn/calibration/counted_hours.h"
 #include "learn/calibration/level.h"
 #include "learn/models/model_kind.h"
 
@@ -31,12 +30,7 @@ class ModelFinisher final : public Finisher {
     pb::TrainedTotals totals;
     totals.set_rows(report.rows());
     *totals.mutable_labels() = LabelsIn(report.counters());
-    const auto& sums = report.counters().sums();
-    if (!sums.empty()) totals.mutable_hours()->Assign(sums.begin() + 1, sums.end());
-    const pb::EvalSums sample = std::exchange(sums_, {});
-    pb::Calibration found = kind_.Calibrate(job_, sample, totals);
-    if (job_.has_counted_hours()) MendCountedHours(job_, sample, totals, *found.mutable_averages());
-    return found.SerializeAsString();
+    return kind_.Calibrate(job_, std::exchange(sums_, {}), totals).SerializeAsString();
   }
 
  private:
@@ -57,11 +51,10 @@ WorkPlan PlanWork(const pb::JobSpec& job, pb::InputPlan plan) {
   WorkPlan work{.estimated_rows = plan.estimated_rows()};
   for (const pb::Split& split : plan.train()) work.splits.push_back(split.SerializeAsString());
   for (const pb::Split& split : plan.eval()) {
-    const bool is_parents = split.purpose() == pb::Split::PARENT_SAMPLE;
     const bool reruns = split.purpose() == pb::Split::FINAL_CHECK;
     work.scoring.push_back({.split = split.SerializeAsString(),
-                            .settles = split.purpose() == pb::Split::LEVEL || is_parents,
-                            .compares = split.purpose() == pb::Split::COMPARISON || is_parents,
+                            .settles = split.purpose() == pb::Split::LEVEL,
+                            .compares = split.purpose() == pb::Split::COMPARISON,
                             .closes = reruns,
                             .reruns = reruns});
   }

@@ -34,11 +34,7 @@ absl::StatusOr<uint32_t> ChooseRank(const ModelRequest& request, std::optional<u
 
 pb::Calibration ModelKind::Calibrate(const pb::JobSpec& job, const pb::EvalSums& sample,
                                      const pb::TrainedTotals& totals) const {
-  const FinalLevel level = FindLevel(job, sample, totals);
-  pb::Calibration found;
-  found.set_bias_shift(level.bias_shift);
-  *found.mutable_averages() = level.averages;
-  return found;
+  return CalibrateWeights(job, sample, totals);
 }
 
 const ModelKind& KindOf(pb::JobSpec::Model model) {

@@ -23,7 +23,7 @@ struct ModelTraits {
   bool infers_types = true;  // Otherwise the values themselves matter, so each is a category.
   bool takes_rank = false;
   bool hashes_features = false;  // Into a table that may grow, and whose weights may expire.
-  bool has_day_levels = false;   // See learn/calibration/day_levels.h.
+  bool has_day_levels = false;   // See learn/calibration/level_table.h.
   // It has dense layers, which travel whole in every step, and an input for each column.
   bool has_network = false;
   uint32_t octave_bits = 0;  // Of a new numeric column: see ColumnEncoding.

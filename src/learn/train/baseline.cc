@@ -2,14 +2,8 @@
 
 #include <cmath>
 
-#include "data/input/encode/column_encoder.h"
 #include "data/input/encode/raw_numbers.h"
-#include "data/input/plan/sampler.h"
 #include "data/input/read/split_reader.h"
-#include "io/blob/kept_heads.h"
-#include "io/blob/parallel.h"
-#include "learn/calibration/day_levels.h"
-#include "learn/models/deep/weekday_embeddings.h"
 #include "learn/models/model_kind.h"
 #include "learn/train/earlier_weights.h"
 #include "learn/train/paired_losses.h"
@@ -105,99 +99,24 @@ absl::Status NoteComparedKeys(const pb::Baseline& baseline, EarlierWeights& weig
   return absl::CancelledError("the task has ended");
 }
 
-// Tonight's rows with the parent's columns. One that is gone has a feature that no model has seen.
-Rows WithColumnsOfParent(const pb::JobSpec& job, Rows rows) {
-  const pb::InputSpec& parent = job.parent_sample().model().job().input();
-  const pb::InputSpec& tonight = job.input();
-  const std::vector<std::vector<Feature>> columns = std::exchange(rows.columns, {});
-  for (const std::string& name : parent.columns()) {
-    const size_t place = std::ranges::find(tonight.columns(), name) - tonight.columns().begin();
-    rows.columns.push_back(place < columns.size() ? columns[place]
-                                                  : std::vector<Feature>(rows.size()));
-  }
-  if (!HasLists(parent)) {
-    rows.row_ends.clear();
-  } else if (rows.row_ends.empty()) {
-    rows.row_ends.resize(rows.size());
-  }
-  return rows;
-}
-
-absl::StatusOr<Rows> ReadParentSample(const pb::JobSpec& job) {
-  const auto& places = job.parent_sample().rows().pieces();
-  const KeptHeads shared_pages;
-  std::vector<Rows> rows(places.size());
-  NJ_RETURN_IF_ERROR(ForEachInParallel(rows.size(), [&](size_t i) {
-    return ReadPlace(job.input(), places[static_cast<int>(i)], Labels::kRequired, rows[i]);
-  }));
-  return JoinRows(rows);
-}
-
-void NoteParentKeys(const pb::JobSpec& job, const Rows& sample, EarlierWeights& parent) {
-  parent.NoteKeys(WithColumnsOfParent(job, sample));
-  for (const Rows& rows : UnderEachWeekday(job, sample))
-    parent.NoteKeys(WithColumnsOfParent(job, rows));
-}
-
 }  // namespace
 
 absl::Status WriteExtracts(const pb::JobSpec& job, const BatchMaker& make_batch, TaskId task,
                            const std::stop_token& stop) {
-  if (task >= Extractors(job)) return absl::OkStatus();
-  const auto has_share = [&](const pb::Baseline& earlier) {
-    return earlier.extracts() && std::cmp_less(task, earlier.model().parts_size());
-  };
-  if (has_share(job.parent_sample())) {  // It is needed first.
-    EarlierWeights parent(job, EarlierWeights::kParent, make_batch, task);
-    NJ_ASSIGN_OR_RETURN(const Rows rows, ReadParentSample(job));
-    NoteParentKeys(job, rows, parent);
-    NJ_RETURN_IF_ERROR(parent.WriteExtracts(stop));
+  if (task >= Extractors(job) || !job.baseline().extracts() ||
+      std::cmp_greater_equal(task, job.baseline().model().parts_size())) {
+    return absl::OkStatus();
   }
-  if (!has_share(job.baseline())) return absl::OkStatus();
-  EarlierWeights baseline(job, EarlierWeights::kBaseline, make_batch, task);
+  EarlierWeights baseline(job, make_batch, task);
   NJ_RETURN_IF_ERROR(NoteComparedKeys(job.baseline(), baseline, stop));
   return baseline.WriteExtracts(stop);
-}
-
-absl::StatusOr<pb::EvalSums> FitParent(const pb::JobSpec& job, const BatchMaker& make_batch,
-                                       const RowScorer& score) {
-  EarlierWeights parent(job, EarlierWeights::kParent, make_batch);
-  NJ_ASSIGN_OR_RETURN(const Rows rows, ReadParentSample(job));
-  pb::EvalSums fit;
-  if (rows.size() == 0) return fit;
-  NoteParentKeys(job, rows, parent);
-  NJ_RETURN_IF_ERROR(parent.Load());
-  double weight = 0;
-  double rate = 0;
-  double slope = 0;
-  for (size_t row = 0; const float margin : parent.Score(WithColumnsOfParent(job, rows))) {
-    const double own = rows.weights.empty() ? 1 : rows.weights[row++];
-    const double chance = 1 / (1 + std::exp(-double{margin}));
-    weight += own;
-    rate += own * chance;
-    slope += own * chance * (1 - chance);
-  }
-  if (weight == 0) return fit;
-  fit.mutable_parent_fit()->set_rate(rate / weight);
-  fit.mutable_parent_fit()->set_slope(slope / weight);
-  const auto of_parent = [&](const Rows& some) {
-    return parent.Score(WithColumnsOfParent(job, some));
-  };
-  const auto of_network = [&](const Rows& some) {
-    const std::span<const float> scores = score(some);
-    std::vector margins(scores.begin(), scores.end());
-    AddDayLevels(job.averages(), some, margins);
-    return margins;
-  };
-  FindWeekdayGains(UnderEachWeekday(job, rows), of_parent, of_network, fit);
-  return fit;
 }
 
 absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job,
                                                    const BatchMaker& make_batch,
                                                    const ScoringLots& lots,
                                                    const RowScorer& score) {
-  EarlierWeights baseline(job, EarlierWeights::kBaseline, make_batch);
+  EarlierWeights baseline(job, make_batch);
   NJ_RETURN_IF_ERROR(NoteComparedKeys(job.baseline(), baseline, {}));
   NJ_RETURN_IF_ERROR(baseline.Load());
   NJ_ASSIGN_OR_RETURN(pb::Comparison comparison, ScoreBoth(job, baseline, lots, score));

@@ -1,5 +1,4 @@
-// Scores rows with an earlier model: JobSpec.baseline, which the job would replace, and
-// JobSpec.parent_sample, which it starts from.
+// Scores rows with JobSpec.baseline, the model that the job would replace.
 //
 // Such a model may be too large for any one machine to hold, or to read in time. But the compared
 // rows use few of its weights. So while the job trains, each of its parts is read by one task,
@@ -33,10 +32,5 @@ using RowScorer = std::function<std::span<const float>(const Rows&)>;
 absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job,
                                                    const BatchMaker& make_batch,
                                                    const ScoringLots& lots, const RowScorer& score);
-
-// What the parent predicts for its sample of tonight's rows, and what each weekday has gained
-// since. Here `score` leaves out the day levels.
-absl::StatusOr<pb::EvalSums> FitParent(const pb::JobSpec& job, const BatchMaker& make_batch,
-                                       const RowScorer& score);
 
 }  // namespace nightjar

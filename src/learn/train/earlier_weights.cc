@@ -15,10 +15,9 @@
 
 namespace nightjar {
 
-EarlierWeights::EarlierWeights(const pb::JobSpec& job, Role role, const BatchMaker& make_batch,
+EarlierWeights::EarlierWeights(const pb::JobSpec& job, const BatchMaker& make_batch,
                                std::optional<TaskId> extractor)
     : job_(job),
-      role_(role),
       extractor_(extractor),
       batch_(make_batch(model_)),
       shards_(model_.servers(), std::vector<Slice>(model_.matrices_size())) {}
@@ -63,8 +62,8 @@ absl::Status EarlierWeights::Load() {
     ++parts_read;
     return OutwaitStorage("reading an earlier model", [&] { return LoadPart(shard, {}); });
   }));
-  spdlog::info("read {} of the {} model's {} parts, and extracts of the rest", parts_read.load(),
-               role_ == kBaseline ? "previous" : "parent", shards_.size());
+  spdlog::info("read {} of the previous model's {} parts, and extracts of the rest",
+               parts_read.load(), shards_.size());
   return absl::OkStatus();
 }
 
@@ -103,9 +102,8 @@ absl::Status EarlierWeights::LoadPart(size_t shard, const std::stop_token& stop)
 
 // Named like a part, so that publishing clears away any that a killed task leaves.
 std::string EarlierWeights::ExtractUrl(size_t shard) const {
-  return JoinUrl(
-      JoinUrl(job_.out(), kPartsFolder),
-      absl::StrCat(JobPrefix(job_), "shard", shard, role_ == kBaseline ? "-previous" : "-sampled"));
+  return JoinUrl(JoinUrl(job_.out(), kPartsFolder),
+                 absl::StrCat(JobPrefix(job_), "shard", shard, "-previous"));
 }
 
 std::string EarlierWeights::Extract(size_t shard) const {

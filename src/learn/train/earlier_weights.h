@@ -22,10 +22,8 @@ inline uint32_t Extractors(const pb::JobSpec& job) {
 // Use: NoteKeys, and then WriteExtracts, or Load and Score.
 class EarlierWeights {
  public:
-  enum Role { kBaseline, kParent };  // JobSpec.baseline, or JobSpec.parent_sample.
-
   // Given `extractor`, it holds only the parts whose extracts fall to that task.
-  EarlierWeights(const pb::JobSpec& job, Role role, const BatchMaker& make_batch,
+  EarlierWeights(const pb::JobSpec& job, const BatchMaker& make_batch,
                  std::optional<TaskId> extractor = {});
 
   // Their weights are then those of rows that the model does not store.
@@ -55,9 +53,8 @@ class EarlierWeights {
   bool LoadExtract(size_t shard);
 
   const pb::JobSpec& job_;
-  const Role role_;
   const std::optional<TaskId> extractor_;
-  const pb::Baseline& source_ = role_ == kBaseline ? job_.baseline() : job_.parent_sample();
+  const pb::Baseline& source_ = job_.baseline();
   const pb::JobSpec& model_ = source_.model().job();
   std::unique_ptr<Batch> batch_;
   std::vector<std::vector<Slice>> shards_;  // [shard][matrix]

@@ -8,7 +8,6 @@
 #include "core/table/row_block.h"
 #include "data/input/read/level_sample.h"
 #include "job/shape.h"
-#include "learn/calibration/counted_hours.h"
 #include "learn/client/label_sums.h"
 #include "learn/models/model_kind.h"
 
@@ -64,8 +63,7 @@ void Trader::TradeStep(Lot& lot) {
   Push(*lot.batch, lot.fast, lot.summary.loss);
   lot.pushed = Time::clock::now();
   task_.CountLabels(lot.labels);
-  task_.CountHours(CountHours(job_, lot.hours, lot.targets.labels, lot.targets.weights));
-  KeepSample(lot);
+  KeepForLevel(lot);
   Commit(lot.summary);
 }
 
@@ -95,7 +93,7 @@ SpanPacer::Span Trader::TradeSpan(Lot& lot) {
   Push(*lot.batch, lot.slow, 0);
   TickAll();
   task_.CountLabels({.skipped_clicks = lot.labels.skipped_clicks});
-  KeepSample(lot);
+  KeepForLevel(lot);
   Commit({.cursor = lot.summary.cursor, .skipped = lot.summary.skipped});
   return span_;
 }
@@ -125,10 +123,6 @@ void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows) {
   LabelSums sums;
   AddLabels(step_targets_, sums);
   task_.CountLabels(sums);
-  if (job_.has_counted_hours()) {
-    task_.CountHours(CountHours(job_, std::span(lot.hours).subspan(first_row, rows),
-                                step_targets_.labels, step_targets_.weights));
-  }
   const Cursor span = lot.summary.cursor;
   task_.MarkFastStep(span.end);
   if (job_.standing_turns() && first_row + rows < lot.summary.rows && !MustSkip()) {
@@ -244,11 +238,12 @@ void Trader::FailIfOverflowed(const Exchange& exchange, double loss) const {
   task_.Fail("training diverged: give a lower --learning-rate" + names);
 }
 
-void Trader::KeepSample(const Lot& lot) {
+void Trader::KeepForLevel(const Lot& lot) {
+  task_.CountCells(lot.cell_counts);
   const pb::MatrixSpec* restarting = RestartingMatrix(job_);
   const uint64_t scheduled_rows =
       restarting != nullptr ? RowsAt(restarting->schedule(), lot.place) : task_.pace().job_rows;
-  KeepDrawn(job_.input(), lot.batch->residuals(), lot.sample.view(),
+  KeepDrawn(job_.input(), lot.batch->residuals(), lot.days, lot.sample.view(),
             std::bind_front(&Batch::AddOwnGradients, lot.batch.get(), scheduled_rows),
             [this](uint64_t id, ByteView row) { task_.KeepSample(id, row); });
 }

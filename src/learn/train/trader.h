@@ -25,8 +25,9 @@ struct Lot {
   StepSummary summary;
   EpochPlace place;
   LabelSums labels;
-  Targets targets;             // Only of a span, or beside `hours`.
-  std::vector<Feature> hours;  // By row, if the job counts them.
+  Targets targets;             // Only of a span.
+  std::vector<uint32_t> days;  // By row, if the input has dates.
+  std::string cell_counts;
   Bytes sample;
   Exchange fast;  // Everything, unless the lot is a span.
   Exchange slow;
@@ -58,7 +59,7 @@ class Trader {
   void Push(Batch& batch, const Exchange& exchange, double loss);
   void PushParts(Batch& batch, const Exchange& exchange);
   void FailIfOverflowed(const Exchange& exchange, double loss) const;
-  void KeepSample(const Lot& lot);
+  void KeepForLevel(const Lot& lot);
   void Commit(const StepSummary& summary);
   void TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows);
   double LearnRows(Lot& lot, uint32_t first_row, uint32_t rows);

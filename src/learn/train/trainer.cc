@@ -13,9 +13,9 @@
 #include "io/net/lanes.h"
 #include "io/os/process.h"
 #include "job/series.h"
-#include "learn/calibration/counted_hours.h"
+#include "learn/calibration/cells.h"
 #include "learn/calibration/day_levels.h"
-#include "learn/calibration/late_change.h"
+#include "learn/calibration/probe.h"
 #include "learn/client/label_sums.h"
 #include "learn/client/scoring_lots.h"
 #include "learn/models/column_averages.h"
@@ -117,25 +117,18 @@ class Trainer {
             {sums.histogram().begin(), sums.histogram().end()},
             {sums.columns().begin(), sums.columns().end()},
             {sums.covariances().begin(), sums.covariances().end()},
-            {sums.course().begin(), sums.course().end()},
-            {sums.weekdays().begin(), sums.weekdays().end()},
-            {sums.hours().begin(), sums.hours().end()},
+            cells_.TakeSampleSums(),
             {sums.zeros().begin(), sums.zeros().end()}};
   }
 
-  std::string ScoreEarlierModel(int purpose) {
-    pb::EvalSums sums;
-    if (purpose == pb::Split::COMPARISON) {
-      *sums.mutable_comparison() = Compare();
-    } else {
-      const absl::StatusOr<pb::EvalSums> fit = FitParent(job_, make_batch_, [&](const Rows& rows) {
-        PullFor(rows);
-        return now_.batch->Score();
-      });
-      if (IsTransient(fit.status())) throw Error(fit.status().ToString());
-      if (!fit.ok()) task_.Fail(std::string(fit.status().message()));
-      sums = *fit;
+  // Returns a serialized EvalSums for a COMPARISON, and LevelSums for the LEVEL.
+  std::string Measure(int purpose) {
+    if (purpose == pb::Split::LEVEL) {
+      return ScoreProbe(job_, scoring_lots_.rows(), std::bind_front(&Trainer::ScoreAsTrained, this))
+          .SerializeAsString();
     }
+    pb::EvalSums sums;
+    *sums.mutable_comparison() = Compare();
     return sums.SerializeAsString();
   }
 
@@ -155,7 +148,7 @@ class Trainer {
 
   // Works until it is done, or destroyed.
   std::jthread StartExtracting() const {
-    if (!job_.baseline().extracts() && !job_.parent_sample().extracts()) return {};
+    if (!job_.baseline().extracts()) return {};
     return std::jthread(
         [job = job_, make = make_batch_, id = task_.id()](const std::stop_token& stop) {
           const absl::Status status = WriteExtracts(job, make, id, stop);
@@ -174,6 +167,15 @@ class Trainer {
     return now_.fast;
   }
 
+  // With the day levels that training has used.
+  std::span<const float> ScoreAsTrained(const Rows& rows) {
+    PullFor(rows);
+    const std::span<const float> scores = now_.batch->Score();
+    scores_.assign(scores.begin(), scores.end());
+    AddDayLevels(job_.averages(), rows, scores_);
+    return scores_;
+  }
+
   // Rows of the level sample also add to `sums`.
   std::span<const float> Score(const Rows& rows, pb::EvalSums& sums) {
     pb::ColumnAverages found;
@@ -190,9 +192,7 @@ class Trainer {
       AddZeros(job_, *now_.batch, rows, sums);
       now_.batch->Unlearn(
           rows, [&] { PullSquares(all); }, scores_);
-      AddCourseSums(job_, rows, scores_, sums);
-      AddDaySums(job_, rows, scores_, sums);
-      AddHourSums(job_, rows, scores_, sums);
+      cells_.AddSampled(rows, scores_);
     } else if (has_found) {
       ApplyAverages(job_.input(), found, *now_.batch, rows, scores_);
     }
@@ -232,7 +232,7 @@ class Trainer {
     lot.batch->Clear();
     lot.labels = {};
     lot.targets.Clear();
-    lot.hours.clear();
+    lot.days.clear();
     lot.sample.Resize(0);
     room_.Clear();
     while (!room_.full() || feed.redoing()) {
@@ -242,9 +242,9 @@ class Trainer {
       }
       room_.Add(rows_);
       lot.batch->Add(rows_);
-      if (has_spans_ || job_.has_counted_hours()) lot.targets.Add(rows_);
-      const std::span<const Feature> hours = CountedHoursOf(job_, rows_);
-      lot.hours.insert(lot.hours.end(), hours.begin(), hours.end());
+      if (has_spans_) lot.targets.Add(rows_);
+      lot.days.insert(lot.days.end(), rows_.days.begin(), rows_.days.end());
+      cells_.Count(rows_);
       // The embeddings of earlier epochs are not published, so those have no level sample.
       if (!job_.level_sample().reread() && feed.place().epochs_left == 0) {
         sampler_.Draw(rows_, lot.labels.rows, lot.sample);
@@ -254,6 +254,7 @@ class Trainer {
     }
     lot.place = feed.place();
     lot.summary = feed.EndStep();
+    lot.cell_counts = cells_.TakeCounts();
     VisitDrawn(job_.input(), lot.sample.view(),
                std::bind_front(&Batch::NoteSampled, lot.batch.get()));
     Route(lot, has_spans_);
@@ -280,6 +281,7 @@ class Trainer {
   LotRoom room_{job_};
   ScoringLots scoring_lots_{FewestScoredRows(job_)};
   LevelSampler sampler_{job_};
+  CellCounter cells_{job_};
   std::vector<float> scores_;
   Rows rows_;
   Lot now_;
@@ -300,8 +302,7 @@ void RunTrainer(Task& task, const BatchMaker& make_batch,
   if (!task.retired()) trainer.Train();
   task.Finish([&](const RowSource& source) { return trainer.Evaluate(source); },
               [&](int purpose) {
-                return purpose == pb::Split::TRAINING_SAMPLE ? probe()
-                                                             : trainer.ScoreEarlierModel(purpose);
+                return purpose == pb::Split::TRAINING_SAMPLE ? probe() : trainer.Measure(purpose);
               });
 }
 

@@ -182,6 +182,7 @@ absl::Status PlanComparison(const KnownModels& models, const Manifest& previous,
   const uint64_t model_bytes = WholeBytes(previous.index, PartKind::kWeights);
   const uint64_t row_bytes = input.text_bytes() / input.estimated_rows;
   baseline.set_extracts(model_bytes > row_bytes * std::min(rows, input.estimated_rows));
+  if (earlier.has_averages()) earlier.mutable_averages()->clear_tables();
   *job.mutable_baseline() = std::move(baseline);
   // It takes longest, so it goes first.
   auto& orders = *input_plan.mutable_eval();

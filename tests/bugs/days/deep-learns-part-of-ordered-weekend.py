@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the weekend is 5 to 6% low, which is near the limit.
 """From one week in time order, newest first, `deep` learns only part of the weekend's level.
 
 Kind: wrong answer.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Logs have a date but no time. In a series' first job, the weekday learns how a few late rows
 differ, and keeps that.
 

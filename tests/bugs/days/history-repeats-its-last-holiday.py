@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A holiday in the last of four weeks is repeated if the weeks are one job.
 
 Its clicks are 0.4 lower in log odds. The mean of the four Wednesdays would be 8% low.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job that holds both tonight and a late night takes the level halfway back, though rows have dates.
 
 Kind: wrong answer.

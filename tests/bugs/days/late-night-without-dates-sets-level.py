@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """If only the paths have dates, a night that is trained late takes the level back to its own.
 
 Kind: wrong answer.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Each night has two jobs: our own logs, and a partner's, which have fewer clicks. The rows have
 times, and a column names the source. Both are scored at one level.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A series of weekly jobs repeats a holiday a week later.
 
 Wednesdays are like other days, except in the fourth week, when clicks are 0.4 lower in log odds.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Clicks fall by 1 in log odds for the last 3% of a night. `deep --level latest` scores far above them.
 
 Kind: wrong answer

@@ -147,14 +147,11 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       if (!moment || implausible) return EncodeMisfit(text);
       if (encoding_.reads_literals() && !encoding_.declared() && !IsPlausible(*moment))
         return empty_;
+      if (keeps_days_ && moment->weekday && IsPlausible(*moment)) return moment->date;
       if (encoding_.one_day()) return HashWord(seed_, 1);
-      if (type() == ColumnEncoding::WEEKDAY && !moment->weekday) return EncodeMisfit(text);
       // Word 0 is the empty value, which is also the hour of a date.
-      std::optional<int> part = type() == ColumnEncoding::HOUR ? moment->hour : moment->weekday;
-      if (part && (encoding_.unseen_weekdays() >> *part & 1) != 0) {
-        part = static_cast<int>(encoding_.last_weekday() % 7);
-      }
-      return HashWord(seed_, 1 + part.value_or(-1));
+      if (type() == ColumnEncoding::HOUR) return HashWord(seed_, 1 + moment->hour.value_or(-1));
+      return moment->weekday ? EncodeWeekday(*moment->weekday) : EncodeMisfit(text);
     }
     case ColumnEncoding::LIST: {
       size_t items = 0;
@@ -183,6 +180,24 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       MergeEmpty({&feature, 1});
       return feature;
     }
+  }
+}
+
+Feature ColumnEncoder::EncodeWeekday(int weekday) const {
+  if (encoding_.one_day()) return HashWord(seed_, 1);
+  const bool is_unseen = (encoding_.unseen_weekdays() >> weekday & 1) != 0;
+  return HashWord(seed_, 1 + (is_unseen ? encoding_.last_weekday() % 7 : weekday));
+}
+
+void ColumnEncoder::SplitOffDays(std::span<Feature> features, std::vector<uint32_t>& days) const {
+  constexpr Feature kDatesEnd = 1 << 16;  // Any other feature is a hash, and so is larger.
+  constexpr int kWeekdayOfDayZero = 4;
+  std::array<Feature, 7> by_remainder{};
+  for (int day = 0; day < 7; ++day)
+    by_remainder[day] = EncodeWeekday((day + kWeekdayOfDayZero) % 7);
+  for (Feature& feature : features) {
+    days.push_back(feature < kDatesEnd ? feature : 0);
+    if (feature < kDatesEnd) feature = by_remainder[feature % 7];
   }
 }
 
@@ -324,6 +339,16 @@ std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec) {
 std::vector<ColumnEncoder> MakeScoringEncoders(const pb::InputSpec& spec) {
   std::vector<ColumnEncoder> encoders = MakeEncoders(spec);
   for (ColumnEncoder& encoder : encoders) encoder.ReadNullWordsAsEmpty();
+  return encoders;
+}
+
+std::vector<ColumnEncoder> MakeEncodersWithDays(const pb::InputSpec& spec) {
+  std::vector<ColumnEncoder> encoders = MakeEncoders(spec);
+  for (int column = 0; ColumnEncoder & encoder : encoders) {
+    if (spec.columns(column++) == spec.day_column() && encoder.type() == ColumnEncoding::WEEKDAY) {
+      encoder.KeepDays();
+    }
+  }
   return encoders;
 }
 

@@ -85,6 +85,12 @@ class ColumnEncoder {
   // For a CROSS column, in place of Encode: extends `out` to the length of the crossed columns.
   void EncodeCross(const Rows& rows, std::vector<Feature>& out) const;
 
+  // For a WEEKDAY column. Encode then gives each date as a small number, and SplitOffDays must
+  // follow: it appends the dates to `days`, and leaves the weekdays' features in their place.
+  void KeepDays() { keeps_days_ = true; }
+  bool keeps_days() const { return keeps_days_; }
+  void SplitOffDays(std::span<Feature> features, std::vector<uint32_t>& days) const;
+
   // Why Encode gave nothing.
   std::string Fault(std::string_view text) const;
 
@@ -128,6 +134,7 @@ class ColumnEncoder {
   std::string_view Respell(std::string_view text, SpellingBuffer& buffer) const;
   Feature HashItem(std::string_view item) const;
   Feature EncodeRespelt(std::string_view text) const;
+  Feature EncodeWeekday(int weekday) const;
   std::optional<Feature> EncodeMisfit(std::string_view text) const;
 
   pb::ColumnEncoding encoding_;
@@ -139,6 +146,7 @@ class ColumnEncoder {
   uint32_t null_words_ = 0;  // The bits of those that are read as empty.
   std::array<Feature, kNullWords.size()> null_features_{};  // Theirs, and `empty_` for the others.
   std::vector<uint32_t> crossed_;
+  bool keeps_days_ = false;
 };
 
 // Whether a column of this type gives a range of a number.
@@ -153,6 +161,9 @@ std::optional<double> ReadNumber(std::string_view text, pb::ColumnEncoding::Comm
 std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec);
 // The same for values that are only scored, although the spec is that of training.
 std::vector<ColumnEncoder> MakeScoringEncoders(const pb::InputSpec& spec);
+
+// The same for a parser, which must fill Rows::days: that of the spec's day_column keeps the days.
+std::vector<ColumnEncoder> MakeEncodersWithDays(const pb::InputSpec& spec);
 
 // How many columns are not crosses. They come first.
 int PlainColumns(const pb::InputSpec& spec);

@@ -229,4 +229,24 @@ std::optional<Moment> ParseTimestamp(std::string_view text, pb::ColumnEncoding::
   return ParseCompact(text, digits == pb::ColumnEncoding::YYYYMMDD);
 }
 
+std::optional<uint32_t> ParseDay(std::string_view text) {
+  if (text.size() != 10 || text[4] != '-' || text[7] != '-') return std::nullopt;
+  const auto moment = ParseTimestamp(text, pb::ColumnEncoding::EPOCH);
+  if (!moment || !moment->weekday || !IsPlausible(*moment)) return std::nullopt;
+  return moment->date;
+}
+
+std::optional<uint32_t> DayOfPath(std::string_view path) {
+  std::optional<uint32_t> found;
+  while (!path.empty()) {
+    std::string_view name = path.substr(0, path.find('/'));
+    path.remove_prefix(std::min(name.size() + 1, path.size()));
+    name.remove_prefix(name.find('=') + 1);  // Nothing if it has no key.
+    const std::optional<uint32_t> day = ParseDay(name.substr(0, name.find('.')));
+    if (day && found && day != found) return std::nullopt;
+    if (day) found = day;
+  }
+  return found;
+}
+
 }  // namespace nightjar

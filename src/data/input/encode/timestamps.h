@@ -25,4 +25,11 @@ inline bool IsPlausible(const Moment& moment) {
 // that ends in its year; or digits in the given form.
 std::optional<Moment> ParseTimestamp(std::string_view text, pb::ColumnEncoding::Digits digits);
 
+// Takes only YYYY-MM-DD. The result is in days since 1970.
+std::optional<uint32_t> ParseDay(std::string_view text);
+
+// The date of a path in which one folder or file is named YYYY-MM-DD, or KEY=YYYY-MM-DD, apart from
+// any ending such as .csv. Nothing if the path names two different dates in this way.
+std::optional<uint32_t> DayOfPath(std::string_view path);
+
 }  // namespace nightjar

@@ -24,7 +24,7 @@ ParquetParser::ParquetParser(const pb::InputSpec& spec, ParquetScanner& scanner)
       ratings_(spec.format() == pb::InputSpec::RATINGS),
       weighted_(!(spec.weight().empty() && spec.trials().empty()) && scanner.layout().label),
       targets_(spec),
-      encoders_(MakeEncoders(spec)),
+      encoders_(MakeEncodersWithDays(spec)),
       items_(encoders_),
       features_(encoders_.size()) {
   const FileLayout& layout = scanner.layout();
@@ -171,6 +171,7 @@ void ParquetParser::ReadColumn(size_t column, Rows& rows) {
     }
     out[row] = encoder.EncodeItemCount(items);
   }
+  if (encoder.keeps_days()) encoder.SplitOffDays(out, rows.days);
   const Feature empty = HashText(encoder.seed(), "");
   for (size_t row = 0; ratings_ && row < size_; ++row) {
     if (out[row] == empty) rejected_.emplace(row, "the user or the item is empty");
@@ -207,6 +208,7 @@ void ParquetParser::RemoveRejected(Rows& rows, std::vector<DamagedRecord>& damag
   };
   remove(rows.labels);
   if (weighted_) remove(rows.weights);
+  if (std::ranges::any_of(encoders_, &ColumnEncoder::keeps_days)) remove(rows.days);
   std::ranges::for_each(rows.columns, remove);
   rows.skipped += rejected_.size();
   rejected_.clear();

@@ -197,6 +197,7 @@ Rows JoinRows(std::span<const Rows> parts) {
   for (const Rows& part : parts) {
     append(part.labels, all.labels);
     append(part.weights, all.weights);
+    append(part.days, all.days);
     all.columns.resize(std::max(part.columns.size(), all.columns.size()));
     for (size_t i = 0; i < part.columns.size(); ++i) {
       if (!part.columns[i].empty()) all.columns[i].reserve(rows);

@@ -9,6 +9,7 @@
 #include "data/input/plan/cut_input.h"
 #include "data/input/plan/listing.h"
 #include "data/input/plan/sampler.h"
+#include "data/input/schema/event_time.h"
 #include "data/input/schema/scoring_notes.h"
 #include "data/input/schema/time_folders.h"
 #include "data/input/text/parser.h"
@@ -208,6 +209,9 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                            : SampleThroughArchives(labels, hints, survey));
   if (!held_out) NJ_RETURN_IF_ERROR(ChooseEncodingsOfFeatures(text, hints, survey.spec));
   if (!held_out) NoteForScorers(text, hints.previous, survey.spec);
+  if (!held_out && hints.has_day_levels) {
+    NJ_RETURN_IF_ERROR(ChooseEventTime(text, survey.files, hints.previous, survey.spec));
+  }
   if (held_out) FindCommas(text, survey.spec);
   if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(ResolveLabels(text, survey.spec));
   NJ_RETURN_IF_ERROR(CheckValuesFit(text, survey.spec));

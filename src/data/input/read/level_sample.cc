@@ -29,7 +29,7 @@ struct StoredRow {
   float weight;
   float chance;  // Of being drawn.
   uint32_t entries;
-  uint32_t place;  // In its step.
+  uint32_t place_or_day;  // Its place in the step that draws it. A kept row has its day here.
   float residual = 0;
   uint32_t gradients = 0;
   uint32_t empty_column = 0;  // From 1. If set, this is no row, but the report of an empty value.
@@ -164,12 +164,13 @@ void LevelSampler::Draw(const Rows& rows, size_t before, Bytes& sample) {
 void VisitDrawn(const pb::InputSpec& spec, ByteView sample,
                 absl::FunctionRef<void(size_t row)> visit) {
   while (const std::optional<StoredRow> row = ByteReader(sample).Take<StoredRow>()) {
-    if (row->empty_column == 0) visit(row->place);
+    if (row->empty_column == 0) visit(row->place_or_day);
     sample.remove_prefix(row->bytes(spec.columns_size()));
   }
 }
 
-void KeepDrawn(const pb::InputSpec& spec, std::span<const float> residuals, ByteView sample,
+void KeepDrawn(const pb::InputSpec& spec, std::span<const float> residuals,
+               std::span<const uint32_t> days, ByteView sample,
                absl::FunctionRef<void(size_t row, std::vector<float>&)> add_gradients,
                absl::FunctionRef<void(uint64_t id, ByteView row)> keep) {
   std::vector<float> gradients;
@@ -182,8 +183,10 @@ void KeepDrawn(const pb::InputSpec& spec, std::span<const float> residuals, Byte
     const ByteView features =
         reader.TakePadded(row->bytes(spec.columns_size()) - sizeof *row).value_or("");
     gradients.clear();
-    add_gradients(row->place, gradients);
-    row->residual = residuals[row->place];
+    const uint32_t place = row->place_or_day;
+    add_gradients(place, gradients);
+    row->residual = residuals[place];
+    row->place_or_day = days.empty() ? 0 : days[place];
     row->gradients = gradients.size();
     whole.Resize(0);
     whole.Put(*row);
@@ -241,6 +244,8 @@ bool SampledRows::Take(size_t most, Rows& rows) {
     TakeArray(reader, stored.entries, rows.features);
     TakeArray(reader, stored.entries, rows.values);
     rows.row_ends.push_back(rows.features.size());
+    rows.runs.push_back({rows.size(), 1, stored.id});
+    rows.days.push_back(stored.place_or_day);
     rows.labels.push_back(stored.label);
     constexpr float kNextToNothing = 1e-6F;
     const float scale = row.shows_empties ? kNextToNothing : 1;

@@ -45,8 +45,9 @@ void VisitDrawn(const pb::InputSpec& spec, ByteView sample,
                 absl::FunctionRef<void(size_t row)> visit);
 
 // Gives `keep` each row of a step's `sample`, with the residual that the step has found for it and
-// the gradients that `add_gradients` appends.
-void KeepDrawn(const pb::InputSpec& spec, std::span<const float> residuals, ByteView sample,
+// the gradients that `add_gradients` appends. `days` has the Rows::days of the step.
+void KeepDrawn(const pb::InputSpec& spec, std::span<const float> residuals,
+               std::span<const uint32_t> days, ByteView sample,
                absl::FunctionRef<void(size_t row, std::vector<float>&)> add_gradients,
                absl::FunctionRef<void(uint64_t id, ByteView row)> keep);
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <future>
 
+#include "data/input/encode/timestamps.h"
 #include "data/input/parquet/parquet_parser.h"
 #include "data/input/read/mixed_batch.h"
 #include "data/input/read/open_piece.h"
@@ -60,7 +61,7 @@ class SplitReader::Impl {
       const uint64_t limit =
           split_.interleaved() ? open_.front()->burst_records - burst_taken_ : UINT64_MAX;
       NJ_ASSIGN_OR_RETURN(const uint64_t count, Take(std::min(limit, wanted - consumed), rows));
-      if (rows != nullptr) origins.push_back({open_.front()->planned, count});
+      if (rows != nullptr) origins.push_back({open_.front()->planned, count, open_.front()->day});
       consumed += count;
       position += count;
       MoveOn(count);
@@ -68,6 +69,7 @@ class SplitReader::Impl {
     if (rows != nullptr) {
       NJ_RETURN_IF_ERROR(ParseMixed(*rows));
       AddRuns(first_row, first_id_ + position - consumed, *rows);
+      if (spec_.days_in_paths()) AddDaysOfPaths(first_row, *rows);
     }
     // Skipping Parquet only counts. The place is found now, while the caller can afford to wait.
     for (size_t piece = 0; rows == nullptr && piece < open_.size(); ++piece) {
@@ -89,6 +91,7 @@ class SplitReader::Impl {
     size_t layout_id = 0;                   // The same for open pieces of text with equal layouts.
     size_t burst_records = 0;
     const pb::Piece* planned = nullptr;
+    uint32_t day = 0;
   };
 
   // A damaged record takes an id too, since Skip cannot tell it from a row.
@@ -98,6 +101,15 @@ class SplitReader::Impl {
       if (end > row) rows.runs.push_back({row, end - row, id});
       id += end - row + 1;
       row = end;
+    }
+  }
+
+  void AddDaysOfPaths(size_t first_row, Rows& rows) const {
+    rows.days.resize(first_row);
+    for (std::span<const DamagedRecord> left = damaged; const Origin& origin : origins) {
+      size_t end = rows.days.size() + origin.records;
+      for (; !left.empty() && left[0].before_row < end; left = left.subspan(1)) --end;
+      rows.days.resize(end, origin.day);
     }
   }
 
@@ -154,6 +166,7 @@ class SplitReader::Impl {
       auto source = std::make_unique<Source>(Source{*std::move(scanner), nullptr, open_.size()});
       source->burst_records = BurstRecords(split_, piece);
       source->planned = &piece;
+      if (spec_.days_in_paths()) source->day = DayOfPath(piece.url()).value_or(0);
       if (source->parquet)
         source->parser = std::make_unique<ParquetParser>(spec_, *source->parquet);
       const auto alike = std::ranges::find_if(open_, [&](const auto& other) {

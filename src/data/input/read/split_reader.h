@@ -16,6 +16,7 @@ namespace nightjar {
 struct Origin {
   const pb::Piece* piece;  // Lasts as long as the reader.
   uint64_t records;
+  uint32_t day = 0;  // The date in the piece's path, if the spec has days_in_paths.
 };
 
 // A record is a row or a damaged line; headers and blank lines are not records. A split has the

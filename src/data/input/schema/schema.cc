@@ -223,16 +223,6 @@ void KeepSeenWeekdays(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
   encoding.set_last_weekday(untyped.last_weekday());
 }
 
-std::vector<Feature> ReadDates(const Names& values, const ColumnEncoding& encoding) {
-  std::vector<Feature> dates;
-  if (encoding.type() != ColumnEncoding::WEEKDAY) return dates;
-  for (const std::string& text : values) {
-    const std::optional<Moment> moment = ParseTimestamp(text, encoding.digits());
-    if (moment && moment->weekday && IsPlausible(*moment)) dates.push_back(moment->date);
-  }
-  return dates;
-}
-
 // For a column's first feature. `given` is what tonight's options say of the column.
 absl::Status NoteTexts(const ColumnSample& column, const ColumnEncoding& given, bool is_csv,
                        ColumnEncoding& encoding) {
@@ -661,7 +651,6 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
         first_of_source.try_emplace(encoding.source(), profiles.size()).first->second;
     if (column < profiles.size()) {
       profiles.push_back(profiles[column]);
-      profiles.back().dates = ReadDates(sample.columns[column], encoding);
       profiles.back().other_readings.clear();
       continue;
     }
@@ -670,7 +659,6 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
     const ColumnEncoder encoder(spec.columns(static_cast<int>(column)), read);
     const Feature empty = HashText(encoder.seed(), "");
     ColumnProfile& profile = profiles.emplace_back();
-    profile.dates = ReadDates(sample.columns[column], encoding);
     if (spec.dialect().held_out()) {
       profile.other_readings = FindOtherReadings(sample.columns[column], encoding);
     }

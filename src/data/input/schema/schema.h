@@ -29,7 +29,6 @@ struct ColumnProfile {
   uint64_t empty = 0;
   uint64_t distinct = 0;  // Among the others.
   std::string example;
-  std::vector<Feature> dates;    // Of a WEEKDAY column: each sampled date, in days since 1970.
   std::vector<Feature> items;    // Of all the lists of a LIST column, with their repeats.
   OtherReadings other_readings;  // Only of scored files.
 };

@@ -40,7 +40,7 @@ class TableParser : public Parser {
       : ratings_(spec.format() == pb::InputSpec::RATINGS),
         weighted_(!spec.weight().empty() || !spec.trials().empty()),
         targets_(spec),
-        encoders_(MakeEncoders(spec)),
+        encoders_(MakeEncodersWithDays(spec)),
         items_(encoders_),
         memos_(encoders_.size()),
         plain_texts_(PlainColumns(spec)) {
@@ -81,6 +81,7 @@ class TableParser : public Parser {
     });
     RemoveRejected(rows.labels);
     if (weighted) RemoveRejected(rows.weights);
+    if (std::ranges::any_of(encoders_, &ColumnEncoder::keeps_days)) RemoveRejected(rows.days);
     for (std::vector<Feature>& features : rows.columns) RemoveRejected(features);
   }
 
@@ -409,6 +410,9 @@ class TableParser : public Parser {
         if (left != 0) EncodeOtherNumbers(encoders_[column], *source.field, left, features);
       } else {
         EncodeColumn(column, source, features);
+        if (encoders_[column].keeps_days()) {
+          encoders_[column].SplitOffDays(features.first(count_), rows.days);
+        }
       }
     }
     HashPlainTexts({plain_texts_.data(), plain}, count_);

@@ -6,7 +6,6 @@
 
 #include "learn/calibration/day_levels.h"
 #include "learn/models/deep/own_updates.h"
-#include "learn/models/deep/weekday_embeddings.h"
 #include "learn/models/lr/kernels.h"
 
 namespace nightjar {
@@ -271,8 +270,9 @@ void DeepBatch::AddUpIds(size_t slice, uint32_t first_id, uint32_t end_id) {
 }
 
 // A value that all of tonight's rows have, such as the date, would take a share of the level, which
-// tomorrow's rows would then lack. The job's record names such values, whatever strays there are,
-// and the days to hold. Only hours, numbers, crosses and empty values are found here.
+// tomorrow's rows would then lack. The job's record names such values, whatever strays there are.
+// Only times, numbers, crosses and empty values are found here. From a series' second job on, a
+// weekday's embedding learns how that day differs, since the level table corrects its level.
 void DeepBatch::FindConstantFeatures() {
   held_ids_.clear();
   weekday_ids_.clear();
@@ -286,19 +286,13 @@ void DeepBatch::FindConstantFeatures() {
     if (column == std::ssize(constants_)) constants_.emplace_back(first_key);
     std::optional<Key>& constant = constants_[column];
     if (constant != first_key || features_.counts()[ids[0]] < ids.size()) constant.reset();
-    if (constant) hold(ids[0]);
+    if (!constant) continue;
+    const bool is_weekday = job_.input().encodings(column).type() == pb::ColumnEncoding::WEEKDAY;
+    is_weekday&& job_.series().rows() > 0 ? weekday_ids_.push_back(ids[0]) : hold(ids[0]);
   }
-  for (const auto& [column, feature] : held_days_) {
-    std::ranges::for_each(features_.DistinctIds(column), hold);
-  }
-  for (const auto& [column, feature] : values_of_all_rows_) {
+  for (const auto& [column, feature] : job_.values_of_all_rows()) {
     for (const uint32_t id : features_.DistinctIds(column)) {
       if (features_.keys()[id] == feature) hold(id);
-    }
-  }
-  if (const std::optional<int> column = LearningWeekdays(job_)) {
-    for (const uint32_t id : features_.DistinctIds(*column)) {
-      if (std::erase(held_ids_, id) > 0) weekday_ids_.push_back(id);
     }
   }
 }

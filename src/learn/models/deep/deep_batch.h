@@ -1,7 +1,6 @@
 // A deep model's gradients, of the summed log loss of a step's rows.
 #pragma once
 
-#include "learn/calibration/day_columns.h"
 #include "learn/models/batch.h"
 #include "learn/models/deep/network.h"
 #include "learn/models/deep/number_smoother.h"
@@ -83,8 +82,6 @@ class DeepBatch : public Batch {
   std::vector<SampledRow> sampled_;  // In order.
   // By column: the key that every row has had, in all steps so far. Empty before the first.
   std::vector<std::optional<Key>> constants_;
-  std::vector<std::pair<int, Feature>> held_days_ = HeldDays(job_);
-  std::vector<std::pair<int, Feature>> values_of_all_rows_ = ValuesOfAllRows(job_);
   std::vector<uint32_t> held_ids_;
   std::vector<uint32_t> weekday_ids_;  // Only their linear weights are held.
 };

@@ -9,12 +9,10 @@
 #include "data/input/plan/input_order.h"
 #include "data/input/read/level_sample.h"
 #include "job/shape.h"
-#include "learn/calibration/day_columns.h"
+#include "learn/calibration/level.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/deep/deep_batch.h"
-#include "learn/models/deep/deep_level.h"
 #include "learn/models/deep/own_updates.h"
-#include "learn/models/deep/weekday_embeddings.h"
 #include "learn/models/feature_matrices.h"
 #include "learn/models/id_estimate.h"
 #include "learn/models/lr/kind.h"
@@ -172,8 +170,25 @@ void AddCrossLayer(const pb::JobSpec* previous, pb::JobSpec& job) {
   add("up", inputs, rank + 1);
 }
 
+// The few other rows are strays, such as late ones from the day before.
+void FindValuesOfAllRows(const Rows& sample, pb::JobSpec& job) {
+  constexpr double kNearlyAll = 0.95;
+  for (int column = 0; column < job.input().encodings_size() && sample.size() > 0; ++column) {
+    const pb::ColumnEncoding::Type type = job.input().encodings(column).type();
+    if (type != pb::ColumnEncoding::CATEGORY && type != pb::ColumnEncoding::FLAG) continue;
+    std::vector<Feature> values = sample.columns[column];
+    const auto middle = values.begin() + std::ssize(values) / 2;
+    std::ranges::nth_element(values, middle);
+    const auto rows = static_cast<double>(std::ranges::count(values, *middle));
+    if (rows >= kNearlyAll * static_cast<double>(values.size()) &&
+        *middle != EmptyValueOf(job.input(), column)) {
+      (*job.mutable_values_of_all_rows())[column] = *middle;
+    }
+  }
+}
+
 // Where rows have no time of day, a daily cycle cannot be told from a drift, which the last rows
-// follow best. Such rows get the whole night's level only if it proves steady.
+// follow best. The level table then follows the parts of the job.
 absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   const InputSurvey& input = request.input;
   InheritAverages(request.previous, job);
@@ -181,8 +196,7 @@ absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   if (!job.latest_level()) {
     NJ_ASSIGN_OR_RETURN(const bool has_hours, HasTimeOfDay(input));
     job.set_shifts_level(has_hours || request.options.latest_level.has_value());
-    PlanDays(input.sample, input.columns, job);
-    PlanWeekdayEmbeddings(input.sample, job);
+    FindValuesOfAllRows(input.sample, job);
   }
   // Where all rows have one weight, what clicks and other rows teach their own ids cancels.
   const bool keeps_slopes = !input.sample.weights.empty();
@@ -190,9 +204,6 @@ absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
       PlanLevelSample(input.sample, input.estimated_rows, /*epochs=*/1, job.servers(),
                       keeps_slopes ? 1 : 0, keeps_slopes ? KeptSlopes(job).OfUse(0) : 0);
   job.mutable_level_sample()->set_keeps_slopes(keeps_slopes);
-  if (!job.shifts_level()) {
-    job.mutable_level_sample()->set_course_rows(static_cast<double>(input.estimated_rows));
-  }
   return absl::OkStatus();
 }
 
@@ -261,15 +272,7 @@ class Deep : public ModelKind {
   bool NeedsCalibration(const pb::JobSpec& /*job*/) const override { return true; }
   pb::Calibration Calibrate(const pb::JobSpec& job, const pb::EvalSums& sample,
                             const pb::TrainedTotals& totals) const override {
-    if (job.has_level_sample()) {
-      pb::Calibration found = CalibrateNetwork(WithFittedDayLevels(job, sample), sample, totals);
-      CancelEmbeddedLevels(job, sample, *found.mutable_averages());
-      return found;
-    }
-    pb::Calibration kept;  // Held-out rows still get the parent's day levels.
-    kept.set_bias_shift(0);
-    *kept.mutable_averages() = job.averages();
-    return kept;
+    return CalibrateNetwork(job, sample, totals);
   }
 };
 

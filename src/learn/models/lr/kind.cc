@@ -5,8 +5,6 @@
 #include "data/input/encode/column_encoder.h"
 #include "data/input/plan/sampler.h"
 #include "data/input/read/level_sample.h"
-#include "learn/calibration/day_columns.h"
-#include "learn/calibration/day_levels.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/feature_matrices.h"
 #include "learn/models/lr/alike_columns.h"
@@ -43,7 +41,6 @@ class Logistic : public ModelKind {
                                           AdaGradMatrix(request, job.input(), /*is_centred=*/true),
                                           DefaultWeights(request, job.replicas()), job));
     InheritAverages(request.previous, job);
-    PlanDays(request.input.sample, request.input.columns, job);
     const float features = FeaturesInRow(request.input.sample, job.input());
     const std::vector<float> crowding = MeasureCrowding(request.input.sample, features);
     job.mutable_crowding()->Assign(crowding.begin(), crowding.end());

@@ -1,6 +1,5 @@
 #include "learn/models/lr/logistic.h"
 
-#include <bitset>
 #include <cmath>
 #include <utility>
 
@@ -109,7 +108,6 @@ double LogisticBatch::Learn(const StepContext& step, std::span<const float> term
   }
   // Tonight's date must not take a share of the bias, which tomorrow's rows would then lack.
   for (const size_t place : design_->ConstantPlaces()) values_[place] = kTrace;
-  for (const size_t place : HeldPlaces()) values_[place] = kTrace;
   return loss;
 }
 
@@ -120,34 +118,11 @@ std::vector<float> LogisticBatch::ScalesByPlace() const {
   return scales;
 }
 
-std::vector<size_t> LogisticBatch::HeldPlaces() const {
-  std::vector<size_t> places;
-  if (held_days_.empty()) return places;
-  for (size_t end = 0; const KeyedValues& part : std::span(parts_).first(parts_.size() - 1)) {
-    const size_t first = std::exchange(end, end + part.keys.size());
-    const pb::MatrixSpec& matrix = job_.matrices(static_cast<int>(part.matrix));
-    std::vector<Key> held;
-    std::bitset<4096> low_bits;  // Spares nearly all keys the search.
-    for (const auto& [column, feature] : held_days_) {
-      if (std::ranges::count(matrix.columns(), column) == 0) continue;
-      low_bits.set(held.emplace_back(KeyOfFeature(feature, matrix.rows())) % low_bits.size());
-    }
-    for (size_t i = 0; i < part.keys.size() && !held.empty(); ++i) {
-      const Key key = part.keys[i];
-      if (low_bits[key % low_bits.size()] && std::ranges::count(held, key) > 0) {
-        places.push_back(first + i);
-      }
-    }
-  }
-  return places;
-}
-
 void LogisticBatch::Unlearn(const Rows& sample, const std::function<void()>& pull_squares,
                             std::span<float> scores) {
   const std::vector<float> values = values_;
   pull_squares();
-  std::vector<float> scales = ScalesByPlace();
-  for (const size_t place : HeldPlaces()) scales[place] = 0;
+  const std::vector<float> scales = ScalesByPlace();
   std::vector<LearntWeight> weights;
   for (const KeyedValues& part : std::span(parts_).first(parts_.size() - 1)) {  // Not the bias.
     for (const float squares : std::get<std::span<float>>(part.values)) {

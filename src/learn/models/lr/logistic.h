@@ -1,7 +1,6 @@
 // Logistic regression's gradients, centred so that the bias alone corrects the click rate.
 #pragma once
 
-#include "learn/calibration/day_columns.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/models/design_matrix.h"
 #include "learn/models/lr/alike_columns.h"
@@ -38,14 +37,12 @@ class LogisticBatch : public Batch {
   bool GroupStandsOut(Slope slope) const;
   float Approach(Slope& slope);
   Slope SlopesAt(float shift);
-  std::vector<size_t> HeldPlaces() const;
   std::vector<float> ScalesByPlace() const;
 
   const pb::JobSpec& job_;
   std::unique_ptr<DesignMatrix> design_;
   std::vector<float> gradient_scales_ = GradientScales(job_);
   absl::flat_hash_map<Feature, float> entry_scales_ = EntryGradientScales(job_);
-  std::vector<std::pair<int, Feature>> held_days_ = HeldDays(job_);
   Targets targets_;
   std::vector<float> values_;   // By place: weights, then gradients.
   std::vector<float> weights_;  // A copy of the first, if thinning needs it.

@@ -1,0 +1,309 @@
+#include "learn/calibration/level_table.h"
+
+#include <map>
+#include <set>
+
+#include "data/input/encode/column_encoder.h"
+#include "learn/calibration/log_odds.h"
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kKeptDays = 42;
+constexpr size_t kKeptUndatedJobs = 100;  // They may be hourly.
+constexpr int kMostCells = 3072;          // Each takes about 40 bytes.
+constexpr size_t kSeparatePeriods = 24;
+constexpr LevelChanges kChangesOfDay{.drift = 0.02, .jump_chance = 0.05};
+constexpr LevelChanges kChangesOfLatestJob{.drift = 0.1, .jump_chance = 0.3};
+
+// What a value without a weight of its own gets from column_averages.h.
+double AverageOfUnseen(const pb::ColumnAverage& average) {
+  return average.for_new() || !average.zeros().empty() ? average.weight() : 0;
+}
+
+double DayLevelOf(const pb::ColumnAverage& average, Feature feature) {
+  const auto found = std::ranges::find(average.day_levels(), feature, &pb::DayLevel::feature);
+  return found == average.day_levels().end() ? 0 : found->level();
+}
+
+// The one effect that would predict as many clicks as the column's values do in the table's cells.
+double AverageEffect(const pb::LevelTable& table, int column, std::span<const double> effects) {
+  std::map<int, double> weights;  // By value.
+  double weight = 0;
+  double clicks = 0;
+  for (const pb::Cell& cell : table.cells()) {
+    weights[ValueIn(cell, column)] += cell.weight();
+    weight += cell.weight();
+    clicks += cell.clicks();
+  }
+  const double slope = table.cells().rbegin()->slope();
+  const double base = FindRoot([&](double log_odds) {
+    double excess = -clicks;
+    for (const auto& [value, own] : weights) {
+      excess += own * Sigmoid(log_odds + slope * (value < 0 ? table.columns(column).first_average()
+                                                            : effects[value]));
+    }
+    return excess;
+  });
+  return clicks > 0 && clicks < weight ? (LogOdds(clicks / weight) - base) / slope : 0;
+}
+
+// For cells with the same day and values.
+pb::Cell JoinCells(std::span<const pb::Cell> cells) {
+  const double level = LevelOfCells(cells);
+  double weight = 0;
+  double clicks = 0;
+  double predicted = 0;
+  double noise = 0;
+  for (const pb::Cell& cell : cells) {
+    weight += cell.weight();
+    clicks += cell.clicks();
+    predicted += cell.weight() * Sigmoid(cell.offset() + cell.slope() * level);
+    noise += std::pow(cell.weight(), 2) * cell.noise();
+  }
+  pb::Cell joined = std::ranges::min(cells, {}, &pb::Cell::hours_left);
+  joined.set_weight(static_cast<float>(weight));
+  joined.set_clicks(static_cast<float>(clicks));
+  joined.set_offset(static_cast<float>(LogOdds(predicted / weight) - joined.slope() * level));
+  joined.set_noise(static_cast<float>(noise / weight / weight));
+  return joined;
+}
+
+// Makes one day's cells fewer. The column with the most values there gives its effects to the
+// cells' offsets, and the cells that then agree are joined.
+void CoarsenDay(const TableEffects& effects, std::vector<pb::Cell>& cells) {
+  size_t widest = 0;
+  size_t most_values = 1;
+  for (size_t column = 0; column < effects.size(); ++column) {
+    std::set<int> values;
+    for (const pb::Cell& cell : cells) values.insert(ValueIn(cell, column));
+    if (values.size() > most_values)
+      std::tie(widest, most_values) = std::pair(column, values.size());
+  }
+  std::map<std::string, std::vector<pb::Cell>> alike;
+  for (pb::Cell& cell : std::exchange(cells, {})) {
+    if (const int value = ValueIn(cell, widest); most_values > 1 && value >= 0) {
+      cell.set_offset(static_cast<float>(cell.offset() + cell.slope() * effects[widest][value]));
+      SetValue(cell, widest, -1);
+    }
+    cell.mutable_values()->resize(effects.size());
+    alike[cell.values()].push_back(cell);
+  }
+  for (const auto& [values, some] : alike) cells.push_back(JoinCells(some));
+}
+
+}  // namespace
+
+TableUpdate::TableUpdate(const pb::JobSpec& job, pb::LevelTable table, const pb::LevelSums& sums,
+                         NightRate night)
+    : job_(job), table_(std::move(table)), plan_(table_.plan()), sums_(sums) {
+  if (sums.has_probe_level()) {
+    table_.mutable_probe()->set_drift(table_.probe().drift() + sums.renewal());
+    anchor_ = sums.probe_level() - table_.probe().drift();
+    TakePriors();
+  }
+  const std::vector<pb::Cell> cells = MeasureCells(job, table_, sums, night, anchor_);
+  table_.clear_plan();
+  if (cells.empty()) return;
+  job.latest_level() ? FollowParts(cells) : AddCells(cells);
+  if (!now_) return;
+  std::vector<pb::Cell> own;
+  for (const pb::Cell& cell : cells) own.push_back(WithEffects(cell));
+  shift_of_own_rows_ = LevelOfCells(own) - now_->level;
+  mean_shift_ = night.shift - shift_of_own_rows_;
+  if (!job.latest_level()) BoundCells();
+}
+
+void TableUpdate::TakePriors() {
+  for (int planned = 0; planned < plan_.columns_size(); ++planned) {
+    pb::TableColumn& column = *table_.mutable_columns(static_cast<int>(plan_.columns(planned)));
+    const pb::LevelSums::Effects& learnt = sums_.learnt(planned);
+    for (int place = 0; place < column.values_size(); ++place) {
+      pb::TableValue& value = *column.mutable_values(place);
+      if (!value.takes_prior()) continue;
+      value.set_prior(static_cast<float>(learnt.of_values(place)));
+      value.set_is_trained(true);
+      value.clear_takes_prior();
+      const auto& average = job_.averages().columns(static_cast<int>(plan_.places(planned)));
+      column.set_first_average(static_cast<float>(learnt.of_unseen() + AverageOfUnseen(average)));
+    }
+  }
+}
+
+// A warm start whose parent has no cells to show starts from the level that training has left.
+pb::Cell TableUpdate::CellOfParent(const pb::Cell& first) const {
+  constexpr double kUnknownVariance = 0.05 * 0.05;
+  const double variance = job_.averages().level().variance() > 0
+                              ? std::max(job_.averages().level().variance(), 1e-6F)
+                              : kUnknownVariance;
+  const double rate = Sigmoid(LogOdds(Sigmoid(first.offset() + first.slope() * anchor_)));
+  pb::Cell cell;
+  cell.set_day(first.day() - 1);
+  cell.set_is_undated(first.is_undated());
+  cell.set_weight(static_cast<float>(1 / (variance * rate * (1 - rate))));
+  cell.set_clicks(static_cast<float>(cell.weight() * rate));
+  cell.set_slope(1);
+  cell.set_offset(static_cast<float>(LogOdds(rate) - anchor_));
+  return cell;
+}
+
+// Under --level latest, the table stays as it is, and so do the day levels.
+void TableUpdate::FollowParts(const std::vector<pb::Cell>& cells) {
+  std::vector<Period> periods;
+  if (job_.averages().has_level()) periods.push_back({{CellOfParent(cells.front())}});
+  for (const pb::Cell& cell : cells)
+    periods.push_back({{cell}, 1.0 / static_cast<double>(cells.size())});
+  if (std::ranges::any_of(cells, [](const pb::Cell& cell) { return cell.clicks() > 0; }) ||
+      job_.averages().has_level()) {
+    now_ = FollowLevel(periods, kChangesOfLatestJob);
+  }
+}
+
+void TableUpdate::AddCells(const std::vector<pb::Cell>& cells) {
+  auto& all = *table_.mutable_cells();
+  if (all.empty() && job_.averages().has_level()) *all.Add() = CellOfParent(cells.front());
+  const auto has_clicks = [](const pb::Cell& cell) { return cell.clicks() > 0; };
+  const auto has_others = [](const pb::Cell& cell) { return cell.clicks() < cell.weight(); };
+  // Rows of one label have no level.
+  if (all.empty() &&
+      !(std::ranges::any_of(cells, has_clicks) && std::ranges::any_of(cells, has_others)))
+    return;
+  for (const pb::Cell& cell : cells) {
+    for (const uint32_t column : plan_.columns()) {
+      if (ValueIn(cell, column) < 0) continue;
+      table_.mutable_columns(static_cast<int>(column))
+          ->mutable_values(ValueIn(cell, column))
+          ->set_is_trained(true);
+    }
+  }
+  all.Add(cells.begin(), cells.end());
+  std::ranges::stable_sort(all, {}, &pb::Cell::day);
+  table_.set_jobs(table_.jobs() + 1);
+  effects_ = FitEffects(table_);
+  now_ = FollowLevel(LastPeriods(), kChangesOfDay);
+}
+
+pb::Cell TableUpdate::WithEffects(pb::Cell cell) const {
+  for (size_t column = 0; column < effects_.size(); ++column) {
+    const int value = ValueIn(cell, column);
+    if (value >= 0)
+      cell.set_offset(static_cast<float>(cell.offset() + cell.slope() * effects_[column][value]));
+  }
+  return cell;
+}
+
+// A period is one job's share of a day. The newest hour comes last, whichever job has brought it.
+std::vector<Period> TableUpdate::LastPeriods() const {
+  struct Share {
+    double weight = 0;
+    uint32_t hours_left = 24;
+  };
+  std::map<std::pair<uint32_t, int>, Share> shares;  // By job and day.
+  for (const pb::Cell& cell : table_.cells()) {
+    Share& share = shares[{cell.job(), cell.day()}];
+    share.weight += cell.weight();
+    share.hours_left = std::min(share.hours_left, cell.hours_left());
+  }
+  // The few rows of a night that lie after midnight must not set the level by themselves.
+  const auto end_of = [&](const pb::Cell& cell) {
+    auto share = shares.find({cell.job(), cell.day()});
+    const auto before = shares.find({cell.job(), cell.day() - 1});
+    if (before != shares.end() && 10 * share->second.weight < before->second.weight) share = before;
+    return int64_t{24} * share->first.second - share->second.hours_left;
+  };
+  using End =
+      std::tuple<int64_t, uint32_t, uint32_t>;  // The hour since 1970, the job and the part.
+  std::map<End, std::vector<pb::Cell>> by_end;
+  for (const pb::Cell& cell : table_.cells()) {
+    by_end[{end_of(cell), cell.job(), cell.part()}].push_back(WithEffects(cell));
+  }
+  // All but the last few periods are joined by day, which keeps the filter quick.
+  std::vector<Period> periods;
+  End last = by_end.begin()->first;
+  for (size_t left = by_end.size(); auto& [end, cells] : by_end) {
+    const int64_t hours = std::get<0>(end) - std::get<0>(last);
+    const bool is_next_part = hours == 0 && std::get<1>(end) == std::get<1>(last);
+    const double gap =
+        is_next_part ? 1.0 / kUsualParts : std::max(static_cast<double>(hours), 1.0) / 24;
+    last = end;
+    if (left-- > kSeparatePeriods && !periods.empty() &&
+        periods.back().cells[0].day() == cells[0].day()) {
+      periods.back().cells.insert(periods.back().cells.end(), cells.begin(), cells.end());
+      periods.back().gap += is_next_part ? 0 : gap;
+    } else {
+      periods.push_back({std::move(cells), gap});
+    }
+  }
+  return periods;
+}
+
+// Drops the oldest days, and coarsens the next oldest if the cells are still too many. A value that
+// loses its last cell, such as a rare sale's, keeps its effect as its prior.
+void TableUpdate::BoundCells() {
+  std::map<int, std::vector<pb::Cell>> days;
+  for (pb::Cell& cell : std::exchange(*table_.mutable_cells(), {}))
+    days[cell.day()].push_back(cell);
+  while (days.size() > (plan_.is_undated() ? kKeptUndatedJobs : kKeptDays))
+    days.erase(days.begin());
+  size_t count = 0;
+  for (const auto& [day, cells] : days) count += cells.size();
+  for (size_t pass = 0; pass <= effects_.size(); ++pass) {
+    for (auto day = days.begin(); day != days.end() && count > kMostCells; ++day) {
+      count -= day->second.size();
+      CoarsenDay(effects_, day->second);
+      count += day->second.size();
+    }
+  }
+  for (const auto& [day, cells] : days) table_.mutable_cells()->Add(cells.begin(), cells.end());
+  for (int index = 0; index < table_.columns_size(); ++index) {
+    pb::TableColumn& column = *table_.mutable_columns(index);
+    std::set<int> kept;
+    for (const pb::Cell& cell : table_.cells()) kept.insert(ValueIn(cell, index));
+    for (int value = 0; value < column.values_size() && !column.is_hours() && !column.has_weekend();
+         ++value) {
+      if (!kept.contains(value))
+        column.mutable_values(value)->set_prior(static_cast<float>(effects_[index][value]));
+    }
+  }
+}
+
+// A value without a day level must score at the column's average effect. The bias takes what such
+// values lack, which is returned.
+double TableUpdate::PublishColumn(int planned, pb::ColumnAverage& average) const {
+  const auto index = static_cast<int>(plan_.columns(planned));
+  const pb::TableColumn& column = table_.columns(index);
+  const pb::LevelSums::Effects& learnt = sums_.learnt(planned);
+  const double of_unseen = learnt.of_unseen() + AverageOfUnseen(average);
+  const double to_bias = AverageEffect(table_, index, effects_[index]) - of_unseen;
+  const Feature empty = EmptyFeatureOf(job_.input(), static_cast<int>(plan_.places(planned)));
+  google::protobuf::RepeatedPtrField<pb::DayLevel> levels;
+  for (int place = 0; place < column.values_size(); ++place) {
+    const pb::TableValue& value = column.values(place);
+    double of_weights = learnt.of_values(place) - DayLevelOf(average, value.feature());
+    if (!value.is_trained()) of_weights += AverageOfUnseen(average);
+    if (value.feature() == empty && average.for_empty() && average.has_weight()) {
+      of_weights = learnt.of_unseen() + average.weight();
+    }
+    pb::DayLevel& level = *levels.Add();
+    level.set_feature(value.feature());
+    level.set_level(static_cast<float>(effects_[index][place] - of_weights - to_bias));
+    if (std::abs(level.level()) < 1e-4) levels.RemoveLast();
+  }
+  *average.mutable_day_levels() = std::move(levels);
+  return to_bias;
+}
+
+void TableUpdate::Publish(pb::Calibration& found) const {
+  pb::ColumnAverages& averages = *found.mutable_averages();
+  averages.set_tables(0, table_.SerializeAsString());
+  double shift = now_ ? now_->level - anchor_ : 0;
+  for (int planned = 0; now_ && planned < plan_.columns_size(); ++planned) {
+    shift +=
+        PublishColumn(planned, *averages.mutable_columns(static_cast<int>(plan_.places(planned))));
+  }
+  found.set_bias_shift(static_cast<float>(shift));
+  found.set_shift_of_own_rows(static_cast<float>(shift_of_own_rows_));
+  if (now_) averages.mutable_level()->set_variance(static_cast<float>(now_->variance));
+}
+
+}  // namespace nightjar

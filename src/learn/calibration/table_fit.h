@@ -1,0 +1,21 @@
+// Fits the effects of a level table's values to all its cells.
+//
+// A cell's log odds are its offset, plus a level for its day, plus an effect for each of its
+// values. A change of the level from day to day costs its size, and an effect costs half of its
+// size. So a rise that comes back with a value is that value's, while a holiday, or a change that
+// lasts, is the level's. Hours are compared within each day, and have a normal prior that favours a
+// smooth cycle.
+#pragma once
+
+#include <vector>
+
+#include "job/level_table.pb.h"
+
+namespace nightjar {
+
+using TableEffects = std::vector<std::vector<double>>;  // [column][value]
+
+// The table must have cells, sorted by day. This also notes the values that recur.
+TableEffects FitEffects(pb::LevelTable& table);
+
+}  // namespace nightjar
