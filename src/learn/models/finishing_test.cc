@@ -22,10 +22,10 @@ TEST(Finishing, TheLevelSampleIsScoredForTheSettlementAndTheRestAfterIt) {
   EXPECT_EQ(Carried<pb::Split>(work.splits[0]).pieces(0).url(), "night");
   using ::testing::_;
   using ::testing::FieldsAre;
-  EXPECT_THAT(
-      work.scoring,
-      testing::ElementsAre(FieldsAre(_, false, false, false), FieldsAre(_, false, true, false),
-                           FieldsAre(_, true, false, false), FieldsAre(_, true, false, false)));
+  EXPECT_THAT(work.scoring, testing::ElementsAre(FieldsAre(_, false, false, false, false),
+                                                 FieldsAre(_, false, true, false, false),
+                                                 FieldsAre(_, true, false, false, false),
+                                                 FieldsAre(_, true, false, false, false)));
   EXPECT_TRUE(NewFinisher(job)->NeedsSettlement());
   job.clear_level_sample();
   EXPECT_FALSE(NewFinisher(job)->NeedsSettlement());
