@@ -8,6 +8,7 @@
 #include "data/generate/clicks.h"
 #include "data/generate/log_files.h"
 #include "data/generate/ratings.h"
+#include "data/generate/users.h"
 
 namespace nightjar {
 namespace {
@@ -21,6 +22,8 @@ struct GenerateOptions {
                 .threads = std::max(1U, std::thread::hardware_concurrency())};
   ClickOptions clicks;
   AdOptions ads;
+  UserOptions users;
+  uint32_t visits = 40;
   RatingOptions ratings{.users = 0, .items = 0};
 };
 
@@ -63,6 +66,12 @@ absl::Status GenerateAds(const GenerateOptions& options) {
   LogPlan files = options.files;
   files.seed = Mix64(files.seed) + options.ads.night;  // Nights share the model, but no draws.
   return GenerateImpressions(*PlantAds(options.ads, options.files.seed), files);
+}
+
+absl::Status GenerateUsers(const GenerateOptions& options) {
+  UserOptions users = options.users;
+  users.users = std::max<uint64_t>(options.files.rows / options.visits, 1);
+  return GenerateImpressions(*PlantUsers(users, options.files.seed), options.files);
 }
 
 absl::Status GenerateRatings(const GenerateOptions& options) {
@@ -113,6 +122,24 @@ void AddAds(CLI::App& generate, const std::shared_ptr<GenerateOptions>& options)
   SetAction(command, [options] { return GenerateAds(*options); });
 }
 
+void AddUsers(CLI::App& generate, const std::shared_ptr<GenerateOptions>& options) {
+  CLI::App* command = generate.add_subcommand(
+      "users", "Impressions of returning users, for --format csv --label click");
+  AddFileOptions(*command, options->files);
+  command->add_option("--visits", options->visits, "Training rows of the average user")
+      ->check(CLI::Range(1, 1'000'000'000))
+      ->capture_default_str();
+  command->add_option("--click-rate", options->users.click_rate, "Share of impressions clicked")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
+  command
+      ->add_option("--keep-negatives", options->users.keep_negatives,
+                   "Share of rows without a click to write; below 1, train with --weight weight")
+      ->check(CLI::Range(0.001, 1.0))
+      ->capture_default_str();
+  SetAction(command, [options] { return GenerateUsers(*options); });
+}
+
 void AddRatings(CLI::App& generate, const std::shared_ptr<GenerateOptions>& options) {
   CLI::App* command = generate.add_subcommand("ratings", "Ratings, for --format ratings");
   AddFileOptions(*command, options->files);
@@ -132,11 +159,13 @@ void AddGenerateCommand(CLI::App& app) {
   generate->footer(R"(Examples:
   nightjar generate clicks --out logs --rows 1000000 --test-rows 100000
   nightjar generate ads --out tuesday --night 2 --rows 4000000 --test-rows 400000
+  nightjar generate users --out visits --rows 4000000 --test-rows 400000
   nightjar generate ratings --out ratings --rows 1000000 --test-rows 100000)");
   generate->require_subcommand(1);
   auto options = std::make_shared<GenerateOptions>();
   AddClicks(*generate, options);
   AddAds(*generate, options);
+  AddUsers(*generate, options);
   AddRatings(*generate, options);
 }
 

@@ -43,14 +43,15 @@ double ImpressionSource::AppendRows(uint32_t rows, double time, Draws& draws, By
   return loss;
 }
 
-void ImpressionSource::FitBias(std::span<const float> sample, double click_rate) {
-  bias_ = 0;
+float BiasForClickRate(std::span<const float> sample, double click_rate) {
+  float bias = 0;
   for (int halvings = 0; halvings < 14; ++halvings) {
     double clicks = 0;
-    for (const float margin : sample) clicks += Sigmoid(bias_ + margin);
+    for (const float margin : sample) clicks += Sigmoid(bias + margin);
     const bool low = clicks < click_rate * static_cast<double>(sample.size());
-    bias_ += std::ldexp(low ? 16.0F : -16.0F, -halvings);
+    bias += std::ldexp(low ? 16.0F : -16.0F, -halvings);
   }
+  return bias;
 }
 
 }  // namespace nightjar

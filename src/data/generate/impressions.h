@@ -44,6 +44,9 @@ inline uint32_t NameOfRank(uint32_t rank, uint64_t salt) {
   return name ^ (name >> 15);
 }
 
+// What to add to a sample's log odds, so that its mean chance is the click rate.
+float BiasForClickRate(std::span<const float> sample, double click_rate);
+
 class ImpressionSource : public LogSource {
  public:
   std::string_view extension() const final { return ".tsv"; }
@@ -53,7 +56,9 @@ class ImpressionSource : public LogSource {
   // Fills the fields, and returns each row's log odds before the bias.
   virtual PerRow<float> Draw(double time, Draws& draws, BlockFields& fields) const = 0;
   // Sets the bias with which a sample of Draw's results has the click rate.
-  void FitBias(std::span<const float> sample, double click_rate);
+  void FitBias(std::span<const float> sample, double click_rate) {
+    bias_ = BiasForClickRate(sample, click_rate);
+  }
 
  private:
   float bias_ = 0;

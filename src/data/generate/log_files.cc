@@ -62,6 +62,7 @@ absl::StatusOr<WrittenRows> WriteFile(const LogSource& source, const LogPlan& fi
     const double time = plan.test ? 1 : static_cast<double>(row) / static_cast<double>(files.rows);
     const auto rows = static_cast<uint32_t>(std::min(kRowsPerWrite, plan.end_row - row));
     text.Resize(0);
+    if (row == plan.first_row) text.Append(source.header());
     written.planted_loss += source.AppendRows(rows, time, draws, text);
     written.text_bytes += text.size();
     if (files.zstd) {
