@@ -44,12 +44,14 @@ class Network:
         assert INSIDE in os.environ, "call isolate() first"
         self.addresses = [f"192.168.213.{index + 1}" for index in range(machines)]
         self.prefixes: list[list[str]] = []  # Each runs a command on one machine.
+        self.holders: list[int] = []  # A process in each machine's namespace.
         self._cuts: list[set[tuple[int, str]]] = []
         ip([], "link add name hub type bridge", f"addr add {HUB}/24 dev hub", "link set hub up")
         for index, address in enumerate(self.addresses):
             holder = lab.start("unshare", "--net", "sleep", "infinity").pid
             comm = Path(f"/proc/{holder}/comm")
             wait_until(lambda comm=comm: comm.read_text() == "sleep\n", "a namespace")
+            self.holders.append(holder)
             self.prefixes.append(["nsenter", f"--target={holder}", "--net"])
             ip(
                 [],
