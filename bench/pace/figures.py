@@ -23,6 +23,7 @@ class Reading:
 
     def __init__(self, cluster: RelayedCluster, status: Status, spans_file: Path) -> None:
         self.time, self.status, self.ticks = time.monotonic(), status, processor_ticks()
+        self.stolen_ticks = int(Path("/proc/stat").read_text().split()[8])
         self.relays = cluster.relay_totals()
         self.spans = spans_file.read_text().splitlines()
         # By machine and thread of a server: its seconds on a core, and those waiting for one.
@@ -147,8 +148,9 @@ class Period:
         busy, whole = (
             new - old for new, old in zip(self.after.ticks, self.before.ticks, strict=True)
         )
+        stolen = self.after.stolen_ticks - self.before.stolen_ticks
         setter, replaced = self.after.status["pace_setter"], self.after.status["attempts_replaced"]
         return (
-            f"this host is {busy / whole:.0%} busy; {replaced} attempts "
-            f"replaced; pace setter: {setter['host'] if setter else 'none'}"
+            f"this host is {(busy - stolen) / whole:.0%} busy and lost {stolen / whole:.0%}; "
+            f"{replaced} attempts replaced; pace setter: {setter['host'] if setter else 'none'}"
         )

@@ -5,7 +5,7 @@ A real job runs on real agents, servers and workers, but the workers sleep in pl
 arithmetic, so it learns nothing. All traffic passes each machine's relay, and neighbours stop some
 machines in spells. journal/pace-rig.md has the figures, and what the rig cannot show.
 
-Run it as root, after `ninja -C build nightjar pace_nightjar pace_relays`. It takes about 40 GB of
+Run it as root, after `ninja -C build nightjar pace_nightjar pace_relays`. It takes about 60 GB of
 memory. Options that this script does not know go to `nightjar train`.
 """
 
