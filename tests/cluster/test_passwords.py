@@ -150,7 +150,10 @@ def test_a_module_gets_its_password_and_its_model_does_not(lab, project):
     job = start("--param")
     assert job.process.wait() == 2 and "--secret source=VALUE" in job.process.output
     assert PASSWORD not in job.process.output
-    assert PASSWORD not in json.dumps(start("--secret").finish())
+    (project / "module.py").write_text('import sys; print("connecting to", sys.argv[1])' + MODULE)
+    job = start("--secret")
+    assert PASSWORD not in json.dumps(job.finish())
+    assert "connecting to ***" in job.process.output and PASSWORD not in job.process.output
 
 
 def resume_released(lab, case, *changed):

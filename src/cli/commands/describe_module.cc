@@ -9,6 +9,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/roles/filtered_log.h"
 #include "cli/roles/spawn.h"
 #include "io/blob/blob.h"
 #include "io/os/logins.h"
@@ -41,6 +42,10 @@ absl::StatusOr<ModuleAnswer> AskProgram(const JobRequest& request, uint64_t seed
                  .folder = request.code_folder,
                  .variables = {"NIGHTJAR_DESCRIBE=" + question.dump()}};
   NJ_ASSIGN_OR_RETURN(spec.program, FindProgram(program[0], spec.folder));
+  std::unique_ptr<FilteredLog> filter;
+  if (!request.job.secrets.empty()) {
+    NJ_ASSIGN_OR_RETURN(filter, FilteredLog::Attach(spec));
+  }
   NJ_ASSIGN_OR_RETURN(const pid_t pid, Spawn(spec));
   int status = 0;
   while (waitpid(pid, &status, 0) < 0 && errno == EINTR) {

@@ -15,6 +15,7 @@
 #include "cluster/status/page_server.h"
 #include "cluster/store/store_mark.h"
 #include "io/net/agent_channel.h"
+#include "io/os/logins.h"
 #include "io/os/machine.h"
 #include "io/os/process.h"
 #include "io/os/secret.h"
@@ -218,6 +219,9 @@ absl::StatusOr<Children::Child> Children::SpawnRole(Role role, fs::path log) {
   NJ_ASSIGN_OR_RETURN(auto ends, SocketPair());
   Child child{.channel = std::move(ends[0]), .log = std::move(log)};
   spec.log = child.log;
+  if (role == pb::ProcessId::WORKER && HasSecrets(setup_.common.secret(), setup_.common.logins())) {
+    NJ_ASSIGN_OR_RETURN(child.filter, FilteredLog::Attach(spec));
+  }
   spec.channel = ends[1].get();
   if (role == pb::ProcessId::SERVER) spec.held = setup_.folder_lock;
   NJ_ASSIGN_OR_RETURN(child.pid, Spawn(spec));
@@ -251,7 +255,8 @@ std::optional<pb::ProcessReport> Children::OnWaitStatus(pid_t pid, int wait_stat
   if (WIFSTOPPED(wait_status)) change.set_state(pb::ProcessReport::STOPPED);
   if (!WIFEXITED(wait_status) && !WIFSIGNALED(wait_status)) return change;
 
-  const Child child = std::move(living_.extract(living).mapped());
+  Child child = std::move(living_.extract(living).mapped());
+  child.filter.reset();  // Completes its log.
   change.set_state(pb::ProcessReport::EXITED);
   if (WIFEXITED(wait_status)) change.set_exit_code(WEXITSTATUS(wait_status));
   if (WIFSIGNALED(wait_status)) change.set_signal(WTERMSIG(wait_status));

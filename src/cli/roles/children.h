@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cli/roles/code_supply.h"
+#include "cli/roles/filtered_log.h"
 #include "cli/roles/oom_watch.h"
 #include "cli/roles/spawn.h"
 #include "cluster/agent/host.h"
@@ -60,6 +61,7 @@ class Children : public Launcher {
     pid_t pid = 0;
     Descriptor channel;
     std::filesystem::path log;
+    std::unique_ptr<FilteredLog> filter;  // Only for a worker whose job has secrets.
     pb::ProcessId process;
     ConnectionId link = 0;
     std::vector<pid_t> descendants;  // As of the last search.

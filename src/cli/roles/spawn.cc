@@ -102,11 +102,16 @@ absl::StatusOr<std::string> FindProgram(const std::string& name, const fs::path&
   return absl::InvalidArgumentError(absl::StrCat("there is no program '", name, "' to run"));
 }
 
-absl::StatusOr<pid_t> Spawn(const SpawnSpec& spec) {
-  const Descriptor log(
-      spec.log.empty() ? fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0)
-                       : open(spec.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+absl::StatusOr<Descriptor> OpenOutput(const SpawnSpec& spec) {
+  Descriptor log(spec.output >= 0 || spec.log.empty()
+                     ? fcntl(spec.output >= 0 ? spec.output : STDERR_FILENO, F_DUPFD_CLOEXEC, 0)
+                     : open(spec.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!log) return FileError("create", spec.log);
+  return log;
+}
+
+absl::StatusOr<pid_t> Spawn(const SpawnSpec& spec) {
+  NJ_ASSIGN_OR_RETURN(const Descriptor log, OpenOutput(spec));
   std::vector<std::string> words = spec.arguments;
   std::vector<std::string> variables = Environment(spec);
   std::vector<char*> arguments = Pointers(words);

@@ -15,6 +15,7 @@ struct SpawnSpec {
   std::string program;                 // A path; PATH is not searched.
   std::vector<std::string> arguments;  // From argv[0].
   std::filesystem::path log;     // Receives its output and errors. Empty: it shares our errors.
+  int output = -1;               // Receives them in place of `log`.
   int channel = -1;              // Becomes its agent channel.
   int held = -1;                 // Stays open in it.
   bool huge_pages = false;       // For its heap, which then costs far fewer faults and TLB misses.
@@ -28,6 +29,9 @@ SpawnSpec OwnCommand(std::vector<std::string> command);
 // Searches PATH as a shell would. A name with a slash is relative to `folder`.
 absl::StatusOr<std::string> FindProgram(const std::string& name,
                                         const std::filesystem::path& folder = {});
+
+// What the output and errors of that program go to.
+absl::StatusOr<Descriptor> OpenOutput(const SpawnSpec& spec);
 
 // The child leads a new process group, and is killed when the calling thread ends.
 absl::StatusOr<pid_t> Spawn(const SpawnSpec& spec);

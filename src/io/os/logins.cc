@@ -185,6 +185,24 @@ std::string HidePasswords(std::string_view output) {
   return absl::StrReplaceAll(std::string(output), Known().cuts);
 }
 
+size_t SettledLength(std::string_view output) {
+  const std::lock_guard lock(Known().mutex);
+  size_t settled = 0;
+  while (settled < output.size()) {
+    const std::string_view rest = output.substr(settled);
+    size_t step = 1;  // As in HidePasswords, the longest match wins.
+    for (const auto& [password, ignored] : Known().cuts) {
+      if (rest.starts_with(password)) {
+        step = std::max(step, password.size());
+      } else if (password.starts_with(rest)) {
+        return settled;
+      }
+    }
+    settled += step;
+  }
+  return settled;
+}
+
 std::string WithoutStoreLogins(std::string_view text) {
   std::string rest(text);
   const std::lock_guard lock(Known().mutex);
@@ -218,6 +236,10 @@ void ImportLogins(std::string_view key, std::string_view exported) {
 
 Params ExportedParams(std::string_view key, std::string_view exported) {
   return ReadExported(key, exported).params;
+}
+
+bool HasSecrets(std::string_view key, std::string_view exported) {
+  return !ReadExported(key, exported).secrets.empty();
 }
 
 Params WholeParams(Params stored) {

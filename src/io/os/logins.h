@@ -31,6 +31,9 @@ void RememberSecret(std::string_view text);
 void RememberLogin(std::string_view text);
 // What a process printed, without the logins and secrets that were taken, remembered or imported.
 std::string HidePasswords(std::string_view output);
+// For output that comes in pieces: how much of it HidePasswords can take now. The rest may be the
+// start of a password, and must wait for the next piece.
+size_t SettledLength(std::string_view output);
 // Leaves out only the logins that this process was given for etcd.
 std::string WithoutStoreLogins(std::string_view text);
 
@@ -42,6 +45,7 @@ std::string ExportLogins(std::string_view key, const Params& params, const Param
 void ImportLogins(std::string_view key, std::string_view exported);
 // The params in `exported`, without importing them. Release 0.5.0 exported only those with a URL.
 Params ExportedParams(std::string_view key, std::string_view exported);
+bool HasSecrets(std::string_view key, std::string_view exported);
 // The imported params and secrets, for a worker. `stored` is JobSpec.params, which has values only
 // in the jobs of release 0.5.0 and earlier.
 Params WholeParams(Params stored);

@@ -28,6 +28,24 @@ TEST(LoginsTest, ASecretIsHiddenWhereATracebackEscapesItOrQuotesItsPassword) {
   EXPECT_EQ(HidePasswords("wrong password Egret!99"), "wrong password ***");
 }
 
+TEST(LoginsTest, ASecretIsHiddenWhereverItsOutputIsCutInTwo) {
+  RememberSecret("Dunlin-Dunlin-8");
+  RememberSecret("Dunlin");
+  const std::string output = "Dun Dunlin-Dunlin-8, Dunlin-Dunlin-9.";
+  for (size_t cut = 0; cut <= output.size(); ++cut) {
+    const size_t settled = SettledLength(output.substr(0, cut));
+    EXPECT_EQ(HidePasswords(output.substr(0, settled)) + HidePasswords(output.substr(settled)),
+              "Dun ***, ***-***-9.");
+  }
+  EXPECT_EQ(SettledLength(output), output.size());
+}
+
+TEST(LoginsTest, TheLoginOfAParamThatIsOneUrlIsHidden) {
+  const std::string url = "postgres://ads:Curlew12@db/clicks";
+  ImportLogins("key", ExportLogins("key", {{"db", url}}, {}));
+  EXPECT_EQ(HidePasswords("cannot reach " + url), "cannot reach postgres://db/clicks");
+}
+
 TEST(LoginsTest, WorkersGetParamsAndSecretsByteForByte) {
   const Params params = {{"a b", "one\ntwo three"}, {"empty", ""}};
   const std::string exported = ExportLogins("key", params, {{"token", "Plover77"}});
