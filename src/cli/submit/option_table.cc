@@ -480,10 +480,13 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   if (command_line.contains("store")) file.options.erase("state");
   if (command_line.contains("weights") || command_line.contains("matrices")) file.matrices.clear();
   // What the file lifts for single columns holds every night, also beside a night's own --accept.
+  // So do the two checks whose accept states a lasting fact about the logs.
   if (command_line.contains("accept") && file.options.contains("accept")) {
     for (const std::string& word : file.options["accept"]) {
       for (const auto entry : absl::StrSplit(word, ',')) {
-        if (NamesAColumn(std::string(entry))) command_line["accept"].emplace_back(entry);
+        if (NamesAColumn(std::string(entry)) || entry == "uncompared" || entry == "lost-clicks") {
+          command_line["accept"].emplace_back(entry);
+        }
       }
     }
   }

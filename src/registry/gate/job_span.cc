@@ -6,10 +6,13 @@
 #include <bit>
 #include <functional>
 
+#include "registry/gate/findings.h"
+
 namespace nightjar {
 namespace {
 
 constexpr int kMostHoursOfAJob = 3;
+constexpr int kMostHoursOfACatchUp = 12;
 constexpr int kHourlyJobsRemembered = 24;
 constexpr double kShareOfLateRows = 0.05;  // An hour with fewer rows is not one of the job's.
 constexpr double kSameHoursFactor = 3;
@@ -75,14 +78,26 @@ void FindJobHours(const pb::JobSpec& job, std::span<const BlobInfo> files, pb::G
       if (std::popcount(by_clock) > std::popcount(hours)) hours = by_clock;
     }
   }
-  if (hours == 0 || std::popcount(hours) > kMostHoursOfAJob) return;
+  if (hours == 0) return;
+  const bool has_hourly_jobs = std::ranges::any_of(plan.parent().nights(), IsHourly);
+  if (std::popcount(hours) > kMostHoursOfAJob) {
+    // A job that catches up on missed hours is judged as a night, and so needs an accept. If it
+    // were remembered as one too, the next night that was cut short would pass.
+    const bool is_accepted = std::ranges::any_of(plan.accept(), [](const std::string& check) {
+      return check == "volume" || check == kEveryCheck;
+    });
+    if (has_hourly_jobs && is_accepted && std::popcount(hours) <= kMostHoursOfACatchUp) {
+      plan.set_job_hours(hours);
+    }
+    return;
+  }
   plan.set_job_hours(hours);
   const auto names_it = [&](const std::string& path) {
     return PathNamesAnHour(path, plan.hours());
   };
   const bool is_named =
       std::popcount(hours) == 1 && std::ranges::all_of(job.inputs().data(), names_it);
-  plan.set_judged_by_hours(is_named || std::ranges::any_of(plan.parent().nights(), IsHourly));
+  plan.set_judged_by_hours(is_named || has_hourly_jobs);
 }
 
 Nights WholeNights(const Nights& jobs) {
