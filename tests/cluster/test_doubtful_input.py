@@ -148,7 +148,7 @@ def test_a_replay_can_settle_what_a_night_had_left_open(lab, line, option, value
         path = lab.folder / name
         path.write_text(f"{line}\n{path.read_text()}" + "0,s1\n" * more)
     assert option in refusal(lab, "replay", "model", 1)
-    replay = lab.run("replay", "model", 1, option, value, "--accept", "lost-clicks")
+    replay = lab.run("replay", "model", 1, option, value, "--max-weight", 2)
     assert "now current" in replay.stdout
 
 

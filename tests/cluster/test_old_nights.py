@@ -103,3 +103,11 @@ def test_a_resumed_job_whose_files_were_not_compared_needs_that_accept(lab, odd)
     check_uncompared(lab, "many")
     if odd == "new":
         assert not train(lab, "many", accept="uncompared")[1]
+
+
+@pytest.mark.xfail(strict=True, reason="The refusal removes the job's work.")
+def test_that_accept_keeps_the_steps_of_the_resumed_job(lab):
+    restore(lab, "job-new")
+    save_many(lab.folder)
+    check_uncompared(lab, "many")
+    assert "Resuming" in train(lab, "many", accept="uncompared")[0]

@@ -116,6 +116,7 @@ def test_a_resumed_job_is_not_trained_again(lab, release, kind):
     for change in {}, {"data": "copy", "init": options["out"]}:
         # As success does with a default state folder.
         shutil.rmtree(lab.folder / "state", ignore_errors=True)
+        before = (lab.folder / "model/report.json").read_text()
         done = lab.run("train", *flags(**options | change), check=False)
         now = (lab.folder / "model/report.json").read_text()
         if release > "0.2.0":
@@ -123,6 +124,8 @@ def test_a_resumed_job_is_not_trained_again(lab, release, kind):
         else:
             # Such a night has no fingerprint. It is refused, or replaces its own model.
             assert done.returncode in (0, 2), done.stderr
+            if done.returncode == 2 or (options | change).get("init"):
+                assert now == before
             assert json.loads(now).get("parent") == json.loads(report).get("parent")
 
 

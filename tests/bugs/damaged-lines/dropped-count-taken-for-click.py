@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Under --trials and --max-damaged, a writer leaves out a missing count with its comma, on 0.2% of the lines, which
-are picked at random. Each line's cost then reads as a click, and the night is refused for lost clicks.
+are picked at random. Each line's cost then stands in the place of its clicks. With --accept lost-clicks, the night
+must be published with exactly the clicks of its whole lines.
 
 --control: those lines lack their last field.
 """
@@ -25,7 +26,9 @@ def case():
     job = rig.run("train", "--data=night.csv", *words, "--out=m")
     if job.code != 0 and "lost-clicks" not in job.err:
         rig.give_up(rig.said(job))
-    return job.code != 0, f"exit {job.code}: {rig.said(job)}"
+    whole = sum(row[2] for row in rows if len(row) == 4)
+    trained = job.code == 0 and rig.report("m")["clicks"]
+    return trained != whole, f"exit {job.code}, with {trained} of {whole} clicks: {rig.said(job)}"
 
 
 rig.main(case)

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Under --trials and --max-damaged 0.01, 0.2% of the lines, chosen at random, have lost their start. Another number
-then stands in the place of the clicks. The night must pass, since the damage does not single out clicks.
+then stands in the place of the clicks. With --accept lost-clicks, the night must be published
+with exactly the clicks of its whole lines.
 
 --control: the same lines lose their end.
 """
@@ -24,7 +25,9 @@ def case():
     words = ["--format=csv", "--label=clicks", "--trials=shown", "--categorical=ad_id,site_id"]
     words += ["--accept=lost-clicks"]
     job = rig.run("train", "--data=night.csv", *words, "--max-damaged=0.01", "--out=m")
-    return job.code != 0, f"exit {job.code}: {rig.last_line(job.err)}"
+    whole = sum(int(line.split(",")[0]) for line in lines if line.count(",") == 3)
+    trained = job.code == 0 and rig.report("m")["clicks"]
+    return trained != whole, f"exit {job.code}, with {trained} of {whole} clicks: {rig.said(job)}"
 
 
 rig.main(case)
