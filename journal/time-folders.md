@@ -18,9 +18,23 @@ The folder and the timestamp's hour had divided the daily cycle between them, an
 A field keeps step with a folder if, in over three quarters of the rows, their difference lies within two hours of the clock, or within 24 hours for a date. Where that window lies is free, so zones do not matter. An unrelated time reaches a twelfth. A field of whole hours must have one exact difference, over three hours or more.
 
 - **A folder that the user names** stays, since a cross needs it. It is then required, so a request without it is refused.
+- **A folder that a field repeats in part** stays, and is required too. See below.
 - **A folder that no field repeats** stays optional. A request without it gets the mean over the day, which is the right answer to what it gave. The commands, `serve` and Python say so once. The C library has no log.
 - **Custom and PyTorch models** have no averages, so a missing folder gave them a feature that was never trained. They now require it, unless its values are dates, which are new in any request.
 - **An old model** scores as before. Its series drops the folder on the next night, and the gate does not count that as a lost column.
+
+## A field that agrees in part
+
+The first rule had a cliff. With 40% of the rows three to eight hours late, or without a time, the folder stayed optional. The two columns still shared the daily cycle, so a request was skewed, with only a warning.
+
+| Option | Verdict |
+| --- | --- |
+| Lower the three quarters | It moves the cliff. And where the field is another time, such as a session's start, the folder is the better clock and should not go. |
+| Require every folder that stays | A request beside an unrelated signup time gets the right average today, and would be refused. |
+| **Require the folder whenever the field tells something of it** | The refusal names `--ignore hour`, so the user says which time counts. |
+
+The test compares the differences of the two times, by hour or by weekday, with those that the two columns would give if they were unrelated. They are related if over a tenth of the rows lie in excess, plus two and a half times what chance gives. A constant, or one large folder, has no excess.
+A series that has left the folder out keeps it out on such a night. Otherwise one outage of the log pipeline would make the next model refuse every caller.
 
 ## What it gains
 

@@ -113,6 +113,43 @@ def test_a_request_must_give_a_folder_without_which_it_would_be_skewed(lab, opti
         model.encode(by_column(rows))
 
 
+def often_late(draw, start):
+    return own_time(draw, start - 3600 * draw.randrange(3, 9) * (draw.random() < 0.4))
+
+
+def often_empty(draw, start):
+    return own_time(draw, start) if draw.random() < 0.6 else ""
+
+
+def local_hour(draw, start):
+    return (start // 3600 + draw.choice([-5, -6, -8])) % 24
+
+
+@pytest.mark.parametrize("time_of", [often_late, often_empty, local_hour])
+def test_a_request_must_give_a_folder_whose_time_a_field_repeats_in_part(lab, time_of):
+    rows = write_hours(lab, time_of)
+    train(lab, data="logs", **CSV)
+    model = load(lab)
+    in_folder = predict(lab, "logs/date=2027-01-04/hour=23").tolist()
+    assert model.predict(by_column([row | {"hour": "23"} for row in rows])).tolist() == in_folder
+    with pytest.raises(test_serving.nightjar.Error, match=r"hour is missing.*--ignore hour"):
+        model.predict(by_column(rows))
+    assert "--ignore hour" in refusal(serve(lab), texts(rows))
+    write_rows(lab.folder / "plain.csv", rows)
+    assert "--ignore hour" in lab.run("predict", "model", "--data=plain.csv", check=False).stderr
+
+    write_hours(lab, time_of, (5,))
+    train(lab, data="logs/date=2027-01-05", init="model", ignore="hour", **CSV)
+    assert load(lab).columns == ["site", "ts"]
+
+
+def test_a_night_of_late_rows_does_not_bring_a_dropped_folder_back(lab):
+    for day, time_of in (4, own_time), (5, often_late):
+        write_hours(lab, time_of, (day,))
+        train(lab, data=f"logs/date=2027-01-0{day}", init="model", **CSV)
+        assert load(lab).columns == ["site", "ts"]
+
+
 def test_a_folder_stays_beside_another_time_and_its_absence_is_logged_once(lab, caplog):
     rows = write_hours(lab, signup_time)
     train(lab, data="logs", **CSV)
@@ -168,6 +205,33 @@ def test_a_word_for_a_missing_value_is_empty_unless_some_night_had_it(lab, optio
     if ARROW_PYTHON.exists():
         convert_to_parquet(lab, "asked.csv", "asked.parquet")
         assert predict(lab, "asked.parquet").tolist() == scores
+
+
+@pytest.mark.parametrize("kind", ["lr", "deep"])
+def test_a_word_that_the_sample_misses_scores_as_it_was_trained(lab, kind):
+    """A hundred clicked rows have the plan `None` and the tag `null`, and one has a stray `nan`."""
+    for night in range(2):
+        draw = random.Random(night)
+        rows = [
+            {
+                "click": int(draw.random() < 0.1),
+                "plan": draw.choice(["basic", "plus", ""]),
+                "tags": draw.choice(["x", "x;y", ""]),
+                "note": "x" * 32,
+            }
+            for _ in range(200_000)
+        ]
+        if night == 0:
+            for row in rows[54_000:54_100]:
+                row.update(click=1, plan="None", tags="x;null")
+            rows[54_100]["plan"] = "nan"
+        write_rows(lab.folder / f"{night}.csv", rows)
+        options = {"list": "tags:;", "ignore": "note", "model": kind}
+        train(lab, data=f"{night}.csv", init="model", **CSV, **options)
+        pairs = ("", "x"), ("nan", "x;nan"), ("None", "x"), ("", "x;null")
+        scores, *others = scores_of_each_interface(lab, [{"plan": a, "tags": b} for a, b in pairs])
+        assert others == [scores] * 3
+        assert scores[1] == scores[0] < min(scores[2:])
 
 
 def convert_to_parquet(lab, source, target):

@@ -310,6 +310,14 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
     NJ_RETURN_IF_ERROR(WriteBlob(VerdictUrl(job), Sealed(verdict->SerializeAsString())));
     return verdict;
   }
+  if (!upgrade::IsOldJob(job)) {
+    // Not only if `incomplete`: an earlier master may have died before it published.
+    const absl::StatusOr<Tallies> tallies = ReadTallies(job, publication.parts(kTallyKeeper));
+    if (IsTransient(tallies.status())) return tallies.status();
+    if (tallies.ok()) {
+      NoteCountedNullWords(*tallies, publication.status().rows_trained(), *job.mutable_input());
+    }
+  }
   // These bytes depend only on the tallies, so masters that race write the same.
   if (incomplete) NJ_RETURN_IF_ERROR(WriteInputHistory(history, job));
   job.mutable_inputs()->set_history_checksum(incomplete ? ChecksumOf(history) : stored_checksum);

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "data/input/encode/lacked_folder.h"
 #include "data/input/encode/other_spellings.h"
 #include "data/input/encode/plain_encoder.h"
 #include "data/input/encode/raw_numbers.h"
@@ -58,7 +59,8 @@ absl::StatusOr<Places> FindPlaces(const pb::InputSpec& spec, Names names) {
     if (index.Find(name)) {
       NJ_ASSIGN_OR_RETURN(place, index.Require(name));  // It may be there twice.
     } else if (!encoding.optional()) {
-      return absl::InvalidArgumentError("the column " + encoding.source() + " is missing");
+      return absl::InvalidArgumentError("the column " + encoding.source() + " is missing" +
+                                        RemedyForLackedFolder(encoding));
     }
   }
   return places;

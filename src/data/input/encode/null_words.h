@@ -1,6 +1,6 @@
 // A program that turns a missing value into text gets a word such as "nan". Triton's client does
 // that to every value, and so does pandas' astype(str). In scored input such a word is an empty
-// value, unless the training files had it too: see journal/missing-values-in-requests.md.
+// value, unless training has met it too: see journal/missing-values-in-requests.md.
 #pragma once
 
 #include <array>

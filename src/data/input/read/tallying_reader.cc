@@ -74,6 +74,7 @@ TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split,
                                const pb::InputSummary& inputs)
     : TallyingReader(spec, std::move(split), inputs.sample_bound(), IdColumns(spec)) {
   click_bound_ = inputs.click_bound();
+  null_words_.emplace(spec);
   for (const uint64_t hash : inputs.watched()) {
     watched_[hash] = 0;
     watched_[hash ^ kClickedBit] = 0;
@@ -96,6 +97,7 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
   }
   if (bound_ == 0) return read;
   if (!watched_.empty()) AddWatched(tallies);
+  if (null_words_) null_words_->Count(rows, first, tallies);
 
   for (auto& [keys, bare] : bare_) {
     if (bare) bare->of_read.clear();

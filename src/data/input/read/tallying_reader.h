@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "data/input/encode/column_names.h"
+#include "data/input/read/null_word_counter.h"
 #include "data/input/read/row_hasher.h"
 #include "data/input/read/split_reader.h"
 #include "job/tallies.h"
@@ -16,7 +17,7 @@ namespace nightjar {
 
 // In place of Tally::file, for the lines that have lost their weight.
 constexpr uint64_t kUnweighedLines = 3;
-static_assert(kUnweighedLines > kKeyedRows);
+static_assert(kUnweighedLines > kKeyedRows && kNullWordRows > kUnweighedLines);
 
 uint64_t FileKey(std::string_view url);  // For Tally::file.
 // Likewise, for the totals of its rows without the columns that come from key=value folders.
@@ -82,6 +83,7 @@ class TallyingReader {
   std::vector<std::pair<uint32_t, Feature>> passing_;  // Columns to empty after hashing.
   pb::InputSpec spec_;
   RowHasher hasher_;
+  std::optional<NullWordCounter> null_words_;        // For training rows.
   std::map<Names, std::optional<BareHashes>> bare_;  // By the keys of a file's folders.
   SplitReader source_;
   // The columns of --id, which `source_` reads after the plain ones and callers never see.

@@ -1,6 +1,7 @@
 #include "data/input/schema/time_folders.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "data/input/encode/column_names.h"
@@ -11,6 +12,7 @@ namespace nightjar {
 namespace {
 
 constexpr int kHoursInDay = 24;
+constexpr int kDaysInWeek = 7;
 // The other rows may have come late, or have no time.
 constexpr double kShareOfAgreement = 0.75;
 
@@ -95,13 +97,46 @@ bool KeepsStep(OptionalHours field, OptionalHours folder, int window, bool is_cy
   });
 }
 
-bool RepeatsField(const RowTimes& folder, const RowTimes& field) {
-  if (field.is_folder || (folder.hours.empty() && folder.dates.empty())) return false;
+// Whether the field's time tells something of the folder's, in a cycle of `units` that each last
+// `hours`. It compares their differences with those that unrelated times would have.
+bool FollowsInPart(OptionalHours field, OptionalHours folder, int hours, int units) {
+  constexpr double kLeastShareOfRows = 0.1;
+  const auto in_cycle = [&](int unit) { return (unit % units + units) % units; };
+  std::vector<double> of_field(units);
+  std::vector<double> of_folder(units);
+  std::vector<double> excess(units);  // Rows by difference, less those that chance gives.
+  double rows = 0;
+  for (size_t row = 0; row < std::min(field.size(), folder.size()); ++row) {
+    if (!field[row] || !folder[row]) continue;
+    ++rows;
+    ++of_field[in_cycle(*field[row] / hours)];
+    ++of_folder[in_cycle(*folder[row] / hours)];
+    ++excess[in_cycle(*field[row] / hours - *folder[row] / hours)];
+  }
+  if (rows == 0) return false;
+  for (int a = 0; a < units; ++a) {
+    for (int b = 0; b < units; ++b) excess[in_cycle(a - b)] -= of_field[a] * of_folder[b] / rows;
+  }
+  double related = 0;
+  for (const double count : excess) related += std::max(count, 0.0);
+  // Chance alone gives about 0.4 times that root.
+  return related > kLeastShareOfRows * static_cast<double>(folder.size()) + std::sqrt(units * rows);
+}
+
+enum class Repeated : uint8_t { kNo, kInPart, kWholly };
+
+Repeated RepeatedBy(const RowTimes& folder, const RowTimes& field) {
+  if (field.is_folder || (folder.hours.empty() && folder.dates.empty())) return Repeated::kNo;
   // Over one or two hours, a constant or a flag could keep step by chance.
-  if (field.is_number && RowsOfEachValue(folder.hours).size() < 3) return false;
+  if (field.is_number && RowsOfEachValue(folder.hours).size() < 3) return Repeated::kNo;
   const int window = field.is_number ? 1 : 2;  // A zone may be half an hour off.
-  return (folder.hours.empty() || KeepsStep(field.hours, folder.hours, window, true)) &&
-         (folder.dates.empty() || KeepsStep(field.dates, folder.dates, kHoursInDay, false));
+  if ((folder.hours.empty() || KeepsStep(field.hours, folder.hours, window, true)) &&
+      (folder.dates.empty() || KeepsStep(field.dates, folder.dates, kHoursInDay, false))) {
+    return Repeated::kWholly;
+  }
+  const bool follows = FollowsInPart(field.hours, folder.hours, 1, kHoursInDay) ||
+                       FollowsInPart(field.dates, folder.dates, kHoursInDay, kDaysInWeek);
+  return follows ? Repeated::kInPart : Repeated::kNo;
 }
 
 // The columns that the user has chosen, typed, shared or crossed.
@@ -134,10 +169,15 @@ absl::Status ChooseEncodingsOfFeatures(TextSample& sample, const SchemaHints& hi
   bool has_changed = false;
   for (int column = static_cast<int>(columns.size()); column-- > 0;) {
     const RowTimes& folder = columns[column];
-    const auto is_repeated = [&](const RowTimes& field) { return RepeatsField(folder, field); };
-    if (!folder.is_folder || std::ranges::none_of(columns, is_repeated)) continue;
+    if (!folder.is_folder) continue;
+    Repeated repeated = Repeated::kNo;
+    for (const RowTimes& field : columns) repeated = std::max(repeated, RepeatedBy(folder, field));
+    if (repeated == Repeated::kNo) continue;
     has_changed = true;
-    if (named.contains(folder.source)) {
+    // One night of late rows must not make a series demand a folder that its callers never sent.
+    const bool was_unused = hints.previous != nullptr &&
+                            std::ranges::count(hints.previous->unused_columns(), folder.source) > 0;
+    if (named.contains(folder.source) || (repeated == Repeated::kInPart && !was_unused)) {
       // Some training files may lie outside the folders.
       spec.mutable_encodings(column)->set_optional(std::ranges::count(sample.columns[column], "") >
                                                    0);

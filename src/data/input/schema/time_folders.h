@@ -8,8 +8,9 @@
 
 namespace nightjar {
 
-// ChooseEncodings, which also takes those folders out of `spec` and `sample`. A folder that an
-// option or a cross names stays, and every scored row must then give it.
+// ChooseEncodings, which also takes those folders out of `spec` and `sample`. A folder stays if
+// an option or a cross names it, or if a field repeats it only in part. Every scored row must then
+// give it.
 absl::Status ChooseEncodingsOfFeatures(TextSample& sample, const SchemaHints& hints,
                                        pb::InputSpec& spec);
 

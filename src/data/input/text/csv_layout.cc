@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "data/input/encode/lacked_folder.h"
 #include "data/input/encode/values.h"
 #include "data/input/text/file_head.h"
 
@@ -196,6 +197,10 @@ absl::StatusOr<FileLayout> MapColumns(const FileHead& head, FileLayout layout) {
   for (const pb::ColumnEncoding& encoding : spec.encodings()) {
     ValueSource& source = layout.columns.emplace_back();
     if (encoding.optional() && !sources.Has(encoding.source())) continue;
+    if (encoding.dropout() && !sources.Has(encoding.source())) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          sources.Require(encoding.source()).status().message(), RemedyForLackedFolder(encoding)));
+    }
     NJ_ASSIGN_OR_RETURN(source, sources.Require(encoding.source()));
   }
   return layout;
