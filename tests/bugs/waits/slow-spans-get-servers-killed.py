@@ -24,6 +24,7 @@ rig.must("generate", "clicks", "--out", "logs", *sizes)
 cluster = rig.Machines(folder, ["master,server"] * 3 + ["worker"] * 2, agent_options=("--cores", 2))
 data = ["--data", "logs/train", "--eval", "logs/test", "--format", "criteo", "--epochs", 40]
 model = ["--model", "deep", "--min-count", 1, *["--span-steps", 1] * rig.CONTROL]
+model += ["--step-rows", 32768]  # As one epoch of so many rows has, with spans of 262,144 rows.
 shape = ["--agents", 5, "--workers", 2, "--threads", 1]
 job = cluster.start("train", *data, *model, *shape, "--out", folder / "model")
 rig.until(lambda: (now := cluster.status()) and now["rows_trained"] > 2e6, 150, "rows", 0.5)
