@@ -21,6 +21,7 @@ from workload import (
     gradient_keys,
     mark,
     period,
+    salt_of,
     sparse_push,
 )
 
@@ -43,7 +44,7 @@ def successions(history: History):
 
 def sums_of_marks(history: History, task: int, matrix: int, ticks: int) -> np.ndarray:
     """Entry n is what n ticks add up to."""
-    clocks = history.first_clock(task, matrix) + np.arange(ticks)
+    clocks = history.first_clock(task, matrix) + salt_of(history.job.id) + np.arange(ticks)
     return np.concatenate([[0], mark(task, matrix, clocks).cumsum()])
 
 

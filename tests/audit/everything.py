@@ -35,6 +35,8 @@ SEEDED = {
     "guarded": "drive.py --guarded --faults machines delegates kill-master kill-everything",
     "served": "served.py",
     "served-web": "served.py --storage web",
+    "chain": "chain.py",
+    "patience": "chain.py --patience",
 }
 SEEDS_APART = 100  # Hail takes a seed for each job.
 SIMULATOR_SEEDS = 5000

@@ -64,7 +64,7 @@ class History:
         if not self.attempts and not self.workers:
             raise ValueError("there is no worker's record")
         job = self.attempts[0].join["job"] if self.attempts else {"workers": self.workers}
-        absent = {"gradients": False, "sparse": False, "servers": 0, "staleness": 0}
+        absent = {"gradients": False, "sparse": False, "servers": 0, "staleness": 0, "id": ""}
         self.job = SimpleNamespace(**absent | {"elastic": not self.attempts and self.elastic} | job)
         self.attempts_of: dict[int, list[Attempt]] = defaultdict(list)
         for attempt in self.attempts:

@@ -55,6 +55,7 @@ class Poller:
             "status",
             asked=round(asked, 3),
             job=status["job"],
+            continues=status["continues"],
             state=status["state"],
             explanation=status["explanation"],
             rows=status["rows_trained"],

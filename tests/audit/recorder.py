@@ -4,6 +4,7 @@
 Once the file RECORDS/hurry exists, it reads the rest of the input in large steps.
 While RECORDS/hold exists, task 0 takes no step, so that all others come to wait at the bound.
 With `--param records=FOLDER`, the job names its own folder below RECORDS.
+With --salted, its marks depend on its job's id, so an update that strays into another job shows.
 On SIGUSR1 it commits a step too large for the sockets' buffers, and stops itself in mid-push.
 """
 
@@ -30,6 +31,7 @@ from workload import (
     mark,
     period,
     row_numbers,
+    salt_of,
     sparse_push,
 )
 
@@ -56,6 +58,9 @@ class Recorder:
         self.random = np.random.default_rng([job.seed, task.id, task.attempt])
         self.shards = np.arange(job.servers)
         self.saved = task.step
+        # Its output goes to STATE/logs/JOB/, which is the only place where a worker can see the id.
+        self.job_id = Path("/proc/self/fd/1").resolve().parent.name if options.salted else ""
+        self.salt = salt_of(self.job_id)
         self.stop_in_next_push = False
         signal.signal(signal.SIGUSR1, lambda *_: setattr(self, "stop_in_next_push", True))
 
@@ -99,7 +104,7 @@ class Recorder:
         shape = {"workers": self.tasks, "servers": job.servers, "staleness": job.staleness}
         shape |= {"matrices": len(job.matrices), "rows": job.matrices[ROWS].rows}
         shape |= {"weights": job.matrices[BULK].rows, "sparse": self.sparse}
-        shape |= {"elastic": self.elastic}
+        shape |= {"elastic": self.elastic, "id": self.job_id}
         self.record.add(
             "join",
             task=task.id,
@@ -173,7 +178,7 @@ class Recorder:
         author = (task.attempt - 1) * self.tasks + task.id
         push_to_every_shard(task.route(AUTHORS, self.cells([author])), 1, task.step)
         for matrix, clock in clocks.items():
-            own_mark = mark(task.id, matrix, clock)
+            own_mark = mark(task.id, matrix, clock + self.salt)
             push_to_every_shard(self.own_cells[matrix], 1, own_mark, task.attempt)
 
     def push_bulk(self) -> None:
@@ -226,4 +231,5 @@ if __name__ == "__main__":
     parser.add_argument("--bulk-keys", type=int, default=5000, help="in each step (5000)")
     parser.add_argument("--watch", type=int, default=MOST_WATCHED_TASKS, help="tasks to read (64)")
     parser.add_argument("--sync", action="store_true", help="make the record survive power loss")
+    parser.add_argument("--salted", action="store_true", help="tell the jobs of a chain apart")
     Recorder(parser.parse_args()).run()

@@ -62,7 +62,9 @@ class Shape:
     disk_bytes: int = 256 << 20
     bad_disks: bool = False  # Whether each machine takes the requests of bad_disk.cc.
     server_cpus: int | None = None  # So many are shared by all machines that run no workers.
+    salted: bool = False  # As in recorder.py.
     options: dict[str, object] = field(default_factory=dict)  # Of `nightjar run`.
+    agent_options: dict[str, object] = field(default_factory=dict)
 
 
 class Machine:
@@ -74,6 +76,7 @@ class Machine:
         self.disk = Disk(self.folder, rig.shape.disk_bytes) if rig.shape.own_disks else None
         cores = max(2, -(-(rig.shape.workers + rig.shape.servers) // len(rig.shape.machines)))
         options = flags(**rig.etcd.options, state=self.folder, roles=roles, cores=cores)
+        options += flags(**rig.shape.agent_options)
         prefix = [*rig.network.prefixes[index]] if rig.network else []
         if rig.shape.server_cpus and "worker" not in roles:
             cpus = sorted(os.sched_getaffinity(0))[-rig.shape.server_cpus :]
@@ -191,12 +194,13 @@ class Rig(Cluster):
         lab.env["PYTHONPATH"] = str(BUILD / "python")
         recorder = [sys.executable, HERE / "recorder.py", records]
         recorder += flags(pace=shape.pace, bulk_keys=shape.bulk_keys, watch=shape.watch)
+        recorder += ["--salted"] * shape.salted
         steps = int(shape.seconds / shape.pace)
         size = (shape.workers, shape.servers, steps, shape.matrices, 4)
         workload.prepare(lab.folder, *size, shape.gradients, shape.weights, shape.sparse)
         super().__init__(lab, shape, recorder)
         self.submit()
-        self.start_recording(records)
+        self.start_recording(records, resumes="give_up_after" in shape.options)
 
     def submit(self) -> None:
         options = {"data": self.lab.folder / "input"} | self.shape.options

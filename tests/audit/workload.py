@@ -21,6 +21,7 @@ workers and log by number. Each push adds whole numbers that name its key, task 
 """
 
 import argparse
+import zlib
 from functools import cache
 from pathlib import Path
 
@@ -52,6 +53,11 @@ def mark(task, matrix, clock):
     """20 bits that stand for one update. Takes integers or arrays."""
     mixed = (task * 7919 + matrix * 104729 + clock * 1299709 + 1) % 2147483647
     return 1 + (mixed * mixed % 2147483647 * mixed) % 1048573
+
+
+def salt_of(job_id: str) -> int:
+    """What a job adds to the clocks of its marks. It is 0 for an empty id."""
+    return zlib.crc32(job_id.encode())
 
 
 @cache

@@ -35,7 +35,7 @@ class Ring:
 
     def __init__(self, lab, url, **hub):
         self.lab, self.url, self.made = lab, url, 0
-        lab.agent(url, "hub", **{"roles": "master,worker"} | hub)
+        self.hub = lab.agent(url, "hub", **{"roles": "master,worker"} | hub)
         self.add()
 
     def add(self, count=3):

@@ -1,0 +1,106 @@
+"""A short run of chain.py, and its checks on forged copies of that run's record."""
+
+from copy import deepcopy
+
+import pytest
+
+from chain import parse_options, record_chain  # isort: skip
+from chain_checks import CHECKS, Chain, broken
+from checks import sums_of_marks
+from harness import SANITIZED, Lab
+from workload import FIRST_WITNESS, ROWS, mark, salt_of
+
+
+def events(history, kind):
+    return [event for record in history.records for event in record if event["is"] == kind]
+
+
+def count_a_row_twice(chain, old, new):
+    new.dump[ROWS][0, 1] += 1
+
+
+def land_an_old_step_in_the_model(chain, old, new):
+    """It has the same task, attempt and step as the one whose place it takes."""
+    ours, theirs = (mark(0, FIRST_WITNESS, salt_of(each.job.id)) for each in (new, old))
+    new.dump[FIRST_WITNESS][0, 2] += theirs - ours
+
+
+def let_a_clock_fall(chain, old, new):
+    last = max(events(old, "status"), key=lambda poll: poll["asked"])
+    last["clocks"][0][FIRST_WITNESS] = 0
+
+
+def answer_a_zombie_from_the_new_job(chain, old, new):
+    cell = next(cell for read in events(old, "read") for cell in read["cells"] if cell[4] > 0)
+    matrix, _, task, _, ticks = cell[:5]
+    cell[5] = sums_of_marks(new, task, matrix, ticks)[-1]
+
+
+def acknowledge_a_zombie(chain, old, new):
+    zombie = max(old.attempts, key=lambda attempt: len(attempt.sends))
+    zombie.sends[zombie.saved - 1]["t"] = chain.shown_at[new.job.id] + 1
+
+
+def keep_an_old_clock(chain, old, new):
+    new.attempts[0].join |= {"attempt": 1, "clocks": [1] * new.job.matrices}
+
+
+def run_both_jobs(chain, old, new):
+    events(old, "status")[-1] |= {"state": "running", "asked": chain.shown_at[new.job.id] + 1}
+
+
+def give_up_without_a_loss(chain, old, new):
+    chain.all("loss")[0]["is"] = "note"
+
+
+def give_up_early(chain, old, new):
+    chain.all("loss")[0]["wait"] = 1000
+
+
+def start_late(chain, old, new):
+    chain.all("loss")[0]["t"] -= 100
+
+
+def publish_twice(chain, old, new):
+    chain.all("published")[0]["versions"] *= 2
+
+
+def hide_the_continuation(chain, old, new):
+    chain.all("published")[0]["continuations"] = []
+
+
+FORGERIES = {
+    count_a_row_twice: "each_job_keeps_the_five_promises",
+    land_an_old_step_in_the_model: "each_job_keeps_the_five_promises",
+    let_a_clock_fall: "each_job_keeps_the_five_promises",
+    answer_a_zombie_from_the_new_job: "reads_show_their_own_jobs_updates_once",
+    acknowledge_a_zombie: "zombies_are_not_acknowledged",
+    keep_an_old_clock: "a_continuation_starts_from_the_beginning",
+    run_both_jobs: "the_jobs_form_one_line",
+    give_up_without_a_loss: "only_a_lost_shard_is_given_up",
+    give_up_early: "only_a_lost_shard_is_given_up",
+    start_late: "training_goes_on_after_the_wait",
+    publish_twice: "the_chain_publishes_one_version",
+    hide_the_continuation: "the_chain_publishes_one_version",
+}
+
+
+def test_every_check_has_a_forgery():
+    assert {check.__name__ for check in CHECKS} == set(FORGERIES.values())
+
+
+@pytest.mark.skipif(SANITIZED, reason="Python cannot load a sanitized module")
+def test_a_chain_keeps_its_promises_and_a_forged_one_does_not(tmp_path):
+    lab = Lab(tmp_path)
+    try:
+        run = record_chain(
+            lab, parse_options(["--seed=1", "--losses=empty", "--rounds=0", "--wait=60"])
+        )
+    finally:
+        lab.close()
+    assert broken(Chain(*run)) == {}
+    for forge, check in FORGERIES.items():
+        forged = deepcopy(run)
+        chain = Chain(*forged)
+        forge(chain, *chain.jobs.values())
+        assert check in broken(Chain(*forged)), forge.__name__
