@@ -32,7 +32,7 @@ A shard has replicas A, B and C. Take two worlds that are the same up to a momen
 | Then | Every machine loses power, and C never returns. | The same. |
 | The disks of A and B | Are whole. | Go back to their bytes at *t*. |
 
-All that a program can read afterwards is the store, the disks of A and B, and the clock. Memory is gone, and C is away. Those have the same bytes in both worlds. If the job has other shards, let them live on the same three machines. So a program must do the same in both.
+All that a program can read afterwards is the store, the disks of A and B, and the clock. Memory is gone, and C is away. Those have the same bytes in both worlds. Let the workers, the master and any other shards live on the same three machines, so that no other disk is a witness. So a program must do the same in both.
 
 In world 1 it must go on from step 20: that is a power cut and one lost machine, with no faulty disk, which promises 1 and 5 cover. So it goes on from step 20 in world 2, where that loses ten acknowledged steps.
 A continuation is no way out. It would discard twenty acknowledged steps in world 1, and thirty in world 2.

@@ -4,7 +4,7 @@ those steps, and the third stays away. No program can tell that from a power cut
 (journal/losses-beyond-one-fault.md), so the job takes them again. Its model must hold each step once, also when the
 third disk returns with the first version of them.
 
---control: the disks stay as they are. Needs root and etcd.
+--control: the disks stay as they are, and then no step may be lost. Needs root and etcd.
 """
 
 import shutil
@@ -70,6 +70,6 @@ rig.write("end", "")
 rig.until(lambda: rig.report("model"), 60, "the model")
 counts = [int(line.split("\t")[2]) for line in rig.must("dump", "model").out.splitlines()]
 rig.conclude(
-    counts != [40] * 64,
+    counts != [40] * 64 or (rig.CONTROL and after[0] < 29),
     f"the worker had read 30, and then read {after[0]}; after 40 steps the counts are {set(counts)}",
 )
