@@ -29,8 +29,9 @@ void CheckNumber(std::string_view text) {
 
 void CheckTimestamp(std::string_view text) {
   for (int digits = 0; digits <= pb::ColumnEncoding::Digits_MAX; ++digits) {
-    const Moment moment =
-        ParseTimestamp(text, static_cast<pb::ColumnEncoding::Digits>(digits)).value_or(Moment{});
+    const CalendarTime moment =
+        ParseTimestamp(text, static_cast<pb::ColumnEncoding::Digits>(digits))
+            .value_or(CalendarTime{});
     NJ_CHECK(static_cast<unsigned>(moment.weekday.value_or(0)) < 7);
     NJ_CHECK(static_cast<unsigned>(moment.hour.value_or(0)) < 24);
   }

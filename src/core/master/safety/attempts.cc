@@ -50,7 +50,7 @@ bool WasMovedForSpare(const Cluster& cluster, Slot slot) {
 
 // The task has failed twice, and the best machine with room for it is in trouble. A task that was
 // healthy until it moved for a spare waits for no second failure, and tries no other new machine.
-bool HasOnlyBadLodgings(const Cluster& cluster, Slot slot) {
+bool WorkerHasNoHealthyMachine(const Cluster& cluster, Slot slot) {
   const pb::AttemptState& attempt = cluster.attempt(slot);
   const bool was_moved = WasMovedForSpare(cluster, slot);
   const uint32_t failures = attempt.crashes() + attempt.kills() + attempt.timeouts();
@@ -321,7 +321,8 @@ void Attempts::MakeRoom() {
     const Duration waited = cluster_.clock.Since(cluster_.view(slot).last_heard);
     const bool lacks_room =
         waited >= std::max(kStallLimit, LaunchDelay(cluster_, slot)) && !CanPlace(cluster_, slot);
-    if (!(lacks_room || HasOnlyBadDisks(cluster_, slot) || HasOnlyBadLodgings(cluster_, slot)) ||
+    if (!(lacks_room || HasOnlyBadDisks(cluster_, slot) ||
+          WorkerHasNoHealthyMachine(cluster_, slot)) ||
         (!slot.is_server() && cluster_.task(slot.id).done() && HasScorer(cluster_))) {
       continue;
     }

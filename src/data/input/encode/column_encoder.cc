@@ -140,7 +140,7 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
     }
     case ColumnEncoding::HOUR:
     case ColumnEncoding::WEEKDAY: {
-      const std::optional<Moment> moment = ParseTimestamp(text, encoding_.digits());
+      const std::optional<CalendarTime> moment = ParseTimestamp(text, encoding_.digits());
       // A number that is no Unix time, such as 20240131 or a spreadsheet's count of days.
       const bool implausible = moment && moment->year == 1970 && !encoding_.declared() &&
                                ParseNumber(text, kMaxBucketedNumber) > 0;

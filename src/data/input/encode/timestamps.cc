@@ -30,7 +30,7 @@ int TakeNumber(std::string_view& text, size_t most) {
 
 bool Take(std::string_view& text, char wanted) { return TakePrefix(text, {&wanted, 1}); }
 
-Moment MomentOf(chrono::sys_seconds time) {
+CalendarTime MomentOf(chrono::sys_seconds time) {
   const auto day = chrono::floor<chrono::days>(time);
   return {int{chrono::year_month_day(day).year()},
           static_cast<int>(chrono::weekday(day).c_encoding()),
@@ -38,11 +38,11 @@ Moment MomentOf(chrono::sys_seconds time) {
           static_cast<int>(day.time_since_epoch().count())};
 }
 
-std::optional<Moment> MomentOf(int year, int month, int day, std::optional<int> hour,
-                               int minutes = 0) {
+std::optional<CalendarTime> MomentOf(int year, int month, int day, std::optional<int> hour,
+                                     int minutes = 0) {
   const auto date = chrono::year(year) / month / day;
   if (!date.ok() || (hour && (*hour < 0 || *hour > 23))) return std::nullopt;
-  Moment moment =
+  CalendarTime moment =
       MomentOf(chrono::sys_days(date) + chrono::hours(hour.value_or(0)) + chrono::minutes(minutes));
   if (!hour) moment.hour.reset();
   return moment;
@@ -84,7 +84,7 @@ std::optional<int> ParseZone(std::string_view text, absl::CivilMinute time) {
   return behind ? -minutes : minutes;
 }
 
-std::optional<Moment> ParseTimeOn(int year, int month, int day, std::string_view text) {
+std::optional<CalendarTime> ParseTimeOn(int year, int month, int day, std::string_view text) {
   int hour = TakeNumber(text, 2);
   const int minute = Take(text, ':') ? TakeNumber(text, 2) : 0;
   if (Take(text, ':')) TakeNumber(text, 2);
@@ -100,7 +100,7 @@ std::optional<Moment> ParseTimeOn(int year, int month, int day, std::string_view
   return MomentOf(year, month, day, hour, minute - *zone);
 }
 
-std::optional<Moment> ParseWritten(std::string_view text) {
+std::optional<CalendarTime> ParseWritten(std::string_view text) {
   const char mark = text[4];
   const int year = TakeNumber(text, 4);
   const int month = Take(text, mark) ? TakeNumber(text, 2) : -1;
@@ -113,7 +113,8 @@ std::optional<Moment> ParseWritten(std::string_view text) {
 
 // 31/Jan/2024:18:30:00 as web servers write it, Wed, 31 Jan 2024, 31-Jan-24, 1/31/24 6:30 PM,
 // 31.01.2024 18:30, or 18:30. Unless `digits` tells the month from the day, only the hour is known.
-std::optional<Moment> ParseYearLast(std::string_view text, pb::ColumnEncoding::Digits digits) {
+std::optional<CalendarTime> ParseYearLast(std::string_view text,
+                                          pb::ColumnEncoding::Digits digits) {
   constexpr std::string_view kMonths = "janfebmaraprmayjunjulaugsepoctnovdec";
   if (text.size() > 5 && absl::ascii_isalpha(text[0]) && text[3] == ',') text.remove_prefix(5);
   std::optional<int> year;
@@ -140,12 +141,13 @@ std::optional<Moment> ParseYearLast(std::string_view text, pb::ColumnEncoding::D
                           : ParseTimeOn(*year, month, day, text);
     }
   }
-  const std::optional<Moment> time = ParseTimeOn(2000, 1, 1, text);
-  return time ? std::optional(Moment{.year = year, .hour = time->hour}) : std::nullopt;
+  const std::optional<CalendarTime> time = ParseTimeOn(2000, 1, 1, text);
+  return time ? std::optional(CalendarTime{.year = year, .hour = time->hour}) : std::nullopt;
 }
 
 // Wed Jan 31 18:30:00 CET 2024, as Java's Date and the date command write it. The zone is optional.
-std::optional<Moment> ParseCalendarTime(std::string_view text, pb::ColumnEncoding::Digits digits) {
+std::optional<CalendarTime> ParseCalendarTime(std::string_view text,
+                                              pb::ColumnEncoding::Digits digits) {
   const std::string_view day = WithoutSpaces(text.substr(8, 2));
   const std::string_view time = WithoutSpaces(text.substr(10, text.size() - 14));
   const std::string reordered = std::string(day)
@@ -157,7 +159,8 @@ std::optional<Moment> ParseCalendarTime(std::string_view text, pb::ColumnEncodin
 }
 
 // Jan 31, 2024 6:30:00 PM, as Java's and spreadsheets' American formats have it.
-std::optional<Moment> ParseMonthFirst(std::string_view text, pb::ColumnEncoding::Digits digits) {
+std::optional<CalendarTime> ParseMonthFirst(std::string_view text,
+                                            pb::ColumnEncoding::Digits digits) {
   const size_t comma = text.find(',');
   const std::string reordered = absl::StrCat(
       std::string(text.substr(4, comma - 4)), " ", std::string(text.substr(0, 3)),
@@ -166,12 +169,12 @@ std::optional<Moment> ParseMonthFirst(std::string_view text, pb::ColumnEncoding:
 }
 
 // 20240131T183000Z, or 20240131 18:30:00.
-std::optional<Moment> ParseBasic(std::string text) {
+std::optional<CalendarTime> ParseBasic(std::string text) {
   if (text[11] != ':') text.insert(13, ":").insert(11, ":");
   return ParseWritten(text.replace(8, 1, " ").insert(6, "-").insert(4, "-"));
 }
 
-std::optional<Moment> ParseSerial(std::string_view text) {
+std::optional<CalendarTime> ParseSerial(std::string_view text) {
   constexpr double kDaysTo1970 = 25569;
   const std::optional<double> days = ParseNumber(text, 1e5);
   if (!days) return std::nullopt;
@@ -179,7 +182,7 @@ std::optional<Moment> ParseSerial(std::string_view text) {
   return MomentOf(chrono::sys_seconds(since));
 }
 
-std::optional<Moment> ParseEpoch(std::string_view text) {
+std::optional<CalendarTime> ParseEpoch(std::string_view text) {
   constexpr double kMostSeconds = 1e11;  // As milliseconds, this is in 1973.
   std::optional<double> time = ParseNumber(text, 1e19);
   if (!time || *time < 0) return std::nullopt;
@@ -187,7 +190,7 @@ std::optional<Moment> ParseEpoch(std::string_view text) {
   return MomentOf(chrono::sys_seconds(chrono::seconds(static_cast<int64_t>(*time))));
 }
 
-std::optional<Moment> ParseCompact(std::string_view text, bool has_century) {
+std::optional<CalendarTime> ParseCompact(std::string_view text, bool has_century) {
   std::array<char, 24> buffer{};
   text = AsWholeNumber(text, buffer);
   const bool fits = has_century ? text.size() == 17 || (text.size() <= 14 && text.size() % 2 == 0)
@@ -204,7 +207,8 @@ std::optional<Moment> ParseCompact(std::string_view text, bool has_century) {
 
 }  // namespace
 
-std::optional<Moment> ParseTimestamp(std::string_view text, pb::ColumnEncoding::Digits digits) {
+std::optional<CalendarTime> ParseTimestamp(std::string_view text,
+                                           pb::ColumnEncoding::Digits digits) {
   const size_t mark = std::ranges::find_if_not(text, absl::ascii_isdigit) - text.begin();
   if (mark == 4 && text.size() >= 8 && (text[4] == '-' || text[4] == '/'))
     return ParseWritten(text);

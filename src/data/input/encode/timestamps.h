@@ -9,7 +9,7 @@
 namespace nightjar {
 
 // In UTC if the text names a zone or counts from 1970, and otherwise as written.
-struct Moment {
+struct CalendarTime {
   std::optional<int> year;     // A time of day has none.
   std::optional<int> weekday;  // 0 is Sunday. None where day and month could be swapped.
   std::optional<int> hour;     // A date has none.
@@ -17,13 +17,14 @@ struct Moment {
 };
 
 // Writers put other years, such as 1970 or 9999, in place of an absent time.
-inline bool IsPlausible(const Moment& moment) {
+inline bool IsPlausible(const CalendarTime& moment) {
   return !moment.year || (*moment.year >= 1990 && *moment.year <= 2060);
 }
 
 // Takes YYYY-MM-DD or YYYY/MM/DD, perhaps with a time and a zone; a time alone, or after a date
 // that ends in its year; or digits in the given form.
-std::optional<Moment> ParseTimestamp(std::string_view text, pb::ColumnEncoding::Digits digits);
+std::optional<CalendarTime> ParseTimestamp(std::string_view text,
+                                           pb::ColumnEncoding::Digits digits);
 
 // Takes only YYYY-MM-DD. The result is in days since 1970.
 std::optional<uint32_t> ParseDay(std::string_view text);

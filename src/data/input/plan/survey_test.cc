@@ -224,7 +224,7 @@ TEST(Schema, TimestampsGiveTheHourAndTheWeekday) {
            {"29.02.2024 18:30", Encoding::DAY_FIRST},
            {"45351.77", Encoding::SERIAL},
            {"24022918", Encoding::YYMMDDHH}}) {
-    const Moment moment = ParseTimestamp(text, digits).value_or(Moment{});
+    const CalendarTime moment = ParseTimestamp(text, digits).value_or(CalendarTime{});
     EXPECT_EQ(std::pair(moment.weekday, moment.hour),
               std::pair(std::optional(4), std::optional(18)))
         << text;

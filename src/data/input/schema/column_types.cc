@@ -127,7 +127,7 @@ std::optional<TimeForm> TryTimeForm(const ColumnSample& column, pb::ColumnEncodi
   std::set<std::string_view> times;
   for (const std::string& text : column.values) {
     if (IsMissingNumber(text)) continue;
-    const std::optional<Moment> moment = ParseTimestamp(text, digits);
+    const std::optional<CalendarTime> moment = ParseTimestamp(text, digits);
     if (!moment || !IsPlausible(*moment)) {
       ++others;
       if (words.size() <= kMostPlaceholders) {
@@ -160,7 +160,7 @@ bool AreRecentTimes(const ColumnSample& column, const Numbers& numbers, const Ti
   if (form.digits == pb::ColumnEncoding::SERIAL && !numbers.fractional) return false;
   const auto is_recent = [&, last = absl::ToCivilYear(absl::Now(), absl::UTCTimeZone()).year() +
                                     1](const std::string& text) {
-    const std::optional<Moment> moment = ParseTimestamp(text, form.digits);
+    const std::optional<CalendarTime> moment = ParseTimestamp(text, form.digits);
     return moment && moment->year >= kFirstYear && moment->year <= last;
   };
   const auto recent = static_cast<double>(std::ranges::count_if(column.values, is_recent));
@@ -362,7 +362,7 @@ void NoteWeekdays(const ColumnSample& column, bool has_day_levels, pb::ColumnEnc
   std::array<double, 7> rows{};
   double all = 0;
   for (const std::string& text : column.values) {
-    const std::optional<Moment> moment = ParseTimestamp(text, encoding.digits());
+    const std::optional<CalendarTime> moment = ParseTimestamp(text, encoding.digits());
     if (!moment || !moment->weekday || !(encoding.declared() || IsPlausible(*moment))) continue;
     ++rows[*moment->weekday];
     ++all;

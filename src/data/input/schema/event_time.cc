@@ -30,7 +30,7 @@ SampledDates SampleDates(const Names& values, pb::ColumnEncoding::Digits digits)
   double changes = 0;
   int last = 0;
   for (const std::string& text : values) {
-    const std::optional<Moment> moment = ParseTimestamp(text, digits);
+    const std::optional<CalendarTime> moment = ParseTimestamp(text, digits);
     if (!moment || !moment->weekday || !IsPlausible(*moment)) continue;
     dates.has_hours |= moment->hour > 0;
     dates.mean_hour += (24.0 * moment->date + moment->hour.value_or(0) - dates.mean_hour) / ++count;
