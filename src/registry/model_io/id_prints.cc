@@ -61,9 +61,8 @@ void IdPrints::FindIn(std::span<const pb::TrainedNight* const> nights,
       known_rows.emplace(ids.file_digests(i), night->file_digests(i));
     }
     for (const uint64_t id : ids.sample()) {
-      for (const Sampled& one : std::ranges::equal_range(sample_, id, {}, &Sampled::id)) {
-        overlaps[one.file] = true;
-      }
+      auto same = std::ranges::lower_bound(sample_, id, {}, &Sampled::id);
+      for (; same != sample_.end() && same->id == id; ++same) overlaps[same->file] = true;
     }
   }
   bool has_other_file = false;
