@@ -24,6 +24,19 @@ That trial changed values and not frames, on 20 million rows, with steps of 4,09
 
 `generate ads`, `clicks` and `ratings` wrote the same bytes as release 0.5.0, on 33,000 rows each.
 
+## The release's losses
+
+Release 0.5.0 (a77cfe63) with default settings, on 20 million rows of seed 1, five runs each. The machine had 32 Xeon cores and was saturated by other work, which may have changed how late the gradients were.
+
+| `bench/rare_ids.py` | Mean held-out loss | Range | Standard error | The planted model's |
+| --- | --: | --- | --: | --: |
+| Plain: 4% clicks, 40 visits | **0.154718** | 0.154526-0.154871 | 0.048% | 0.13862 |
+| `--weights` | **0.148672** | 0.148375-0.148941 | 0.081% | 0.13891 |
+| `--rare-clicks`: 1% clicks, 100 visits | **0.052377** | 0.052339-0.052437 | 0.032% | 0.04772 |
+
+Predicted clicks were within 0.6% of the true ones in every run. Two means of five differ by chance by 0.05 to 0.11%, so five runs show a cost of 0.3% but cannot settle one of 0.1%. Near that limit, use `--runs 20`.
+The trial of thinning was not repeated on the generator's rows.
+
 ## How to judge a rounding
 
 Run `bench/rare_ids.py --build OLD --build NEW` plainly, with `--weights`, and with `--rare-clicks`. Each mean of five runs must be within 0.1% of the old build's. Default steps depend on the cores, so compare builds on one machine.
