@@ -136,3 +136,38 @@ def test_a_table_with_too_many_cells_is_coarsened_and_goes_on(lab):
         write(lab.folder / "scored.csv", columns)
         scores = np.array(lab.run("predict", "model", "--data", "scored.csv").stdout.split(), float)
         assert scores.sum() == pytest.approx(chances.sum(), rel=0.07), day
+
+
+def weekend(day):
+    return 0.4 * (day % 7 >= 5)
+
+
+def test_a_local_sunday_that_ends_on_monday_in_utc_is_no_rise(lab):
+    def in_california(days, seed=0):
+        columns, chances = draw_days(days, weekend, seed=seed)
+        columns["time"] = np.char.add(columns["time"], "-08:00")
+        return columns, chances
+
+    train(lab, "history.csv", in_california(range(20))[0])
+    train(lab, "sunday.csv", in_california([20])[0])
+    columns, chances = in_california(range(21, 28), seed=9)
+    write(lab.folder / "scored.csv", columns)
+    scores = np.array(lab.run("predict", "model", "--data", "scored.csv").stdout.split(), float)
+    assert scores.sum() == pytest.approx(chances.sum(), rel=0.05)
+
+
+def test_many_rows_of_a_clock_far_ahead_do_not_push_the_others_out(lab):
+    columns, _ = draw_days(range(12), weekend)
+    is_wrong = np.arange(len(columns["click"])) % 40 == 0
+    columns["time"] = np.where(is_wrong, "2059-01-01T00:00:00", columns["time"])
+    train(lab, "history.csv", columns)
+    for day in 12, 14:
+        assert ratio_on(lab, day, weekend) == pytest.approx(1, abs=0.06), day
+
+
+def test_a_quiet_weekend_at_the_end_of_a_job_does_not_set_the_level(lab):
+    weekdays, _ = draw_days(range(5), weekend, 50_000)
+    quiet, _ = draw_days([5, 6], weekend, 3000)
+    train(lab, "week.csv", {name: np.append(weekdays[name], quiet[name]) for name in quiet})
+    for day in 7, 12:
+        assert ratio_on(lab, day, weekend) == pytest.approx(1, abs=0.07), day

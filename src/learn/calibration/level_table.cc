@@ -5,6 +5,7 @@
 
 #include "data/input/encode/column_encoder.h"
 #include "learn/calibration/log_odds.h"
+#include "learn/calibration/partial_days.h"
 
 namespace nightjar {
 namespace {
@@ -213,9 +214,12 @@ std::vector<Period> TableUpdate::LastPeriods() const {
   };
   using End =
       std::tuple<int64_t, uint32_t, uint32_t>;  // The hour since 1970, the job and the part.
+  std::vector<pb::Cell> corrected;
+  for (const pb::Cell& cell : table_.cells()) corrected.push_back(WithEffects(cell));
+  CorrectPartialDays(corrected);
   std::map<End, std::vector<pb::Cell>> by_end;
-  for (const pb::Cell& cell : table_.cells()) {
-    by_end[{end_of(cell), cell.job(), cell.part()}].push_back(WithEffects(cell));
+  for (const pb::Cell& cell : corrected) {
+    by_end[{end_of(cell), cell.job(), cell.part()}].push_back(cell);
   }
   // All but the last few periods are joined by day, which keeps the filter quick.
   std::vector<Period> periods;

@@ -72,6 +72,7 @@ class EffectFit {
     unknowns_.resize(day_weights_.size());
     priors_.resize(terms_.size());
     for (int column = 0; column < table.columns_size(); ++column) AddColumn(column);
+    CountVotes();
   }
 
   TableEffects Fit() {
@@ -171,6 +172,22 @@ class EffectFit {
     return turns > 1;
   }
 
+  // The few late rows before the table's first whole day have a small vote, and so have those after
+  // its last midnight. Any other small day, such as a quiet Saturday, has a whole one.
+  void CountVotes() {
+    if (hourly_weights_.empty()) return;
+    std::vector<double> sorted = hourly_weights_;
+    std::ranges::sort(sorted);
+    const double half = sorted[sorted.size() / 2] / 2;
+    votes_.assign(sorted.size(), 1);
+    for (size_t day = 0; hourly_weights_[day] < half; ++day) {
+      votes_[day] = hourly_weights_[day] / half;
+    }
+    if (votes_.size() < 2) return;
+    const double half_of_day_before = std::min(half, hourly_weights_.rbegin()[1] / 2);
+    votes_.back() = std::min(hourly_weights_.back() / half_of_day_before, 1.0);
+  }
+
   // Returns whether the fit has settled.
   bool Improve(int sweep) {
     matrix_ = NormalMatrix(unknowns_.size());
@@ -179,12 +196,8 @@ class EffectFit {
     // The corners of the absolute costs start round, or an unknown could never leave 0.
     constexpr double kSharpest = 0.002;
     const double corner = std::max(0.3 * std::pow(0.8, sweep), kSharpest);
-    std::vector<double> sorted = hourly_weights_;
-    std::ranges::sort(sorted);
-    const double half = sorted[sorted.size() / 2] / 2;
     for (size_t day = 1; day < day_weights_.size(); ++day) {
-      // A day that has only a few late rows has only a small vote.
-      const double vote = std::min({hourly_weights_[day - 1], hourly_weights_[day], half}) / half;
+      const double vote = std::min(votes_[day - 1], votes_[day]);
       const double size = std::abs(unknowns_[day] - unknowns_[day - 1]);
       Tie(day, day - 1, vote / kChangeOfOneNat / std::max({size, corner, kSmallChange}));
     }
@@ -260,6 +273,7 @@ class EffectFit {
   pb::LevelTable& table_;
   std::vector<double> day_weights_;
   std::vector<double> hourly_weights_;      // By day: the mean of the hours that have rows.
+  std::vector<double> votes_;               // By day: the share of a change's cost that it pays.
   std::vector<std::vector<size_t>> terms_;  // By cell: its unknowns, of which its day's is first.
   std::vector<double> priors_;              // By cell: the sum of its values' priors.
   std::vector<std::vector<std::vector<size_t>>> of_values_;  // [column][value]: its unknowns.

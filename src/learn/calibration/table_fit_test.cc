@@ -73,6 +73,16 @@ TEST_F(TableFit, OneNightAcrossMidnightTeachesTheWholeCycle) {
   EXPECT_NEAR(difference, 0.55, 0.07);
 }
 
+TEST_F(TableFit, AQuietWeekendIsLearntFromItsFirstTime) {
+  AddHours(0, 7 * 24);
+  for (pb::Cell& cell : *table_.mutable_cells()) {
+    if (cell.day() < 5) continue;
+    cell.set_weight(cell.weight() / 16);
+    cell.set_clicks(cell.clicks() / 16);
+  }
+  EXPECT_NEAR(EffectOf(kSaturday), 0.3, 0.04);
+}
+
 TEST_F(TableFit, AHolidayIsNotItsWeekdays) {
   AddHours(0, 14 * 24, [](int hour) { return hour / 24 == 9 ? -0.4 : 0; });
   EXPECT_NEAR(EffectOf(kWednesday), 0, 0.04);
@@ -102,6 +112,120 @@ TEST_F(TableFit, APriorStandsUntilTheCellsShowOtherwise) {
   EXPECT_NEAR(EffectOf(kWednesday), 0.5, 0.01);
   AddHours(2 * 24, 14 * 24);
   EXPECT_NEAR(EffectOf(kWednesday), 0, 0.04);
+}
+
+// Series without the noise of drawn clicks, so that the limits can be tight. Days count from a
+// Monday, and a job has the information of 10,000 clicks unless it is given fewer rows.
+class ExactTableFit : public testing::Test {
+ protected:
+  static double Weekend(int day) { return day % 7 >= 5 ? 0.25 : 0; }
+  static double Cycle(int hour) { return 0.3 * std::cos(hour * std::numbers::pi / 12); }
+
+  // The first column names the day, and the fit is not told that it has a weekend.
+  ExactTableFit() {
+    pb::TableColumn& names = *table_.add_columns();
+    while (names.values_size() < 7) names.add_values();
+    pb::TableColumn& hours = *table_.add_columns();
+    hours.set_is_hours(true);
+    while (hours.values_size() < 24) hours.add_values();
+  }
+
+  void Add(int day, int name, int hour, double level, float rows = kRowsOfJob) {
+    pb::Cell& cell = *table_.add_cells();
+    cell.set_day(day);
+    SetValue(cell, 0, name);
+    SetValue(cell, 1, hour);
+    cell.set_weight(rows);
+    cell.set_clicks(static_cast<float>(rows * Sigmoid(level - 1.4)));
+    cell.set_slope(1);
+  }
+
+  void AddDays(int first, int end, const std::function<double(int)>& level) {
+    for (int day = first; day < end; ++day) Add(day, day % 7, -1, level(day));
+  }
+
+  void ExpectWeek(const std::function<double(int)>& level, double allowed = 0.025) {
+    const std::vector<double> effects = FitEffects(table_)[0];
+    for (int day = 1; day < 7; ++day) {
+      EXPECT_NEAR(effects[day] - effects[0], level(day) - level(0), allowed) << "day " << day;
+    }
+  }
+
+  static constexpr float kRowsOfJob = 62'500;
+  pb::LevelTable table_;
+};
+
+TEST_F(ExactTableFit, TwoWeeksShowTheWeekendAndOneShowsNothing) {
+  AddDays(0, 7, Weekend);
+  ExpectWeek([](int) { return 0; }, 0);
+  AddDays(7, 14, Weekend);
+  ExpectWeek(Weekend);
+}
+
+TEST_F(ExactTableFit, ALastingChangeAHolidayAndATrendBelongToNoWeekday) {
+  AddDays(0, 28, [](int day) { return Weekend(day) + (day >= 17) - (day == 22) + day * 0.005; });
+  ExpectWeek(Weekend);
+}
+
+TEST_F(ExactTableFit, NightsThatSpanMidnightShowEachDay) {
+  for (int day = 0; day < 28; ++day) {
+    Add(day, day % 7, -1, Weekend(day), kRowsOfJob / 4);
+    Add(day, (day + 1) % 7, -1, Weekend(day + 1), kRowsOfJob * 3 / 4);
+  }
+  ExpectWeek(Weekend);
+}
+
+TEST_F(ExactTableFit, HourlyJobsJoinIntoDays) {
+  for (int hour = 0; hour < 21 * 24; ++hour) {
+    Add(hour / 24, hour / 24 % 7, hour % 24, Weekend(hour / 24) + hour % 24 * 0.02);
+  }
+  ExpectWeek(Weekend);
+}
+
+TEST_F(ExactTableFit, AnOldPatternIsForgottenAfterFourWeeksOfSix) {
+  AddDays(0, 14, Weekend);
+  AddDays(14, 42, [](int day) { return -Weekend(day); });
+  ExpectWeek([](int day) { return -Weekend(day); }, 0.028);
+}
+
+TEST_F(ExactTableFit, TheCycleIsLearntAndALastingChangeIsNot) {
+  for (int hour = 0; hour < 24 * 9; ++hour)
+    Add(hour / 24, -1, hour % 24, Cycle(hour) + (hour > 130));
+  const std::vector<double> effects = FitEffects(table_)[1];
+  for (int hour = 0; hour < 24; ++hour) EXPECT_NEAR(effects[hour], Cycle(hour), 0.011) << hour;
+}
+
+TEST_F(ExactTableFit, DifferencesWithinChanceGiveNoHours) {
+  for (int hour = 0; hour < 24 * 4; ++hour) Add(hour / 24, -1, hour % 24, Cycle(hour / 12 * 12), 1);
+  EXPECT_NEAR(FitEffects(table_)[1][0], 0, 0.01);
+}
+
+TEST_F(ExactTableFit, ALongerOfficeDayGivesItsLastHourNoLevel) {
+  for (int day = 0; day < 14; ++day) {
+    for (int hour = 9; hour < 17 + day % 2; ++hour) Add(day, -1, hour, day % 2, kRowsOfJob / 8);
+  }
+  EXPECT_NEAR(FitEffects(table_)[1][17], 0, 0.01);
+}
+
+// Of a job of 64,000 rows in eight parts, as `deep` has them. The result is by how much the level
+// lies above the whole job's. Rows click at 10%, but those of the last 64ths at `late_rate`.
+double LateChange(double late_rate, int late_64ths) {
+  std::vector<Period> periods(kUsualParts, {{}, 1.0 / kUsualParts});
+  std::vector<pb::Cell> all(64);
+  for (int lot = 0; pb::Cell & cell : all) {
+    cell.set_weight(1000);
+    cell.set_clicks(static_cast<float>(1000 * (lot < 64 - late_64ths ? 0.1 : late_rate)));
+    cell.set_slope(1);
+    periods[lot++ * kUsualParts / 64].cells.push_back(cell);
+  }
+  return FollowLevel(periods, {.drift = 0.02, .jump_chance = 0.05}).level - LevelOfCells(all);
+}
+
+TEST(FollowLevel, FollowsALateChangeOnlyBeyondChance) {
+  EXPECT_NEAR(LateChange(0.1, 0), 0, 0.001);
+  EXPECT_NEAR(LateChange(0.11, 2), 0, 0.005);
+  EXPECT_NEAR(LateChange(0.09, 32), -0.04, 0.005);  // Of -0.058, which is barely beyond chance.
+  EXPECT_NEAR(LateChange(0.12, 16), 0.16, 0.02);
 }
 
 double ClicksAfterALargeDay(float rows, float clicks) {

@@ -71,6 +71,11 @@ class TablePlanner {
       if (day > 0) most = std::max(most, ++counts[static_cast<int>(day)]);
     }
     std::erase_if(counts, [&](const auto& count) { return 10 * count.second < most; });
+    // Dates in the future that do not join the job's others are a wrong clock's, however many.
+    const auto jump = std::ranges::adjacent_find(counts, [&](const auto& one, const auto& next) {
+      return one.first <= tomorrow_ && next.first > tomorrow_ && next.first > one.first + 1;
+    });
+    if (jump != counts.end()) counts.erase(std::next(jump), counts.end());
     if (counts.empty() && input_.day() > 0) counts[static_cast<int>(input_.day())] = 1;
     auto& cells = *table_.mutable_cells();
     plan_.set_is_undated(counts.empty());
@@ -88,9 +93,8 @@ class TablePlanner {
 
   // Jobs without dates, and those whose clock was far ahead, came before this job's first day.
   void PlaceEarlierJobs(int first_day) {
-    const int64_t tomorrow = absl::ToUnixSeconds(absl::Now()) / 86'400 + 1;
     const auto is_unplaced = [&](const pb::Cell& cell) {
-      return cell.is_undated() || cell.day() > std::max<int64_t>(tomorrow, plan_.day() + 1);
+      return cell.is_undated() || cell.day() > std::max<int64_t>(tomorrow_, plan_.day() + 1);
     };
     auto& cells = *table_.mutable_cells();
     std::optional<int> shift;
@@ -254,6 +258,7 @@ class TablePlanner {
   pb::LevelTable& table_;
   const pb::InputSpec& input_ = job_.input();
   pb::TablePlan& plan_ = *table_.mutable_plan();
+  const int64_t tomorrow_ = absl::ToUnixSeconds(absl::Now()) / 86'400 + 1;
   std::vector<size_t> all_rows_;
   std::map<int, std::vector<size_t>> rows_by_day_;
   std::vector<Feature> mixes_;  // By row: a hash of its values in the columns that have taken room.

@@ -373,6 +373,10 @@ void NoteWeekdays(const ColumnSample& column, bool has_day_levels, pb::ColumnEnc
     if (all == 0 || (is_one_night && !has_day_levels)) return;
     if (rows[day] >= all / 50) unseen &= ~(1U << day);
   }
+  // A sample can miss a quiet weekend, whose rows the level table still counts.
+  constexpr int kWorkingDays = 5;
+  const auto seen = std::ranges::count_if(rows, [&](double own) { return own >= all / 50; });
+  if (has_day_levels && seen >= kWorkingDays) unseen = 0;
   encoding.set_one_day(false);
   encoding.set_unseen_weekdays(unseen);
   for (uint32_t day = 0; day < rows.size(); ++day) {
