@@ -15,6 +15,7 @@ from urllib.parse import quote
 import numpy as np
 import pytest
 from harness import NIGHTJAR, PATIENCE, wait_until
+from prometheus_client.parser import text_string_to_metric_families
 from test_alerts import firing
 from test_serving import CSV, predict, train, write_log, write_rows
 
@@ -70,9 +71,6 @@ class Service:
         return scored(status, reply)
 
     def metrics(self):
-        # The interpreter with NumPy 2 imports this module too, and lacks the parser.
-        from prometheus_client.parser import text_string_to_metric_families
-
         families = text_string_to_metric_families(self.call("/metrics")[1])
         return {
             sample.name.removeprefix("nightjar_serve_")
