@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/death_testing.h"
 #include "core/master/state/state_store.h"
 
 namespace nightjar {
@@ -36,35 +37,35 @@ TEST_F(SuccessionDeathTest, AClockMayRiseButNeverFall) {
   next_.mutable_tasks(0)->set_clocks(0, 8);
   Check();
   next_.mutable_tasks(0)->set_clocks(0, 6);
-  EXPECT_DEATH(Check(), "clocks");
+  NJ_EXPECT_BROKEN_INVARIANT(Check(), "clocks");
 }
 
 TEST_F(SuccessionDeathTest, AnAttemptsNumberNeverFalls) {
   next_.mutable_tasks(0)->mutable_attempt()->set_number(2);
-  EXPECT_DEATH(Check(), "number");
+  NJ_EXPECT_BROKEN_INVARIANT(Check(), "number");
 }
 
 TEST_F(SuccessionDeathTest, ASplitIsNotGrantedToASecondTask) {
   next_.mutable_tasks(1)->add_splits(0);
-  EXPECT_DEATH(Check(), "UnaccountedSplits");
+  NJ_EXPECT_BROKEN_INVARIANT(Check(), "UnaccountedSplits");
 }
 
 TEST_F(SuccessionDeathTest, ANewPrimaryNeedsANewTerm) {
   *config().mutable_primary() = config().in_sync(1);
   config().set_epoch(2);
-  EXPECT_DEATH(Check(), "term");
+  NJ_EXPECT_BROKEN_INVARIANT(Check(), "term");
   config().set_term(2);
   Check();
 }
 
 TEST_F(SuccessionDeathTest, ANewInSyncSetNeedsANewEpoch) {
   config().mutable_in_sync()->RemoveLast();
-  EXPECT_DEATH(Check(), "epoch");
+  NJ_EXPECT_BROKEN_INVARIANT(Check(), "epoch");
 }
 
 TEST_F(SuccessionDeathTest, NothingIsPublishedWhileATaskTrains) {
   next_.set_publishing(true);
-  EXPECT_DEATH(Check(), "retired");
+  NJ_EXPECT_BROKEN_INVARIANT(Check(), "retired");
 }
 
 }  // namespace

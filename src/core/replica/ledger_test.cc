@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/death_testing.h"
+
 namespace nightjar {
 namespace {
 
@@ -35,10 +37,10 @@ TEST(LedgerDeathTest, AStepIsNeverRecordedTwiceOrFromAFencedAttempt) {
   Step step;
   step.header = {.attempt = 1, .number = 0};
   ledger.Record(step);
-  EXPECT_DEATH(ledger.Record(step), "number");
+  NJ_EXPECT_BROKEN_INVARIANT(ledger.Record(step), "number");
   ledger.Record(TaskFence{0, 2});
   step.header.number = 1;
-  EXPECT_DEATH(ledger.Record(step), "attempt");
+  NJ_EXPECT_BROKEN_INVARIANT(ledger.Record(step), "attempt");
 }
 
 class JoinTest : public testing::Test {
