@@ -33,11 +33,13 @@ Release 0.5.0 let each later night's sample guess. It filled typed numbers with 
 | Make Parquet's integer columns `number` too. | Every writer spells an integer alike, so it gains nothing, and it would merge a later `010` with `10`. |
 | Let the default reach `count` and custom workers. | Tried. The counts of a Parquet file then differed from those of its CSV, in which `12.50` is a text. |
 
-## What is left
+## What was left
 
 Doubts come from each night's sample of about a megabyte. A spelling that is too rare for the sample raises none, so its typed number still scores as the plain text does. `tests/bugs/spelling/rare-spelling-escapes-the-sample.py` shows that.
 
 Workers could list such numbers over all rows, and their tallies could carry the list to the model. That was not built. It would take every column of integers off the parser's fastest path, and it needs the rows of the plain spelling too, or one slip in a billion rows would stop a working call. A column with a kind has no such gap.
+
+**Since then,** [workers look at all rows](doubts-from-all-rows.md), and `--eval` has its refusals back.
 
 ## Costs
 

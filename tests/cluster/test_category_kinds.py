@@ -153,6 +153,118 @@ def test_a_file_that_has_lost_the_zeros_of_a_later_night_is_refused(lab, model_k
         assert "learnt them like '02134'" in refusal(lab, command, "asked.csv")
 
 
+# Each stands beside its typed number, which no other row spells. Some are longer than a word.
+RARE = {"4.10": 4.1, "007": 7, "$12": 12, "+13": 13, "1e3": 1000, "0.00001": 1e-5, "-08": -8}
+RARE |= {"000000012345": 12345, "6.25000000": 6.25, "14 €": 14}
+TO_STRINGS = """
+import polars, sys
+frame = polars.read_csv("night.csv", infer_schema_length=0)
+if sys.argv[1] == "lists":
+    frame = frame.with_columns(polars.col("code").str.split("|"))
+frame.write_parquet("night.parquet")
+"""
+
+
+@in_process
+@pytest.mark.parametrize(
+    ("stored_as", "is_list"),
+    [("csv", False), ("csv", True), ("strings", False), ("strings", True), ("lists", True)],
+)
+def test_spellings_that_the_sample_misses_put_their_numbers_in_doubt(lab, stored_as, is_list):
+    random = np.random.default_rng(0)
+    codes = random.choice(["5", "2.5", "2000", "4.9", "-3", "9.0"], 400_000).astype(object)
+    rare = [*RARE, *RARE, "05", *(f"0{number}" for number in range(300_000, 300_070))]
+    codes[108_000 : 108_000 + len(rare)] = rare
+    clicks = random.random(len(codes)) < 0.1
+    tail = "|2.5" if is_list else ""
+    lines = (
+        f"{click:d},{code}{tail},{'x' * 12}\n"
+        for click, code in zip(clicks.tolist(), codes, strict=True)
+    )
+    (lab.folder / "night.csv").write_text("click,code,note\n" + "".join(lines))
+    if stored_as != "csv":
+        python(lab, "-c", TO_STRINGS, stored_as)
+    options = ["--list", "code:|"] if is_list else ["--categorical", "code"]
+    data = "night.csv" if stored_as == "csv" else "night.parquet"
+    train(lab, data, "--features", "code", "--epochs", "2", *options)
+    write_night(lab.folder / "next.csv", ["5", "2.5"], 1)
+    for night in range(2):
+        model = test_serving.nightjar.load(lab.folder / "model")
+        for number in *RARE.values(), 999_999:
+            with pytest.raises(test_serving.nightjar.Error, match="code:number"):
+                model.predict({"code": [[number] if is_list else number]})
+        for number in 5, 2.5, 2000, -3, 9, 4.2, 54321:  # The one 05 is a slip, in both epochs.
+            model.predict({"code": [[number] if is_list else number]})
+        if night == 0:
+            train(lab, "next.csv", "--features", "code", *options)
+
+
+@in_process
+def test_rare_spellings_are_found_among_long_ids(lab):
+    codes = [str(10**15 + row % 5000) for row in range(400_000)]
+    rare = {"000000012345": 12345, "12345678.250": 12345678.25, "4.10": 4.1}
+    rare["12345678901.5000000000"] = 12345678901.5
+    codes[108_000:108_008] = [*rare, *rare]
+    write_semicolons(lab.folder / "night.csv", codes)
+    train(lab, "night.csv", "--categorical", "code")
+    model = test_serving.nightjar.load(lab.folder / "model")
+    model.predict({"code": [10**15, 54321]})
+    for number in rare.values():
+        with pytest.raises(test_serving.nightjar.Error, match="code:number"):
+            model.predict({"code": [number]})
+
+
+def write_semicolons(path, codes):
+    rows = (f"{int(row % 7 == 0)};{code}\n" for row, code in enumerate(codes))
+    path.write_text("click;code\n" + "".join(rows))
+
+
+def test_a_column_of_numbers_refuses_points_beside_decimal_commas(lab):
+    cause = "may group thousands"
+    for name, codes in {
+        "commas": ["2,5", "1234", "7"] * 1000,
+        "points": ["2.5", "1.234", "7"] * 1000,
+        "both": ["2,5", "1.234", "7"] * 1000,
+        "whole": ["1.234", "7"] * 1000,
+        "rare": ["2,5", "1234"] * 270_000 + ["1.234"] + ["2,5", "1234"] * 730_000,
+    }.items():
+        write_semicolons(lab.folder / f"{name}.csv", codes)
+    for options in [], ["--list", "code:|"]:
+        done = train(lab, "both.csv", "--categorical", "code:number", *options, check=False)
+        assert done.returncode == 2 and cause in done.stderr, done.stderr
+    train(lab, "commas.csv", "--categorical", "code:number")
+    for name in "both", "whole", "rare":
+        assert cause in refusal(lab, "predict", f"{name}.csv")
+    assert predict(lab, "points.csv")[0] == predict(lab, "commas.csv")[0]
+    train(lab, "points.csv")
+    assert cause in refusal(lab, "predict", "both.csv")
+
+
+@pytest.mark.parametrize("model_kind", ["lr", "deep"])
+@pytest.mark.parametrize(
+    ("nights", "held_out", "learnt_as"),
+    [
+        ([["2000", "3000", "4000"]], ["2.000", "3.000", "4.000"], "2000"),
+        ([["2000", "3000"], ["8000", "9000"]], ["2.000", "3.000"], "2000"),
+        ([["2", "3", "4"]], ["2.000", "3.000", "4.000"], None),
+        ([["10001", "94110"], ["02134", "10001"]], ["2134", "10001"], "02134"),
+        ([["10001", "94110"], ["02134", "10001"], ["10001", "94110"]], ["2134", "10001"], "02134"),
+        ([["2134", "10001"], ["02134", "10001"]], ["2134", "10001"], None),
+    ],
+)
+def test_held_out_files_are_refused_for_a_reading_that_the_model_will_lack(
+    lab, model_kind, nights, held_out, learnt_as
+):
+    write_night(lab.folder / "held_out.csv", held_out, 9)
+    for night, codes in enumerate(nights):
+        write_night(lab.folder / f"{night}.csv", codes, night)
+        words = ["--eval", "held_out.csv"] if night == len(nights) - 1 else []
+        options = ["--categorical", "code", "--model", model_kind, *words]
+        done = train(lab, f"{night}.csv", *options, check=not (words and learnt_as))
+    if learnt_as:
+        assert done.returncode == 2 and f"learnt them like '{learnt_as}'" in done.stderr
+
+
 @pytest.mark.parametrize("kind", ["Int128", "UInt128"])
 def test_integers_of_128_bits_are_their_digits(lab, kind):
     codes = LONG_IDS if kind == "Int128" else [str(2**128 - 1), str(2**127), "1"]

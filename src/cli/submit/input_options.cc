@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "cli/submit/held_out_readings.h"
 #include "cli/submit/option_values.h"
 #include "data/input/encode/column_names.h"
 #include "data/input/encode/timestamps.h"
@@ -287,7 +288,7 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   NJ_ASSIGN_OR_RETURN(eval, SurveyInput(options.eval, train.spec));
   eval.indexes.clear();  // Workers read the gate's places, and could not reach the survey's points.
   if (eval.estimated_rows == 0) return absl::InvalidArgumentError("--eval holds no rows");
-  return absl::OkStatus();
+  return CheckHeldOutReadings(train, eval, options.init);
 }
 
 }  // namespace nightjar

@@ -115,6 +115,12 @@ void AdaptToFiles(const InputSurvey& input, pb::InputSpec& spec) {
   for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) {
     encoding.clear_form();
     encoding.clear_spelling();
+    for (const pb::ColumnEncoding& tonight : input.spec.encodings()) {
+      if (!HoldsNumbers(encoding)) break;
+      if (HoldsNumbers(tonight) && tonight.source() == encoding.source()) {
+        encoding.set_comma(tonight.comma());
+      }
+    }
   }
 }
 

@@ -316,6 +316,7 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
     if (IsTransient(tallies.status())) return tallies.status();
     if (tallies.ok()) {
       NoteCountedNullWords(*tallies, publication.status().rows_trained(), *job.mutable_input());
+      AddTalliedDoubts(*tallies, std::max(job.epochs(), 1U), *job.mutable_input());
     }
   }
   // These bytes depend only on the tallies, so masters that race write the same.

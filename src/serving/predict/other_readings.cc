@@ -26,10 +26,9 @@ absl::StatusOr<int64_t> CountWeights(const Model& model, int column, const Names
   return count;
 }
 
-}  // namespace
-
-absl::Status CheckOtherReadings(const Model& model, int column, const OtherReadings& readings,
-                                Batch& batch) {
+// Whether the model has far more weights for the other readings than for the values as written.
+absl::StatusOr<bool> FavoursOthers(const Model& model, int column, const OtherReadings& readings,
+                                   Batch& batch) {
   Names texts;
   Names others;
   for (const auto& [text, other] : readings) {
@@ -39,11 +38,30 @@ absl::Status CheckOtherReadings(const Model& model, int column, const OtherReadi
   NJ_ASSIGN_OR_RETURN(const int64_t as_written, CountWeights(model, column, texts, batch));
   NJ_ASSIGN_OR_RETURN(const int64_t otherwise, CountWeights(model, column, others, batch));
   // In a hashed matrix, a few unseen values of either reading meet weights by chance.
-  if (4 * (otherwise - as_written) <= std::ssize(texts)) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      "the column " + Excerpt(model.job().input().encodings(column).source()) +
-      " has values like " + Excerpt(texts[0]) + ", but the model learnt them like " +
-      Excerpt(others[0]) + ". Read and save the column as text");
+  return 4 * (otherwise - as_written) > std::ssize(texts);
+}
+
+}  // namespace
+
+absl::Status CheckOtherReadings(const Model& model, int column, const OtherReadings& readings,
+                                Batch& batch) {
+  NJ_ASSIGN_OR_RETURN(const bool is_misread, FavoursOthers(model, column, readings, batch));
+  if (!is_misread) return absl::OkStatus();
+  return RefuseOtherReadings(model.job().input().encodings(column).source(), readings);
+}
+
+absl::StatusOr<bool> HasLearntAsWritten(const Model& model, int column,
+                                        const OtherReadings& readings, Batch& batch) {
+  OtherReadings beside_unseen;
+  for (const auto& [text, other] : readings) beside_unseen.emplace(text + "unseen", text);
+  return FavoursOthers(model, column, beside_unseen, batch);
+}
+
+absl::Status RefuseOtherReadings(const std::string& column, const OtherReadings& readings) {
+  const auto& [text, other] = *readings.begin();
+  return absl::InvalidArgumentError("the column " + Excerpt(column) + " has values like " +
+                                    Excerpt(text) + ", but the model learnt them like " +
+                                    Excerpt(other) + ". Read and save the column as text");
 }
 
 }  // namespace nightjar

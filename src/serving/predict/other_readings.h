@@ -13,4 +13,11 @@ namespace nightjar {
 absl::Status CheckOtherReadings(const Model& model, int column, const OtherReadings& readings,
                                 Batch& batch);
 
+// Whether the model has weights for a good part of those values as they are written.
+absl::StatusOr<bool> HasLearntAsWritten(const Model& model, int column,
+                                        const OtherReadings& readings, Batch& batch);
+
+// The error of CheckOtherReadings. `readings` is not empty.
+absl::Status RefuseOtherReadings(const std::string& column, const OtherReadings& readings);
+
 }  // namespace nightjar

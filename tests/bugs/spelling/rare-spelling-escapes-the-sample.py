@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A night of 8 MB has 4.10 in a hundred rows that its sample misses. A typed 4.1 is then not in
 doubt, and scores as unseen.
 

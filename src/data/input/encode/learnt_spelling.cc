@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <map>
+#include <set>
 
 #include "data/input/encode/released_spellings.h"
 #include "data/input/encode/values.h"
@@ -117,7 +119,46 @@ std::string ShapeOfNumber(std::string_view typed) {
 }
 
 std::string DoubtOfNumber(std::string_view typed) {
-  return absl::StrCat(ShapeOfNumber(typed), " ", absl::Hex(HashText(0, typed)));
+  return DoubtOfHash(ShapeOfNumber(typed), HashText(0, typed));
+}
+
+std::string DoubtOfHash(std::string_view shape, uint64_t hash) {
+  return absl::StrCat(std::string(shape), " ", absl::Hex(hash));
+}
+
+void AddDoubts(std::vector<std::string> doubts, pb::ColumnEncoding& encoding) {
+  constexpr size_t kMostOfOneShape = 8;
+  doubts.insert(doubts.end(), encoding.doubted_numbers().begin(), encoding.doubted_numbers().end());
+  std::map<std::string, std::set<std::string>> shapes;
+  for (const std::string& doubt : doubts) shapes[doubt.substr(0, doubt.find(' '))].insert(doubt);
+  std::set<std::string> doubted;
+  for (auto& [shape, numbers] : shapes) {
+    if (numbers.size() > kMostOfOneShape || numbers.contains(shape)) numbers = {shape};
+    doubted.merge(numbers);
+  }
+  encoding.mutable_doubted_numbers()->Assign(doubted.begin(), doubted.end());
+}
+
+std::optional<std::string> RetypeNumber(std::string_view text) {
+  if (std::ranges::all_of(text, absl::ascii_isdigit)) {
+    return std::string(WithoutLeadingZeros(text));
+  }
+  const std::optional<double> number = ReadNumber(text, ColumnEncoding::THOUSANDS);
+  if (!number) return std::nullopt;
+  if (std::abs(*number) > 0x1p53) return std::string(text);
+  SpellingBuffer buffer;  // NOLINT(*-member-init)
+  return std::string(SpellWord(std::bit_cast<uint64_t>(*number), {ValueKind::kDouble}, buffer));
+}
+
+std::optional<bool> IsSpeltAsTyped(std::string_view text, std::string_view typed,
+                                   const ColumnEncoder& encoder) {
+  if (typed.size() > kMostPaddedDigits) return std::nullopt;
+  SpellingBuffer buffer;  // NOLINT(*-member-init)
+  const auto usual = SpellWholeAsLearnt(typed, encoder.encoding(), buffer);
+  if (!usual.ok()) return std::nullopt;
+  return encoder.type() == ColumnEncoding::LIST
+             ? encoder.EncodeItem(*usual) == encoder.EncodeItem(text)
+             : encoder.Encode(*usual) == encoder.Encode(text);
 }
 
 bool IsInDoubt(std::string_view typed, const pb::ColumnEncoding& encoding) {

@@ -33,8 +33,18 @@ std::string ShapeOfNumber(std::string_view typed);
 // The entry for this number alone: its shape, a space and its hash. The number may be a user's id,
 // which must not be published.
 std::string DoubtOfNumber(std::string_view typed);
+std::string DoubtOfHash(std::string_view shape, uint64_t hash);
+// Adds such entries. Over eight numbers of one shape are replaced by the shape.
+void AddDoubts(std::vector<std::string> doubts, pb::ColumnEncoding& encoding);
 // Whether the training files have written this typed number otherwise, as 4.10 for 4.1.
 bool IsInDoubt(std::string_view typed, const pb::ColumnEncoding& encoding);
+
+// The number that a program would hold for the text, spelt as a typed one is.
+std::optional<std::string> RetypeNumber(std::string_view text);
+// Whether a value or item gets the feature of `typed`, which RetypeNumber gave for it. Nothing if
+// that typed number is refused anyway.
+std::optional<bool> IsSpeltAsTyped(std::string_view text, std::string_view typed,
+                                   const ColumnEncoder& encoder);
 
 // Whether any typed integer may be refused, or have another text than its digits.
 inline bool RespellsIntegers(const pb::ColumnEncoding& encoding) {

@@ -67,6 +67,18 @@ std::optional<std::string> ThousandsOf(std::string_view text) {
   return std::string(text.substr(0, text.size() - 4)) + "000";
 }
 
+bool MayGroupByPoints(std::string_view text) {
+  if (text.find('.') == text.npos || text.find(',') != text.npos) return false;
+  const std::string with_commas = absl::StrReplaceAll(std::string(text), {{".", ","}});
+  const std::optional<double> grouped = ParseFormatted(with_commas, 1e18, Comma::kThousands);
+  return grouped && grouped != ParseFormatted(text, 1e18, Comma::kThousands);
+}
+
+std::string GroupedByPointsFault(const std::string& column, std::string_view text) {
+  return "the column " + Excerpt(column) + " has decimal commas, so the point in " + Excerpt(text) +
+         " may group thousands. Save the column without a separator of thousands";
+}
+
 std::optional<std::string> UsualUuidOf(std::string_view text) {
   constexpr size_t kBytes = 16;
   std::string digits;

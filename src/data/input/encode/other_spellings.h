@@ -14,6 +14,11 @@ std::optional<std::string> PlainDigitsOf(std::string_view text);
 // 2000 for 2.000. The encoder reads that text as 2, since a decimal writes 2 so.
 std::optional<std::string> ThousandsOf(std::string_view text);
 
+// Whether the points of a text such as 1.234 may group thousands. They do where 2,5 is a fraction.
+bool MayGroupByPoints(std::string_view text);
+// Why a column of the kind `number` that has decimal commas refuses such a text.
+std::string GroupedByPointsFault(const std::string& column, std::string_view text);
+
 // A UUID in lower case with dashes, for one that is written as bytes, in capitals or without
 // dashes.
 std::optional<std::string> UsualUuidOf(std::string_view text);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "data/input/encode/odd_numbers.h"
 #include "data/input/encode/values.h"
 #include "data/input/parquet/parquet_features.h"
 
@@ -19,8 +20,10 @@ std::span<T> Extend(std::vector<T>& values, size_t count, T value = {}) {
 
 }  // namespace
 
-ParquetParser::ParquetParser(const pb::InputSpec& spec, ParquetScanner& scanner)
+ParquetParser::ParquetParser(const pb::InputSpec& spec, ParquetScanner& scanner,
+                             OddNumbers* odd_numbers)
     : scanner_(scanner),
+      odd_numbers_(odd_numbers),
       ratings_(spec.format() == pb::InputSpec::RATINGS),
       weighted_(!(spec.weight().empty() && spec.trials().empty()) && scanner.layout().label),
       targets_(spec),
@@ -44,6 +47,7 @@ absl::Status ParquetParser::Prepare() {
   UpdateTargets();
   for (size_t column = 0; column < encoders_.size(); ++column) {
     UpdateFeatures(encoders_[column], features_[column]);
+    if (IsWatched(column)) UpdateOddTexts(column);
   }
   return absl::OkStatus();
 }
@@ -77,6 +81,44 @@ void ParquetParser::UpdateFeatures(const ColumnEncoder& encoder, FeatureColumn& 
   }
   EncodeEntries(encoder, held_out, column, features.table);
   if (encoder.type() == ColumnEncoding::LIST) features.texts.Update(column);
+}
+
+bool ParquetParser::IsWatched(size_t column) const {
+  return odd_numbers_ != nullptr && odd_numbers_->watches(column);
+}
+
+// Only strings and the values of folders have spellings of their own.
+void ParquetParser::UpdateOddTexts(size_t column) {
+  const ParquetColumn& values = *features_[column].column;
+  // AppendItems looks at a list that is stored as text.
+  if (values.is_list() != (encoders_[column].type() == ColumnEncoding::LIST)) return;
+  auto& texts = features_[column].odd_texts;
+  absl::erase_if(texts, [&](const auto& text) { return text.first >= values.first_new(); });
+  const NumberSieve sieve = odd_numbers_->sieve(column);
+  const auto visit = [&](const ParquetEntries& entries) {
+    for (uint32_t i = 0; entries.type.kind == ValueKind::kText && i < entries.size(); ++i) {
+      const std::string_view text = entries.TextOf(i);
+      if (sieve.Keeps(text) && odd_numbers_->MayBeOdd(column, text))
+        texts[entries.first + i] = text;
+    }
+  };
+  values.VisitNull(visit);
+  values.VisitNewEntries(visit);
+}
+
+void ParquetParser::NoteOddNumbers(size_t column) {
+  const FeatureColumn& features = features_[column];
+  const ParquetColumn& values = *features.column;
+  size_t begin = scanner_.place();
+  size_t end = begin + size_;
+  if (values.is_list()) {
+    begin = values.ItemsOf(begin).first;
+    end = values.ItemsOf(end - 1).second;
+  }
+  for (size_t place = begin; place < end; ++place) {
+    const auto found = features.odd_texts.find(values.index(place));
+    if (found != features.odd_texts.end()) odd_numbers_->Note(column, found->second);
+  }
 }
 
 absl::StatusOr<size_t> ParquetParser::Read(uint64_t most, Rows& rows,
@@ -154,6 +196,7 @@ void ParquetParser::ReadColumn(size_t column, Rows& rows) {
   const FeatureColumn& features = features_[column];
   const ParquetColumn& values = *features.column;
   const std::span<Feature> out = Extend(rows.columns[column], size_);
+  if (!features.odd_texts.empty()) NoteOddNumbers(column);
   if (!values.is_list()) Gather(column, out);
   for (size_t row = 0; values.is_list() && row < size_; ++row) {
     if (encoder.type() != ColumnEncoding::LIST) {
@@ -182,7 +225,9 @@ void ParquetParser::AppendItems(size_t column, size_t place, Rows& rows) const {
   const FeatureColumn& features = features_[column];
   const ParquetColumn& values = *features.column;
   if (!values.is_list()) {
-    return encoders_[column].AppendItems(features.texts.Of(values, place), rows);
+    const std::string text = features.texts.Of(values, place);
+    if (!IsWatched(column)) return encoders_[column].AppendItems(text, rows);
+    return odd_numbers_->NoteList(column, encoders_[column], text, rows.features);
   }
   for (auto [item, end] = values.ItemsOf(place); item < end; ++item) {
     if (const auto& feature = features.items[values.index(item)]) rows.features.push_back(*feature);

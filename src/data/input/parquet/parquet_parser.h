@@ -7,11 +7,13 @@
 
 namespace nightjar {
 
+class OddNumbers;
+
 // Not thread-safe.
 class ParquetParser {
  public:
-  // Nothing else may call the scanner's Fill.
-  ParquetParser(const pb::InputSpec& spec, ParquetScanner& scanner);
+  // Nothing else may call the scanner's Fill. `odd_numbers` may be null.
+  ParquetParser(const pb::InputSpec& spec, ParquetScanner& scanner, OddNumbers* odd_numbers);
 
   // Fetches the next rows and hashes their entries, if Read has yet to.
   absl::Status Prepare();
@@ -32,10 +34,14 @@ class ParquetParser {
     EntryTable<Feature> table;
     EntryTable<std::optional<Feature>> items;  // For a list that the file stores as one.
     ValueTexts texts;  // For a list that is stored as text, and for the text of a stored list.
+    absl::flat_hash_map<uint32_t, std::string> odd_texts;  // By index: for OddNumbers::Note.
   };
 
   void UpdateTargets();
   void UpdateFeatures(const ColumnEncoder& encoder, FeatureColumn& features);
+  bool IsWatched(size_t column) const;
+  void UpdateOddTexts(size_t column);
+  void NoteOddNumbers(size_t column);
   void Gather(size_t column, std::span<Feature> out);
   // For a row that shows others to be misread.
   void Stop(size_t row, const std::string& reason);
@@ -45,6 +51,7 @@ class ParquetParser {
   void RemoveRejected(Rows& rows, std::vector<DamagedRecord>& damaged);
 
   ParquetScanner& scanner_;
+  OddNumbers* const odd_numbers_;
   const bool ratings_;
   const bool weighted_;
   const TargetReader targets_;

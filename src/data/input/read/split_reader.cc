@@ -39,13 +39,14 @@ size_t BurstRecords(const pb::Split& split, const pb::Piece& piece) {
 
 class SplitReader::Impl {
  public:
-  Impl(pb::InputSpec spec, pb::Split split, Labels labels)
+  Impl(pb::InputSpec spec, pb::Split split, Labels labels, OddNumbers* odd_numbers)
       : spec_(std::move(spec)),
         first_id_(uint64_t{split.number()} << 40),
         split_(std::move(split)),
-        labels_(labels) {
+        labels_(labels),
+        odd_numbers_(odd_numbers) {
     parser_ = spec_.format() == pb::InputSpec::LIBSVM ? MakeLibsvmParser(spec_, labels)
-                                                      : MakeTableParser(spec_);
+                                                      : MakeTableParser(spec_, odd_numbers_);
   }
 
   // Parses into `rows`, unless it is null.
@@ -168,7 +169,7 @@ class SplitReader::Impl {
       source->planned = &piece;
       if (spec_.days_in_paths()) source->day = DayOfPath(piece.url()).value_or(0);
       if (source->parquet)
-        source->parser = std::make_unique<ParquetParser>(spec_, *source->parquet);
+        source->parser = std::make_unique<ParquetParser>(spec_, *source->parquet, odd_numbers_);
       const auto alike = std::ranges::find_if(open_, [&](const auto& other) {
         return source->text && other->text && source->layout() == other->layout();
       });
@@ -224,6 +225,7 @@ class SplitReader::Impl {
   uint64_t first_id_;
   pb::Split split_;
   Labels labels_;
+  OddNumbers* odd_numbers_;
   std::unique_ptr<Parser> parser_;
   std::array<Record, kBatchRecords> batch_{};
   std::vector<Rejection> rejections_;
@@ -237,8 +239,9 @@ class SplitReader::Impl {
   size_t burst_taken_ = 0;
 };
 
-SplitReader::SplitReader(const pb::InputSpec& spec, pb::Split split, Labels labels)
-    : impl_(std::make_unique<Impl>(spec, std::move(split), labels)) {}
+SplitReader::SplitReader(const pb::InputSpec& spec, pb::Split split, Labels labels,
+                         OddNumbers* odd_numbers)
+    : impl_(std::make_unique<Impl>(spec, std::move(split), labels, odd_numbers)) {}
 SplitReader::SplitReader(SplitReader&&) noexcept = default;
 SplitReader& SplitReader::operator=(SplitReader&&) noexcept = default;
 SplitReader::~SplitReader() = default;

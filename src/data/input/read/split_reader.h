@@ -12,6 +12,8 @@
 
 namespace nightjar {
 
+class OddNumbers;
+
 // Consecutive records from one piece.
 struct Origin {
   const pb::Piece* piece;  // Lasts as long as the reader.
@@ -25,8 +27,10 @@ struct Origin {
 // thread-safe.
 class SplitReader {
  public:
-  // Opens nothing yet. `spec.columns` must be filled in: see SurveyInput.
-  SplitReader(const pb::InputSpec& spec, pb::Split split, Labels labels = Labels::kRequired);
+  // Opens nothing yet. `spec.columns` must be filled in: see SurveyInput. If there is an
+  // `odd_numbers`, it sees the values that are read, and must outlive the reader.
+  SplitReader(const pb::InputSpec& spec, pb::Split split, Labels labels = Labels::kRequired,
+              OddNumbers* odd_numbers = nullptr);
   SplitReader(SplitReader&&) noexcept;
   SplitReader& operator=(SplitReader&&) noexcept;
   ~SplitReader();

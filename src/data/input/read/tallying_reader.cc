@@ -60,19 +60,22 @@ Names IdColumns(const pb::InputSpec& spec) {
 }
 
 TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound,
-                               const Names& ids)
+                               const Names& ids, std::unique_ptr<OddNumbers> odd_numbers)
     : bound_(bound),
       spec_(spec),
       hasher_(spec),
-      source_(WithIdColumns(ReadPassingColumns(spec, passing_), ids), std::move(split)),
+      odd_numbers_(std::move(odd_numbers)),
+      source_(WithIdColumns(ReadPassingColumns(spec, passing_), ids), std::move(split),
+              Labels::kRequired, odd_numbers_.get()),
       ids_(ids.size()) {}
 
 TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound)
-    : TallyingReader(spec, std::move(split), bound, {}) {}
+    : TallyingReader(spec, std::move(split), bound, {}, nullptr) {}
 
 TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split,
                                const pb::InputSummary& inputs)
-    : TallyingReader(spec, std::move(split), inputs.sample_bound(), IdColumns(spec)) {
+    : TallyingReader(spec, std::move(split), inputs.sample_bound(), IdColumns(spec),
+                     inputs.sample_bound() == 0 ? nullptr : OddNumbers::For(spec)) {
   click_bound_ = inputs.click_bound();
   null_words_.emplace(spec);
   for (const uint64_t hash : inputs.watched()) {
@@ -88,6 +91,7 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
   for (const DamagedRecord& record : source_.damaged()) {
     if (bound_ != 0 && record.lost_weight) tallies.Add({.file = kUnweighedLines, .count = 1});
   }
+  if (odd_numbers_) odd_numbers_->MoveTo(tallies);
   if (rows.size() == first) return read;
   hasher_.Hash(rows, first, hashes_);
   if (bound_ != 0) hasher_.AddClicks(rows, first, tallies);

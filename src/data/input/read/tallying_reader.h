@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "data/input/encode/column_names.h"
+#include "data/input/encode/odd_numbers.h"
 #include "data/input/read/null_word_counter.h"
 #include "data/input/read/row_hasher.h"
 #include "data/input/read/split_reader.h"
@@ -33,8 +34,8 @@ class TallyingReader {
  public:
   // Lists the rows and the runs of rows that hash below `bound`. If that is 0, it tallies nothing.
   TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound);
-  // For training rows. It also lists their ids, and the rare clicks and the watched rows that
-  // `inputs` asks for.
+  // For training rows. It also lists their ids and odd numbers, and the rare clicks and the
+  // watched rows that `inputs` asks for.
   TallyingReader(const pb::InputSpec& spec, pb::Split split, const pb::InputSummary& inputs);
 
   // Like SplitReader::Read.
@@ -64,7 +65,8 @@ class TallyingReader {
     BareHashes* bare = nullptr;  // Unless they would be the same.
   };
 
-  TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound, const Names& ids);
+  TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound, const Names& ids,
+                 std::unique_ptr<OddNumbers> odd_numbers);
 
   absl::StatusOr<uint64_t> ReadWithIds(uint64_t records, Rows& rows);
   void AddIds(uint64_t file, size_t begin, size_t end, Tallies& tallies) const;
@@ -85,6 +87,7 @@ class TallyingReader {
   RowHasher hasher_;
   std::optional<NullWordCounter> null_words_;        // For training rows.
   std::map<Names, std::optional<BareHashes>> bare_;  // By the keys of a file's folders.
+  std::unique_ptr<OddNumbers> odd_numbers_;          // Only for training rows.
   SplitReader source_;
   // The columns of --id, which `source_` reads after the plain ones and callers never see.
   std::vector<std::vector<Feature>> ids_;

@@ -36,6 +36,14 @@ bool ReadsNumbers(const ColumnEncoding& encoding) {
          HoldsNumbers(encoding);
 }
 
+// A column of the kind `number` refuses 1.234 while its comma is decimal. So files that have gone
+// over to decimal points must not keep the comma of earlier ones.
+void SetComma(ColumnEncoding::Comma comma, const Names& values, ColumnEncoding& encoding) {
+  const bool has_points =
+      HoldsNumbers(encoding) && comma == ColumnEncoding::DECIMAL && HasOnlyDecimalPoints(values);
+  encoding.set_comma(has_points ? ColumnEncoding::THOUSANDS : comma);
+}
+
 // The types that options give, by the column's place in the spec.
 absl::StatusOr<std::map<uint32_t, ColumnEncoding>> DeclaredTypes(const pb::InputSpec& spec) {
   Names names(spec.columns().begin(), spec.columns().end());
@@ -537,7 +545,7 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
         if (is_new) KeepSeenWeekdays(inheritance.Untyped(feature_name), encoding);
         NoteWeekdays(values, hints.has_day_levels, encoding);
       }
-      if (ReadsNumbers(encoding)) encoding.set_comma(values.comma);
+      if (ReadsNumbers(encoding)) SetComma(values.comma, sample.columns[column], encoding);
       if (encoding.type() != ColumnEncoding::CATEGORY) AllowWords(values, is_new, encoding);
       NoteRewrites(values.values, encoding);
       *(first ? spec.mutable_columns(column) : spec.add_columns()) = feature_name;
@@ -559,7 +567,7 @@ void FindCommas(const TextSample& sample, pb::InputSpec& spec) {
   for (size_t column = 0; ColumnEncoding & encoding : *spec.mutable_encodings()) {
     const size_t first = first_of_source.try_emplace(encoding.source(), column++).first->second;
     if (ReadsNumbers(encoding) && first < sample.columns.size()) {
-      encoding.set_comma(FindComma(sample.columns[first], encoding.comma()));
+      SetComma(FindComma(sample.columns[first], encoding.comma()), sample.columns[first], encoding);
     }
   }
 }
@@ -616,6 +624,7 @@ absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec)
     if (spec.dialect().held_out()) {
       NJ_RETURN_IF_ERROR(CheckSpelling(sample.columns[column], strict));
     }
+    NJ_RETURN_IF_ERROR(CheckPointsAreDecimal(sample.columns[column], strict));
     if (strict.declared() || strict.type() == ColumnEncoding::CATEGORY) continue;
     strict.set_declared(true);
     strict.clear_any_text();

@@ -346,6 +346,25 @@ absl::Status CheckIdsAreWhole(Values values, const std::string& column) {
   return RefuseRounded(column, FindRoundedToFloat(values));
 }
 
+absl::Status CheckPointsAreDecimal(Values column, const pb::ColumnEncoding& encoding) {
+  if (!HoldsNumbers(encoding)) return absl::OkStatus();
+  const std::vector<std::string> values = ValuesOrItems(column, encoding);
+  const auto grouped = std::ranges::find_if(values, MayGroupByPoints);
+  if (grouped == values.end() ||
+      FindComma(values, ColumnEncoding::UNCLEAR) != ColumnEncoding::DECIMAL) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(GroupedByPointsFault(encoding.source(), *grouped));
+}
+
+bool HasOnlyDecimalPoints(Values values) {
+  const auto has_decimal_point = [](const std::string& text) {
+    return text.find('.') != text.npos && !MayGroupByPoints(text) && ParseNumber(text, DBL_MAX);
+  };
+  return std::ranges::any_of(values, has_decimal_point) &&
+         FindComma(values, ColumnEncoding::UNCLEAR) != ColumnEncoding::DECIMAL;
+}
+
 OtherReadings FindOtherReadings(Values column, const pb::ColumnEncoding& encoding) {
   if (!HoldsTexts(encoding) || encoding.passing() || encoding.added()) return {};
   const std::vector<std::string> values = ValuesOrItems(column, encoding);

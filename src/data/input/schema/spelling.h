@@ -46,6 +46,12 @@ using OtherReadings = std::map<std::string, std::string>;
 OtherReadings FindOtherReadings(std::span<const std::string> column,
                                 const pb::ColumnEncoding& encoding);
 
+// For a column of the kind `number`: refuses 1.234 beside 2,5.
+absl::Status CheckPointsAreDecimal(std::span<const std::string> column,
+                                   const pb::ColumnEncoding& encoding);
+// Whether it has fractions such as 2.5, and none such as 2,5.
+bool HasOnlyDecimalPoints(std::span<const std::string> values);
+
 // Refuses long ids that were rounded, by a spreadsheet to 1.23457E+11 or by being stored as floats.
 absl::Status CheckIdsAreWhole(std::span<const std::string> values, const std::string& column);
 

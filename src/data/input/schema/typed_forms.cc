@@ -6,7 +6,6 @@
 #include <bit>
 #include <cmath>
 #include <map>
-#include <set>
 
 #include "data/input/encode/learnt_spelling.h"
 #include "data/input/encode/released_spellings.h"
@@ -53,18 +52,6 @@ bool IsSpeltTime(std::string_view time, std::string_view shape) {
   if (!TakePrefix(shape, "00:00:00")) return false;
   return shape.empty() || ((shape == ".000" || shape == ".000000" || shape == ".000000000") &&
                            !time.ends_with("000"));
-}
-
-// The number that a program would hold for the text, spelt as a typed one is.
-std::optional<std::string> RetypeNumber(std::string_view text) {
-  if (std::ranges::all_of(text, absl::ascii_isdigit)) {
-    return std::string(WithoutLeadingZeros(text));
-  }
-  const std::optional<double> number = ReadNumber(text, ColumnEncoding::THOUSANDS);
-  if (!number) return std::nullopt;
-  if (std::abs(*number) > 0x1p53) return std::string(text);
-  SpellingBuffer buffer;  // NOLINT(*-member-init)
-  return std::string(SpellWord(std::bit_cast<uint64_t>(*number), {ValueKind::kDouble}, buffer));
 }
 
 bool FitsHalf(double number) {
@@ -259,34 +246,22 @@ void SettleTypedValues(std::span<const std::string> values, pb::ColumnEncoding& 
 }
 
 void NoteDoubts(std::span<const std::string> values, pb::ColumnEncoding& encoding) {
-  // A sample with more of one shape has probably missed others, so the whole shape is in doubt.
-  constexpr size_t kMostOfOneShape = 8;
   if (!encoding.settled() || encoding.kind() != ColumnEncoding::UNSTATED) return;
   const ColumnEncoder encoder("", encoding);
-  std::map<std::string, std::array<size_t, 2>>
-      rows;  // Spelt as the typed number is, and otherwise.
+  // The rows that spell a number otherwise, and those that spell it as the typed number is read.
+  std::map<std::string, std::array<size_t, 2>> rows;
   for (const auto& [text, count] : CountRows(values)) {
     const std::optional<std::string> typed = RetypeNumber(text);
-    if (!typed || typed->size() > kMostPaddedDigits) continue;
-    SpellingBuffer buffer;  // NOLINT(*-member-init)
-    const auto usual = SpellWholeAsLearnt(*typed, encoding, buffer);
-    if (usual.ok()) rows[*typed][FeatureOf(encoder, *usual) != FeatureOf(encoder, text)] += count;
+    if (!typed) continue;
+    if (const auto usual = IsSpeltAsTyped(text, *typed, encoder)) rows[*typed][*usual] += count;
   }
-  std::map<std::string, std::vector<std::string>> shapes;
-  for (const std::string& old : encoding.doubted_numbers())
-    shapes[old.substr(0, old.find(' '))].push_back(old);
+  std::vector<std::string> doubts;
   for (const auto& [typed, counts] : rows) {
     // One 01 among many rows of 1 is a slip, which must not stop the calls that pass 1.
-    const auto [usual, other] = counts;
-    if (Recurs(other) || (other > 0 && !Recurs(usual)))
-      shapes[ShapeOfNumber(typed)].push_back(DoubtOfNumber(typed));
+    const auto [other, usual] = counts;
+    if (Recurs(other) || (other > 0 && !Recurs(usual))) doubts.push_back(DoubtOfNumber(typed));
   }
-  std::set<std::string> doubted;
-  for (auto& [shape, numbers] : shapes) {
-    if (numbers.size() > kMostOfOneShape) numbers = {shape};
-    doubted.insert(numbers.begin(), numbers.end());
-  }
-  encoding.mutable_doubted_numbers()->Assign(doubted.begin(), doubted.end());
+  AddDoubts(std::move(doubts), encoding);
 }
 
 }  // namespace nightjar

@@ -5,6 +5,8 @@
 
 namespace nightjar {
 
+class OddNumbers;
+
 // Few enough that a batch's text and field bounds stay in the first-level cache.
 inline constexpr size_t kBatchRecords = 64;
 
@@ -24,8 +26,8 @@ class Parser {
                      std::vector<Rejection>& rejections) = 0;
 };
 
-// For the formats with columns: criteo, csv and ratings.
-std::unique_ptr<Parser> MakeTableParser(const pb::InputSpec& spec);
+// For the formats with columns: criteo, csv and ratings. `odd_numbers` may be null.
+std::unique_ptr<Parser> MakeTableParser(const pb::InputSpec& spec, OddNumbers* odd_numbers);
 std::unique_ptr<Parser> MakeLibsvmParser(const pb::InputSpec& spec, Labels labels);
 
 inline constexpr const char* kOverlongLine = "the line is longer than 16 MiB";

@@ -7,6 +7,8 @@
 #include "base/vectorize.h"
 #include "data/input/encode/column_encoder.h"
 #include "data/input/encode/labels.h"
+#include "data/input/encode/odd_numbers.h"
+#include "data/input/encode/other_spellings.h"
 #include "data/input/encode/values.h"
 #include "data/input/text/field_kernels.h"
 #include "data/input/text/later_headers.h"
@@ -34,10 +36,42 @@ NJ_VECTORIZED bool MayHaveLeadingZeros(std::span<const uint64_t> words) {
   return found != 0;
 }
 
+// NumberSieve::Keeps for those of `rows` whose field has 8 to 24 bytes. The others are kept.
+NJ_VECTORIZED RowMask SiftLongFields(NumberSieve sieve, FieldTable table, size_t field,
+                                     RowMask rows) {
+  FieldWords first{};
+  FieldWords rest{};  // The later bytes, each XORed with '0', ORed together.
+  FieldWords sizes{};
+  for (RowMask left = rows; left != 0; left &= left - 1) {
+    const int row = std::countr_zero(left);
+    const std::string_view text = table.field(row, field);
+    sizes[row] = text.size();
+    if (text.size() < 8) continue;
+    uint64_t middle = 0;
+    uint64_t last = 0;
+    std::memcpy(&first[row], text.data(), 8);
+    std::memcpy(&middle, &text[text.size() / 2 - 4], 8);
+    std::memcpy(&last, &text[text.size() - 8], 8);
+    rest[row] = (middle ^ '0' * NumberSieve::kBytes) | (last ^ '0' * NumberSieve::kBytes);
+  }
+  RowMask kept = 0;
+  for (uint64_t row = 0; row < kBatchRecords; ++row) {
+    const uint64_t size = sizes[row];
+    const uint64_t others =
+        NumberSieve::NonDigits(first[row]) | (rest[row] & 0xf0 * NumberSieve::kBytes);
+    const uint64_t may_be_odd =
+        uint64_t{others != 0} | uint64_t{size - 8 > 16} | uint64_t{size < sieve.fewest_digits} |
+        (uint64_t{size > sieve.most_padded} & uint64_t{(first[row] & 0xff) == '0'});
+    kept |= (may_be_odd & uint64_t{NumberSieve::LettersOfNoNumber(first[row]) == 0}) << row;
+  }
+  return rows & kept;
+}
+
 class TableParser : public Parser {
  public:
-  explicit TableParser(const pb::InputSpec& spec)
-      : ratings_(spec.format() == pb::InputSpec::RATINGS),
+  TableParser(const pb::InputSpec& spec, OddNumbers* odd_numbers)
+      : odd_numbers_(odd_numbers),
+        ratings_(spec.format() == pb::InputSpec::RATINGS),
         weighted_(!spec.weight().empty() || !spec.trials().empty()),
         targets_(spec),
         encoders_(MakeEncodersWithDays(spec)),
@@ -414,6 +448,7 @@ class TableParser : public Parser {
           encoders_[column].SplitOffDays(features.first(count_), rows.days);
         }
       }
+      if (IsWatched(column)) NoteOddNumbers(column, source);
     }
     HashPlainTexts({plain_texts_.data(), plain}, count_);
     for (size_t column = 0; held_out_ && column < columns.size(); ++column) {
@@ -426,6 +461,43 @@ class TableParser : public Parser {
     for (size_t cross = columns.size(); cross < encoders_.size(); ++cross) {
       encoders_[cross].EncodeCross(rows, rows.columns[cross]);
     }
+  }
+
+  bool IsWatched(size_t column) const {
+    return odd_numbers_ != nullptr && odd_numbers_->watches(column);
+  }
+
+  // For a column that has just been encoded, so that its words are still at hand.
+  void NoteOddNumbers(size_t column, const ValueSource& source) {
+    if (encoders_[column].type() == pb::ColumnEncoding::LIST) return;  // See AppendItems.
+    const NumberSieve& sieve = odd_numbers_->sieve(column);
+    RowMask rows = sound();
+    if (!source.field) {
+      if (!odd_numbers_->MayBeOdd(column, source.constant)) return;
+    } else if (is_cut_ || long_for_[*source.field] == 0) {
+      const FieldWords& words = WordsOf(*source.field);
+      rows &= sieve.Sift(std::span(words).first(count_));
+      if (rows != 0) rows = DropPlainWords(column, words, rows);
+    } else {
+      rows = SiftLongFields(sieve, table_, *source.field, rows);
+    }
+    ForEachRow(rows, [&](size_t row) { odd_numbers_->Note(column, Text(row, source)); });
+  }
+
+  // The sieve keeps every fraction, and a column of them usually has few values.
+  RowMask DropPlainWords(size_t column, const FieldWords& words, RowMask rows) {
+    if (plain_words_.size() <= column) plain_words_.resize(column + 1);
+    std::vector<uint64_t>& known = plain_words_[column];
+    known.resize(256);
+    ForEachRow(rows, [&](size_t row) {
+      const uint64_t& word = words[row];
+      uint64_t& plain = known[word * 0x9e3779b97f4a7c15 >> 56];
+      if (plain != word && (word == kLongField || odd_numbers_->MayBeOdd(column, TextOfWord(word))))
+        return;
+      plain = word;
+      rows ^= RowMask{1} << row;
+    });
+    return rows;
   }
 
   // Gives what the column's encoder would, by faster means for the common values.
@@ -466,6 +538,8 @@ class TableParser : public Parser {
 
   void EncodeCategories(const ColumnEncoder& encoder, uint32_t field, Features features) {
     const uint64_t seed = encoder.seed();
+    const bool has_decimal_commas = HoldsNumbers(encoder.encoding()) &&
+                                    encoder.encoding().comma() == pb::ColumnEncoding::DECIMAL;
     RowMask odd = padded_;  // The kernels would hash these as they stand.
     for (size_t row = 0, digits = encoder.padded_digits(); digits > 0 && row < count_; ++row) {
       odd |= RowMask{Value(row, field).size() < digits} << row;
@@ -478,6 +552,9 @@ class TableParser : public Parser {
       features[row] = plain ? HashText(seed, text) : encoder.EncodeCategory(text);
       if (!plain && encoder.has_whole_ids(held_out_) && IsRounded(text)) {
         Stop(row, RoundedIdsFault(encoder.source(), text));
+      }
+      if (has_decimal_commas && MayGroupByPoints(text)) {
+        Stop(row, GroupedByPointsFault(encoder.source(), text));
       }
     });
     encoder.MergeEmpty(features.first(count_));
@@ -551,8 +628,12 @@ class TableParser : public Parser {
 
   void AppendItems(const FileLayout& layout, Rows& rows) {
     ForEachRow(sound(), [&](size_t row) {
-      const auto value_of = [&](size_t column) { return Text(row, layout.columns[column]); };
-      const absl::Status status = items_.Append(rows.size() - count_ + row, value_of, rows);
+      const auto append = [&](size_t column) {
+        const std::string_view text = Text(row, layout.columns[column]);
+        if (!IsWatched(column)) return encoders_[column].AppendItems(text, rows);
+        odd_numbers_->NoteList(column, encoders_[column], text, rows.features);
+      };
+      const absl::Status status = items_.AppendEncoded(rows.size() - count_ + row, append, rows);
       if (!status.ok()) Reject(row, std::string(status.message()));
     });
   }
@@ -567,6 +648,7 @@ class TableParser : public Parser {
     values.resize(kept);
   }
 
+  OddNumbers* odd_numbers_;
   bool ratings_;
   bool weighted_;
   TargetReader targets_;
@@ -576,6 +658,7 @@ class TableParser : public Parser {
   ItemEncoder items_;
   std::vector<std::vector<Memo>> memos_;  // By column.
   std::vector<uint8_t> long_for_;         // By field: for how many more batches it counts as long.
+  std::vector<std::vector<uint64_t>> plain_words_;  // By column: a cache of those that are not odd.
   uint32_t batches_uncut_ = 0;
 
   // The batch in hand.
@@ -600,8 +683,8 @@ class TableParser : public Parser {
 
 }  // namespace
 
-std::unique_ptr<Parser> MakeTableParser(const pb::InputSpec& spec) {
-  return std::make_unique<TableParser>(spec);
+std::unique_ptr<Parser> MakeTableParser(const pb::InputSpec& spec, OddNumbers* odd_numbers) {
+  return std::make_unique<TableParser>(spec, odd_numbers);
 }
 
 }  // namespace nightjar
