@@ -219,7 +219,8 @@ absl::StatusOr<Children::Child> Children::SpawnRole(Role role, fs::path log) {
   NJ_ASSIGN_OR_RETURN(auto ends, SocketPair());
   Child child{.channel = std::move(ends[0]), .log = std::move(log)};
   spec.log = child.log;
-  if (role == pb::ProcessId::WORKER && HasSecrets(setup_.common.secret(), setup_.common.logins())) {
+  if (role == pb::ProcessId::WORKER &&
+      HasPasswords(setup_.common.secret(), setup_.common.logins())) {
     NJ_ASSIGN_OR_RETURN(child.filter, FilteredLog::Attach(spec));
   }
   spec.channel = ends[1].get();

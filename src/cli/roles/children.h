@@ -61,7 +61,7 @@ class Children : public Launcher {
     pid_t pid = 0;
     Descriptor channel;
     std::filesystem::path log;
-    std::unique_ptr<FilteredLog> filter;  // Only for a worker whose job has secrets.
+    std::unique_ptr<FilteredLog> filter;  // Only for a worker whose job has passwords.
     pb::ProcessId process;
     ConnectionId link = 0;
     std::vector<pid_t> descendants;  // As of the last search.

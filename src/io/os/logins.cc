@@ -238,8 +238,11 @@ Params ExportedParams(std::string_view key, std::string_view exported) {
   return ReadExported(key, exported).params;
 }
 
-bool HasSecrets(std::string_view key, std::string_view exported) {
-  return !ReadExported(key, exported).secrets.empty();
+bool HasPasswords(std::string_view key, std::string_view exported) {
+  const Exported found = ReadExported(key, exported);
+  const auto has_login = [](const std::string& text) { return !SplitUrl(text).login.empty(); };
+  return !found.secrets.empty() || std::ranges::any_of(found.urls, has_login) ||
+         std::ranges::any_of(found.params, has_login, &Params::value_type::second);
 }
 
 Params WholeParams(Params stored) {

@@ -45,7 +45,8 @@ std::string ExportLogins(std::string_view key, const Params& params, const Param
 void ImportLogins(std::string_view key, std::string_view exported);
 // The params in `exported`, without importing them. Release 0.5.0 exported only those with a URL.
 Params ExportedParams(std::string_view key, std::string_view exported);
-bool HasSecrets(std::string_view key, std::string_view exported);
+// Whether `exported` has a secret, or a URL with a login.
+bool HasPasswords(std::string_view key, std::string_view exported);
 // The imported params and secrets, for a worker. `stored` is JobSpec.params, which has values only
 // in the jobs of release 0.5.0 and earlier.
 Params WholeParams(Params stored);

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A worker that parses its own input prints the URL of its --data, which has a password. After a
 later job in the same state folder, `logs` must still hide that password.
-
-Cause: only a job with a --secret has its workers' output filtered as it is written.
 
 --control: the job also has a --secret, which has nothing to do with the URL.
 """
