@@ -1,5 +1,7 @@
 # The time that CI takes
 
+A landing now sanitizes only [a choice of the tests on real processes](sanitizers-by-coverage.md). The budgets below are for the whole matrix, which is `.ci/run --full`.
+
 ## Twenty minutes on 32 cores
 
 At b86985e `.ci/run` took 30 to 33 minutes, although its work, estimated below, would fill 32 cores for

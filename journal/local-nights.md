@@ -30,4 +30,4 @@ In a weekly job the schema's sample missed the quiet Saturday, which was then re
 
 Where 3% of a week's rows were dated 2038, that date became the job's last day, and all other rows were too old for the table. The hours scored 0.83 to 1.17, and the loss was 0.7% above 0.5.0's. Dates in the future that do not join the job's others are now strays, however many rows have them. The hours score 1.02 to 1.03.
 
-The clock cannot help if the wrong date has passed too, as when old logs are trained. One night dated a year late held the level, and the week after a rise scored 0.74, where 0.5.0 gave 0.97. Those are two worlds: a series that paused for a year, took up tonight first and then filled its gap has the same rows. The manual states the choice.
+The clock cannot help if the wrong date has passed too, as when old logs are trained. One night dated a year late held the level, and the week after a rise scored 0.74, where 0.5.0 gave 0.97. That figure of 0.5.0 [did not reproduce](bugs/night-dated-late-holds-level.md): it gave 0.75 on a later script. Those are two worlds: a series that paused for a year, took up tonight first and then filled its gap has the same rows. The manual states the choice.
