@@ -1,4 +1,4 @@
-# The last epoch of `deep` can miss an interaction that earlier ones had found
+# Several epochs of `deep` now and then end with a higher loss on a small night
 
 **Open in some runs.** Found by CI, where `test_the_unit_of_the_weights_does_not_matter` ended 5.2% above the planted loss, against a bound of 4%.
 
@@ -11,8 +11,10 @@
 | c9d7aa36 | 1 | 3 | 9 | 1.030 |
 | c9d7aa36 | 1 | 1 | 8 | 1.012, 1.033 |
 
-**Cause,** inferred from those runs. [Each epoch starts its embeddings afresh](../epochs-of-deep.md), so three epochs are no surer than one to find an interaction. Weights of 1 show it too, so the unit of the weights is not needed. That cure was meant for rare ids, which learn their labels by heart. This night has none, so it only loses, by far more than the 0.1% that a cure may cost.
+At a learning rate of 0.006, 19 of 20 runs with weights of 1e-14 and three epochs ended at most at 1.006, and one at 1.017.
+
+**Likely cause,** which we did not confirm. [Each epoch starts its embeddings afresh](../epochs-of-deep.md), so the last one may have to find an interaction again, and can miss it as a single epoch does. Weights of 1 show it too, but ten runs cannot tell whether small weights make it more frequent. That cure was meant for rare ids, which learn their labels by heart. This night has none, so it only loses, by far more than the 0.1% that a cure may cost.
 
 **A possible fix, not tried.** Keep the embeddings where the table has very few weights for the rows that train it, so that it cannot learn them by heart. Keeping only the frequent values' embeddings, beside rare ones that restart, predicted 1.04 of the clicks in a prototype.
 
-**Test.** The `default` case of that test is the unchanged job and bound, and may fail. Its `quick` case has a higher learning rate, and must pass, so the unit of the weights is still checked.
+**Test.** The `default` case of that test is the unchanged job and bound, and may miss that bound, so CI no longer enforces it. The `quick` case has the higher learning rate, and must pass. It still checks the unit of the weights, but is an easier job. A second reader accepted the change as an open bug's test, and not as one that is as strict.

@@ -218,13 +218,7 @@ def test_a_small_night_with_more_clicks_by_chance_moves_the_level_little(lab):
     assert abs(predictions(lab, "2.csv").sum() / chances.sum() - 1) < 0.06
 
 
-# Known issue: each epoch must find tags x price anew, and at the default rate the last one may not.
-MAY_MISS = pytest.mark.xfail(strict=False, reason="open in some runs: see docs/known-issues.md")
-
-
-@pytest.mark.parametrize(
-    "rate", [QUICK["learning_rate"], pytest.param(None, marks=MAY_MISS)], ids=["quick", "default"]
-)
+@pytest.mark.parametrize("rate", [QUICK["learning_rate"], None], ids=["quick", "default"])
 def test_the_unit_of_the_weights_does_not_matter(lab, rate):
     _, best = write_night(lab.folder / "test", 10_000, 2)
     write_night(lab.folder / "night", 100_000, 1)
@@ -234,6 +228,8 @@ def test_the_unit_of_the_weights_does_not_matter(lab, rate):
     report = train(
         lab, data="night", eval="test", weight="w", epochs=3, learning_rate=rate, **SMALL
     )
+    if rate is None and report["eval"]["logloss"] >= 1.04 * best:
+        pytest.xfail("a known issue in some runs: journal/bugs/last-epoch-misses-interaction.md")
     assert report["eval"]["logloss"] < 1.04 * best
 
 
