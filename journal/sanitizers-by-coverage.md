@@ -29,6 +29,23 @@ We chose 98%, which takes a sixth of the time. The next percent would cost over 
 **What is lost.** Coverage says that a block ran, and not with which data or beside which other thread. The cover prefers quick tests, so it left out every audit of `tests/audit`, which run the most faults.
 A race that needs those faults is now found only by `--full`.
 
+## What a landing takes now
+
+At c9d7aa36, a fresh clone took 1,774 s on 32 cores, so **the aim of 25 minutes is missed.** The compiler's cache held most of the optimized build, and little of the sanitized ones. One test failed, through [a bug of the product](bugs/last-epoch-misses-interaction.md).
+
+| Stage | From, to | CPU-seconds |
+| --- | --- | --: |
+| The optimized build | 0, 79 s | 1,000 |
+| Lint | 0, 1,093 s | 2,000 |
+| The two sanitized builds | 79, 1,047 s | 7,600 |
+| The optimized tests and the bug scripts | 79, 1,117 s | 17,100 |
+| The safeguards | 79, 1,300 s | 1,300 |
+| Under AddressSanitizer | 1,117, 1,745 s | 6,500 |
+| Under ThreadSanitizer | 1,117, 1,774 s | 11,600 |
+
+The sanitized tests cost three times what we had hoped. The choice was made before this release's new tests were written, so all of those run under both sanitizers: 357 and 291 tests ran, of which 170 and 102 were chosen. Running `./dev coverage` again is the next step.
+In an earlier run on a busy machine, ThreadSanitizer's unit tests ended five minutes after all else, so they now get a third of the cores.
+
 ## The options
 
 | Option | Result |
