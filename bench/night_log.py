@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records a running job's status once a second, and summarises or plots such a record."""
+"""Records a running job's status twice a second, and summarises or plots such a record."""
 
 import argparse
 import itertools
@@ -41,11 +41,20 @@ def await_share(args: argparse.Namespace) -> None:
         time.sleep(0.25)
 
 
+def hosts_by_phase(status: Sample) -> dict[str, list[str]]:
+    servers = {server["id"]: server["host"] for server in status["servers"]}
+    return {
+        "serving": [servers[shard["primary"]] for shard in status["shards"] if shard["serving"]],
+        "stepped": [task["host"] for task in status["tasks"] if task["steps"] > 0],
+        "training": [task["host"] for task in status["tasks"] if not task["finished"]],
+    }
+
+
 def record(args: argparse.Namespace) -> None:
     seen: set[str] = set()
     started = False
     while True:
-        time.sleep(1)
+        time.sleep(0.5)
         status = ask_status(args.store)
         if status is None:
             continue
@@ -57,6 +66,7 @@ def record(args: argparse.Namespace) -> None:
         sample = {key: value for key, value in status.items() if not isinstance(value, list)}
         sample["step_times"] = [list(bucket.values()) for bucket in status["step_times"]]
         sample["time"] = time.time()
+        sample["hosts"] = hosts_by_phase(status)
         sample["replaced"] = [event for key, event in events.items() if key not in seen]
         seen.update(events)
         print(json.dumps(sample), flush=True)
@@ -166,7 +176,7 @@ def report(args: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    recorder = commands.add_parser("record", help="print a line a second until the job ends")
+    recorder = commands.add_parser("record", help="print lines until the job ends")
     recorder.add_argument("--store", required=True)
     recorder.set_defaults(run=record)
     waiter = commands.add_parser("await", help="print the status once this much is trained")
