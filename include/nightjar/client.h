@@ -145,6 +145,7 @@ struct Scores {
   std::vector<std::pair<uint64_t, float>> covariances = {};
   std::string level_sums = {};
   std::vector<std::pair<Feature, uint32_t>> zeros = {};
+  std::string of_outputs = {};
 };
 
 // Replaces `rows` with up to `max_rows` more of a held-out split. False, and no rows, at its end.

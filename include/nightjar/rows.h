@@ -37,6 +37,8 @@ struct Rows {
   std::vector<Run> runs;
   // Each row's date in days since 1970, or 0 if the row has none. Empty if the input has no dates.
   std::vector<uint32_t> days;
+  // [output after the first][row]: from 0 to 1, or NaN where the row does not teach that output.
+  std::vector<std::vector<float>> further_labels;
   // In a level sample: each row's chance of being drawn, and its gradient in each epoch.
   std::vector<float> chances;
   std::vector<float> residuals;  // [row][epoch]. Empty if the sample was drawn after training.
@@ -55,6 +57,7 @@ struct Rows {
     values.clear();
     runs.clear();
     days.clear();
+    for (auto& column : further_labels) column.clear();
     chances.clear();
     residuals.clear();
     gradients.clear();

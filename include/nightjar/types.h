@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <stdexcept>
+#include <vector>
 
 namespace nightjar {
 
@@ -53,6 +54,7 @@ struct LabelSums {
   double labels = 0;  // Each times its row's weight.
   float lowest = 1;   // Of ratings. They are unknown if this is above the highest.
   float highest = 0;
+  std::vector<double> of_outputs = {};  // For the built-in trainers.
 };
 
 class Error : public std::runtime_error {
