@@ -53,6 +53,11 @@ inline void MergeSums(const pb::EvalSums& from, pb::EvalSums& into) {
   if (from.has_comparison()) *into.mutable_comparison() = from.comparison();
   into.set_unchanged_files(into.unchanged_files() + from.unchanged_files());
   if (from.has_final_check()) *into.mutable_final_check() = from.final_check();
+  if (from.has_output()) *into.mutable_output() = from.output();
+  for (int i = 0; i < from.further_size(); ++i) {
+    MergeSums(from.further(i),
+              i < into.further_size() ? *into.mutable_further(i) : *into.add_further());
+  }
   if (from.has_probe()) *into.mutable_probe() = from.probe();
 }
 

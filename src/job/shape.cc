@@ -61,6 +61,8 @@ pb::JobShape ShapeOf(const pb::JobSpec& job) {
   shape.set_max_damaged_share(job.input().max_damaged_share());
   shape.set_has_spans(job.span_steps() > 1);
   shape.set_squared_loss(job.model() == pb::JobSpec::MF);
+  for (const pb::Output& output : job.input().outputs())
+    shape.add_outputs(output.SerializeAsString());
   shape.set_threads(job.threads());
   shape.set_worker_bytes(WorkerBytes(job));
   return shape;

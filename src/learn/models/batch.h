@@ -65,7 +65,9 @@ class Batch {
   virtual void EndSpan() {}
   // After Learn: what to push in place of this matrix's only part, if it has fewer keys.
   virtual std::optional<KeyedValues> NarrowedPush(MatrixId /*matrix*/) { return std::nullopt; }
-  // One for each row, of the model's ScoreType. Leaves the parts as they are.
+  // After Learn or LearnRows: LabelSums::of_outputs for those rows.
+  virtual std::vector<double> OutputSums() const { return {}; }
+  // One for each output and row, of the model's ScoreType. Leaves the parts as they are.
   virtual std::span<const float> Score() = 0;
   // For click models, with pulled values.
   virtual void VisitColumns(const ColumnVisitor& /*visit*/) const {}

@@ -19,7 +19,7 @@ set(sources
   serving/predict/mapped_weights.cc serving/predict/open_part.cc serving/predict/open_tables.cc
   serving/predict/explanation.cc serving/predict/key_filter.cc serving/predict/live_model.cc serving/predict/model.cc
   serving/predict/scorer.cc serving/predict/value_scorer.cc
-  job/series.cc job/shape.cc core/protocol/shard_map.cc
+  job/outputs.cc job/series.cc job/shape.cc core/protocol/shard_map.cc
   serving/library/c_interface.cc serving/library/no_remote_storage.cc
   core/table/arithmetic.cc core/table/noise.cc
   core/table/key_index.cc core/table/matrix_spec.cc core/table/row_block.cc

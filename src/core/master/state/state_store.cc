@@ -109,6 +109,7 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
   }
   state.mutable_summary()->set_run(setup.run);
   state.mutable_summary()->set_squared_loss(setup.job.squared_loss());
+  *state.mutable_summary()->mutable_outputs() = setup.job.outputs();
   pb::ProcessStatus& master = *state.mutable_summary()->mutable_master();
   master.set_attempt(std::max(master.attempt() + 1, setup.attempt));
   master.set_host(setup.host);

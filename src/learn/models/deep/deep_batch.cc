@@ -4,7 +4,9 @@
 #include <latch>
 #include <numeric>
 
+#include "job/label_totals.h"
 #include "learn/calibration/day_levels.h"
+#include "learn/models/deep/output_slopes.h"
 #include "learn/models/deep/own_updates.h"
 #include "learn/models/lr/kernels.h"
 
@@ -18,7 +20,9 @@ DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
       scoring_(job, DeepNetwork::Use::kScoring),
       features_(job.input()),
       smoother_(job.input(), row_width_),
-      values_(job.matrices_size()) {
+      values_(job.matrices_size()),
+      day_levels_(outputs_),
+      further_labels_(outputs_ - 1) {
   for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
     const pb::MatrixSpec& layer = job.matrices(matrix);
     values_[matrix].resize(layer.rows() * layer.width());
@@ -29,7 +33,9 @@ DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
 
 void DeepBatch::Clear() {
   targets_.Clear();
-  day_levels_.clear();
+  for (std::vector<float>& levels : day_levels_) levels.clear();
+  for (std::vector<float>& labels : further_labels_) labels.clear();
+  output_sums_.clear();
   features_.Clear();
   sampled_.clear();
 }
@@ -37,8 +43,14 @@ void DeepBatch::Clear() {
 void DeepBatch::Add(const Rows& rows) {
   features_.Add(rows);
   targets_.Add(rows);
-  day_levels_.resize(targets_.size());
-  AddDayLevels(job_.averages(), rows, std::span(day_levels_).last(rows.size()));
+  for (int output = 0; std::vector<float> & levels : day_levels_) {
+    levels.resize(targets_.size());
+    AddDayLevels(AveragesOf(job_.averages(), output++), rows, std::span(levels).last(rows.size()));
+  }
+  // Rows that are only scored may lack these.
+  for (size_t i = 0; i < std::min(further_labels_.size(), rows.further_labels.size()); ++i) {
+    std::ranges::copy(rows.further_labels[i], std::back_inserter(further_labels_[i]));
+  }
 }
 
 std::vector<KeyedValues> DeepBatch::Seal() {
@@ -49,7 +61,7 @@ std::vector<KeyedValues> DeepBatch::Seal() {
                  FastLaneCount(job_, kEmbeddingMatrix, 0));
   smoother_.Find(features_);
   FindConstantFeatures();
-  margins_.resize(targets_.size());
+  margins_.resize(outputs_ * targets_.size());
   residuals_.resize(targets_.size());
   PlainVector<float>& embeddings = values_[kEmbeddingMatrix];
   embeddings.resize(features_.keys().size() * row_width_);
@@ -123,6 +135,7 @@ void DeepBatch::Forward(Learner& member, size_t first, size_t count,
         {margins.data(), part.rows},
         {.values = folded.columns > 0 ? sums.row(done) : nullptr, .step = sums.step()});
     AddFloats({margins.data(), part.rows}, &margins_[part.first_row]);
+    FinishOutputs(job_.input(), member.pass, part.rows, &margins_[part.first_row], targets_.size());
     after_pass(part);
   }
 }
@@ -136,19 +149,32 @@ std::span<const float> DeepBatch::Score() {
   return margins_;
 }
 
-void DeepBatch::FindSlopes(Learner& learner, size_t first, std::span<float> slopes) {
-  const size_t rows = slopes.size();
+void DeepBatch::FindSlopes(Learner& learner, size_t first, size_t rows, std::span<float> slopes) {
   const std::span margins(&margins_[first], rows);
   const std::span residuals(&residuals_[first], rows);
-  AddFloats({&day_levels_[first], rows}, margins.data());
+  for (int output = 0; output < outputs_; ++output) {
+    AddFloats({&day_levels_[output][first], rows}, &margins_[output * targets_.size() + first]);
+  }
   learner.targets.labels.assign(&targets_.labels[first], &targets_.labels[first] + rows);
   learner.targets.weights.assign(&targets_.weights[first], &targets_.weights[first] + rows);
   std::array<float, NetworkPass::kMostRows> curvatures{};
   LogisticSlopes(margins, 0, learner.targets, residuals, curvatures);
   learner.loss += SumLogLoss(margins, learner.targets);
+  std::ranges::copy(residuals, slopes.begin());
+  learner.output_sums.resize(size_t{kOutputSums} * job_.input().outputs_size());
+  for (int output = 0; const pb::Output& listed : job_.input().outputs()) {
+    const std::vector<float>& rates = output == 0 ? targets_.labels : further_labels_[output - 1];
+    FindOutputSlopes(listed,
+                     {{&margins_[output * targets_.size() + first], rows},
+                      {&rates[first], rows},
+                      learner.targets.weights},
+                     OfOutput(slopes, rows, output),
+                     OfOutput(std::span(learner.output_sums), kOutputSums, output));
+    if (output++ == 0) std::ranges::copy(slopes.first(rows), residuals.begin());
+  }
   // Gradients are in the unit of the row weights, or the servers would take tiny ones for traces.
   const float unit = job_.series().weight_unit() > 0 ? job_.series().weight_unit() : 1;
-  std::ranges::transform(residuals, slopes.begin(), [unit](float x) { return x / unit; });
+  for (float& slope : slopes) slope /= unit;
 }
 
 void DeepBatch::NoteSampled(size_t row) {
@@ -207,14 +233,15 @@ void DeepBatch::Unlearn(const Rows& sample, const std::function<void()>& pull_sq
     network.Load(matrix, values_[matrix]);
   }
   NetworkPass pass(network);
-  for (size_t first = 0; first < scores.size(); first += NetworkPass::kMostRows) {
-    const std::span some =
-        scores.subspan(first, std::min(NetworkPass::kMostRows, scores.size() - first));
-    for (size_t i = 0; i < some.size(); ++i) {
-      some[i] += updates.Without(first + i, pass.inputs().row(i)) - margins_[first + i];
-    }
+  std::vector<float> without(scores.size());
+  for (size_t first = 0; first < sample.size(); first += NetworkPass::kMostRows) {
+    const std::span some(&without[first], std::min(NetworkPass::kMostRows, sample.size() - first));
+    for (size_t i = 0; i < some.size(); ++i)
+      some[i] = updates.Without(first + i, pass.inputs().row(i));
     pass.Forward(some);
+    FinishOutputs(job_.input(), pass, some.size(), some.data(), sample.size());
   }
+  for (size_t i = 0; i < scores.size(); ++i) scores[i] += without[i] - margins_[i];
 }
 
 void DeepBatch::LearnGroup(Learner& learner, size_t first, size_t count) {
@@ -222,11 +249,12 @@ void DeepBatch::LearnGroup(Learner& learner, size_t first, size_t count) {
   const bool folds = features_.Folded().columns > 0;
   const size_t units = job_.matrices(kFirstLayerMatrix).width();
   learner.sums.resize(repeated * row_width_, 0.0F);
-  learner.slopes.resize(count);
+  learner.slopes.resize(outputs_ * count);
   Forward(learner, first, count, [&](const EmbeddedRows& part) {
     const size_t done = part.first_row - first;
-    const std::span slopes(&learner.slopes[done], part.rows);
-    FindSlopes(learner, part.first_row, slopes);
+    // The further outputs' slopes lie behind the first's, until the next pass writes its own there.
+    const std::span slopes(&learner.slopes[done], outputs_ * part.rows);
+    FindSlopes(learner, part.first_row, part.rows, slopes);
     const GridView input_slopes = learner.pass.Backward(slopes);
     KeepSlopes(learner.pass, part, input_slopes);
     ScatterSlopes(part, input_slopes, slopes.data(), repeated, learner.sums.data());
@@ -316,8 +344,11 @@ double DeepBatch::LearnRows(size_t first, size_t count) {
   smoother_.Smooth(0, features_.frequent(), values_[kEmbeddingMatrix]);
   HoldConstantFeatures(0, features_.frequent());
   double loss = 0;
+  output_sums_.assign(size_t{kOutputSums} * job_.input().outputs_size(), 0);
   for (Learner& learner : learners_) {
     loss += std::exchange(learner.loss, 0);
+    for (size_t i = 0; double& sum : learner.output_sums)
+      output_sums_[i++] += std::exchange(sum, 0);
     learner.pass.ClearGradients();
     learner.folded.ClearGradients();
   }

@@ -1,4 +1,4 @@
-// A deep model's gradients, of the summed log loss of a step's rows.
+// A deep model's gradients, of the summed losses of a step's rows.
 #pragma once
 
 #include "learn/models/batch.h"
@@ -21,6 +21,7 @@ class DeepBatch : public Batch {
   double Learn(const StepContext& step) override;
   double LearnRows(size_t first, size_t count) override;
   void EndSpan() override;
+  std::vector<double> OutputSums() const override { return output_sums_; }
   std::span<const float> Score() override;
   std::span<const float> residuals() const override { return residuals_; }
   void NoteSampled(size_t row) override;
@@ -37,6 +38,7 @@ class DeepBatch : public Batch {
     Targets targets;            // Of the rows at hand.
     std::vector<float> slopes;  // Likewise.
     double loss = 0;
+    std::vector<double> output_sums;
   };
 
   struct SampledRow {
@@ -52,7 +54,8 @@ class DeepBatch : public Batch {
   void Forward(Learner& member, size_t first, size_t count,
                absl::FunctionRef<void(const EmbeddedRows&)> after_pass);
   void LearnGroup(Learner& learner, size_t first, size_t count);
-  void FindSlopes(Learner& learner, size_t first, std::span<float> slopes);
+  // `slopes` has room for each output of these rows.
+  void FindSlopes(Learner& learner, size_t first, size_t rows, std::span<float> slopes);
   void KeepSlopes(const NetworkPass& pass, const EmbeddedRows& part, GridView input_slopes);
   // These write the sums of the learners' gradients, for one of slices() equal parts.
   void AddUpLayers(size_t slice);
@@ -63,6 +66,7 @@ class DeepBatch : public Batch {
 
   const pb::JobSpec& job_;
   size_t row_width_;  // In the embedding matrix.
+  const int outputs_ = OutputCount(job_.input());
   float rows_worth_folding_;
   Crew alone_{1};
   Crew* crew_ = &alone_;
@@ -76,9 +80,11 @@ class DeepBatch : public Batch {
   NumberSmoother smoother_;
   std::vector<Key> layer_keys_;             // Enough for the largest layer.
   std::vector<PlainVector<float>> values_;  // By matrix.
-  std::vector<float> margins_;              // These three are by row.
-  std::vector<float> day_levels_;
-  std::vector<float> residuals_;
+  std::vector<float> margins_;              // These three are [output][row].
+  std::vector<std::vector<float>> day_levels_;
+  std::vector<std::vector<float>> further_labels_;  // Without the first output.
+  std::vector<float> residuals_;                    // Of the first output.
+  std::vector<double> output_sums_;
   std::vector<SampledRow> sampled_;  // In order.
   // By column: the key that every row has had, in all steps so far. Empty before the first.
   std::vector<std::optional<Key>> constants_;

@@ -82,9 +82,12 @@ class DeepFormula final : public Formula {
     for (size_t first = 0; first < rows.size(); first += kUsualRows) {
       const std::span margins = scores.subspan(first, std::min(kUsualRows, rows.size() - first));
       LookUp(rows, first, margins.size());
-      pass_ ? ScoreCrossed(margins) : ScoreByColumn(margins);
+      pass_ ? ScoreCrossed(margins, rows.size()) : ScoreByColumn(margins, rows.size());
     }
-    AddDayLevels(job_.averages(), rows, scores);
+    for (int output = 0; output < OutputCount(job_.input()); ++output) {
+      AddDayLevels(AveragesOf(job_.averages(), output), rows,
+                   OfOutput(scores, rows.size(), output));
+    }
   }
 
   absl::StatusOr<Effects> Explain(const Rows& /*rows*/, size_t /*row*/) override {
@@ -150,7 +153,8 @@ class DeepFormula final : public Formula {
     first_ids_.push_back(next);
   }
 
-  void ScoreByColumn(std::span<float> margins) {
+  // These two set `margins`, and those of each further output `step` behind the one before.
+  void ScoreByColumn(std::span<float> margins, size_t step) {
     const size_t width = embeddings_.width();
     const float* const values = values_.data();
     shared_.Reset(margins.size(), lister_.columns());
@@ -174,9 +178,16 @@ class DeepFormula final : public Formula {
       latest = 1 - latest;
     }
     for (size_t row = 0; row < margins.size(); ++row) margins[row] += *outputs_[latest].at(row);
+    for (int output = 0; output < job_.input().outputs_size(); ++output) {
+      const float gain = GainOf(job_.input().outputs(output));
+      float* const own = margins.data() + output * step;
+      for (size_t row = 0; row < margins.size(); ++row) {
+        own[row] = gain * (output == 0 ? own[row] : *outputs_[latest].at(row, output));
+      }
+    }
   }
 
-  void ScoreCrossed(std::span<float> margins) {
+  void ScoreCrossed(std::span<float> margins, size_t step) {
     for (size_t first = 0; first < margins.size(); first += NetworkPass::kMostRows) {
       const size_t count = std::min(NetworkPass::kMostRows, margins.size() - first);
       GatherEmbeddings({.rows = count,
@@ -187,6 +198,7 @@ class DeepFormula final : public Formula {
                         .values = values_.data()},
                        pass_->inputs(), &margins[first]);
       pass_->Forward(margins.subspan(first, count));
+      FinishOutputs(job_.input(), *pass_, count, &margins[first], step);
     }
   }
 

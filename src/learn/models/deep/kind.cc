@@ -23,7 +23,7 @@ namespace {
 
 struct DeepShape {
   uint32_t width = 16;
-  std::vector<uint32_t> layers = {256, 128};  // Without the last, whose one unit is the score.
+  std::vector<uint32_t> layers = {256, 128};  // Without the last, whose units are the outputs.
   uint32_t cross_layers = 0;
 
   bool operator==(const DeepShape&) const = default;
@@ -253,7 +253,7 @@ class Deep : public ModelKind {
     job.clear_cross_layers();
     AddEmbeddings(request, shape.width, job);
     for (const uint32_t units : shape.layers) AddLayer(request, units, job);
-    AddLayer(request, 1, job);
+    AddLayer(request, OutputCount(job.input()), job);
     while (job.cross_layers() < shape.cross_layers) AddCrossLayer(request.previous, job);
     NJ_RETURN_IF_ERROR(PlanLevel(request, job));
     if (IsDeepModel(job)) return absl::OkStatus();

@@ -2,12 +2,15 @@
 //
 // The first matrix has a row for each feature: its linear weight, and then its embedding. Each
 // further matrix is a layer, with a row of weights for each of the layer's inputs and one of
-// biases.
+// biases. The last layer has a unit for each output, and the linear weights add to the first unit.
 //
 // Cross layers act first, but are stored last. Each turns x into x + inputs × Up(Down(x)), and has
 // two matrices. Down is like any layer. Up is transposed, so that it too has a row for each input.
 #pragma once
 
+#include <utility>
+
+#include "job/outputs.h"
 #include "registry/model_io/features.h"
 
 namespace nightjar {
@@ -39,7 +42,8 @@ inline uint64_t NetworkWeights(const pb::JobSpec& job) {
 inline bool IsDeepModel(const pb::JobSpec& job) {
   const auto& matrices = job.matrices();
   if (matrices.size() < 2 + int64_t{2} * job.cross_layers() ||
-      matrices[kEmbeddingMatrix].width() < 2 || matrices[LayersEnd(job) - 1].width() != 1 ||
+      matrices[kEmbeddingMatrix].width() < 2 || !HasSoundOutputs(job.input()) ||
+      std::cmp_not_equal(matrices[LayersEnd(job) - 1].width(), OutputCount(job.input())) ||
       InputColumns(job.input()) == 0 || matrices[kEmbeddingMatrix].rows() != 0) {
     return false;
   }

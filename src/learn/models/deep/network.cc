@@ -1,5 +1,6 @@
 #include "learn/models/deep/network.h"
 
+#include <bitset>
 #include <cmath>
 #include <numeric>
 #include <utility>
@@ -99,6 +100,18 @@ NJ_VECTORIZED void RetreatFromOutput(std::span<const float> slopes, std::span<co
   }
 }
 
+// The same for one row and a further output. It leaves the inputs, and adds their slopes to `sums`.
+NJ_VECTORIZED void RetreatFromFurther(float slope, std::span<const float> weights, float floor,
+                                      const float* values, float* __restrict gradients,
+                                      float* __restrict sums) {
+#pragma omp simd
+  for (size_t i = 0; i < weights.size(); ++i) {
+    const float passed = slope * weights[i];
+    gradients[i] += slope * values[i];
+    sums[i] += values[i] > floor ? passed : 0;
+  }
+}
+
 constexpr size_t kPassesInPile = 4;
 
 }  // namespace
@@ -146,7 +159,9 @@ void DeepNetwork::LoadPart(int matrix, int part, std::span<const float> values) 
     layer.biases[unit] = turned ? values[unit * step + layer.inputs] : values.last(step)[unit];
   }
   if (matrix + 1 == layers_end_) {
-    if (part == 0) last_.assign(values.begin(), values.end() - 1);
+    if (part != 0) return;
+    last_.resize(layer.inputs * step);
+    for (size_t i = 0; i < last_.size(); ++i) last_[i % step * layer.inputs + i / step] = values[i];
     return;
   }
 
@@ -180,7 +195,14 @@ NetworkPass::NetworkPass(const DeepNetwork& network)
     stage.piled_slopes = EmptyPile(kPassesInPile * kMostRows, layer.stored);
     stage.bias_gradients.resize(layer.biases.size());
   }
-  stages_[last_].gradients.Reshape(1, network.layers_[last_].inputs);
+  const DeepNetwork::Layer& last = network.layers_[last_];
+  stages_[last_].gradients.Reshape(last.outputs, last.inputs);
+  if (last.outputs > 1) further_slopes_.Reshape(kMostRows, last.inputs);
+}
+
+std::span<const float> NetworkPass::LastWeights(size_t output) const {
+  const size_t inputs = network_.layers_[last_].inputs;
+  return std::span(network_.last_).subspan(output * inputs, inputs);
 }
 
 void NetworkPass::Advance(int matrix, size_t rows, const Grid& values, Grid& outputs,
@@ -208,8 +230,40 @@ void NetworkPass::Forward(std::span<float> margins, GridView folded) {
     Advance(matrix, rows, stages_[matrix].values, stages_[matrix + 1].values, folded);
     Rectify(rows, stages_[matrix + 1].values);
   }
-  AdvanceToOutput(stages_[last_].values, network_.last_, network_.layers_[last_].biases[0],
+  AdvanceToOutput(stages_[last_].values, LastWeights(0), network_.layers_[last_].biases[0],
                   margins);
+}
+
+void NetworkPass::FindFurther(int output, std::span<float> margins) const {
+  std::ranges::fill(margins, 0.0F);
+  AdvanceToOutput(stages_[last_].values, LastWeights(output),
+                  network_.layers_[last_].biases[output], margins);
+}
+
+// Few rows teach an output that has a condition, so the further outputs go row by row.
+void NetworkPass::RetreatFromOutputs(size_t rows, std::span<const float> slopes) {
+  Stage& last = stages_[last_];
+  const size_t inputs = network_.layers_[last_].inputs;
+  const float floor = last_ == kFirstLayerMatrix ? -INFINITY : 0;
+  std::bitset<kMostRows> teaches_further;
+  for (size_t output = 1; output * rows < slopes.size(); ++output) {
+    for (size_t row = 0; row < rows; ++row) {
+      const float slope = slopes[output * rows + row];
+      if (slope == 0) continue;
+      if (!teaches_further[row]) std::fill_n(further_slopes_.row(row), inputs, 0.0F);
+      teaches_further[row] = true;
+      last.bias_gradients[output] += slope;
+      RetreatFromFurther(slope, LastWeights(output), floor, last.values.row(row),
+                         last.gradients.row(output), further_slopes_.row(row));
+    }
+  }
+  slopes = slopes.first(rows);
+  last.bias_gradients[0] += std::accumulate(slopes.begin(), slopes.end(), 0.0F);
+  RetreatFromOutput(slopes, LastWeights(0), floor, last.values, last.gradients.row(0));
+  if (teaches_further.none()) return;
+  for (size_t row = 0; row < rows; ++row) {
+    if (teaches_further[row]) AddFloats({further_slopes_.row(row), inputs}, last.values.row(row));
+  }
 }
 
 void NetworkPass::Retreat(int matrix, size_t rows, const Grid& output_slopes, Grid& input_slopes,
@@ -223,15 +277,14 @@ void NetworkPass::Retreat(int matrix, size_t rows, const Grid& output_slopes, Gr
 }
 
 GridView NetworkPass::Backward(std::span<const float> slopes) {
-  const size_t rows = slopes.size();
+  const size_t outputs = network_.layers_[last_].outputs;
+  const size_t rows = slopes.size() / outputs;
   Stage& last = stages_[last_];
   if (!has_gradients_ && piled_passes_ == 0) {
     for (Stage& stage : stages_) std::ranges::fill(stage.bias_gradients, 0.0F);
-    std::fill_n(last.gradients.row(0), network_.last_.size(), 0.0F);
+    std::fill(last.gradients.row(0), last.gradients.row(outputs), 0.0F);
   }
-  last.bias_gradients[0] += std::accumulate(slopes.begin(), slopes.end(), 0.0F);
-  RetreatFromOutput(slopes, network_.last_, last_ == kFirstLayerMatrix ? -INFINITY : 0, last.values,
-                    last.gradients.row(0));
+  RetreatFromOutputs(rows, slopes);
   for (int matrix = last_ - 1; matrix > int{kFirstLayerMatrix}; --matrix) {
     spare_slopes_.Reshape(kMostRows, network_.layers_[matrix].inputs);
     Retreat(matrix, rows, stages_[matrix + 1].values, spare_slopes_, false);
@@ -285,11 +338,21 @@ void NetworkPass::AddGradients(int matrix, size_t row, const FoldedColumns& fold
   } else if (row == layer.inputs + layer.folded) {
     AddFloats({stage.bias_gradients.data(), layer.outputs}, sums);
   } else if (matrix == last_) {
-    *sums += stage.gradients.row(0)[row];
+    for (size_t unit = 0; unit < layer.outputs; ++unit)
+      sums[unit] += stage.gradients.row(unit)[row];
   } else if (const size_t place = network_.PlaceOfRow(matrix, row); place < layer.inputs) {
     AddFloats({stage.gradients.row(place), layer.outputs}, sums);
   } else {
     folded.AddGradients(place - layer.inputs, sums);
+  }
+}
+
+void FinishOutputs(const pb::InputSpec& input, const NetworkPass& pass, size_t rows, float* margins,
+                   size_t step) {
+  for (int output = 0; output < input.outputs_size(); ++output) {
+    const std::span own(margins + output * step, rows);
+    if (output > 0) pass.FindFurther(output, own);
+    for (const float gain = GainOf(input.outputs(output)); float& margin : own) margin *= gain;
   }
 }
 

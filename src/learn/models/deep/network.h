@@ -1,5 +1,5 @@
 // The dense part of a deep model, which training and scoring share: cross layers as in DCN-v2, if
-// there are any, and then ReLU layers that end in one unit.
+// there are any, and then ReLU layers that end in one unit for each output.
 #pragma once
 
 #include <span>
@@ -57,7 +57,7 @@ class DeepNetwork {
   int layers_end_;
   std::vector<uint32_t> places_;  // By column. Empty while each is at its own.
   std::vector<Layer> layers_;     // By matrix.
-  std::vector<float> last_;       // The last layer's weights: its one unit is not worth packing.
+  std::vector<float> last_;  // The last layer's weights, as [output][input]: not worth packing.
   FoldedWeights folded_;
 };
 
@@ -71,11 +71,13 @@ class NetworkPass {
 
   // To be filled before Forward.
   Grid& inputs() { return stages_[first_].values; }
-  // Adds the network's output to each row's margin. If the network has folded columns, `folded`
-  // has these rows of their sums.
+  // Adds the network's first output to each row's margin. If the network has folded columns,
+  // `folded` has these rows of their sums.
   void Forward(std::span<float> margins, GridView folded = {});
-  // Follows Forward, with the loss's derivative by each margin. Adds to the gradients, and returns
-  // the derivatives by the inputs.
+  // Between Forward and Backward: sets the rows' margins of an output after the first.
+  void FindFurther(int output, std::span<float> margins) const;
+  // Follows Forward, with the loss's derivative by each margin, as [output][row]. Adds to the
+  // gradients, and returns the derivatives by the inputs.
   GridView Backward(std::span<const float> slopes);
   // After Backward: the derivatives by the first layer's sums.
   const Grid& first_slopes() const { return stages_[kFirstLayerMatrix + 1].values; }
@@ -99,6 +101,8 @@ class NetworkPass {
 
   void Advance(int matrix, size_t rows, const Grid& values, Grid& outputs, GridView start = {});
   void Retreat(int matrix, size_t rows, const Grid& output_slopes, Grid& input_slopes, bool adds);
+  void RetreatFromOutputs(size_t rows, std::span<const float> slopes);
+  std::span<const float> LastWeights(size_t output) const;
 
   const DeepNetwork& network_;
   int matrices_;
@@ -106,10 +110,16 @@ class NetworkPass {
   int last_;                   // The one that gives the output.
   std::vector<Stage> stages_;  // By matrix.
   Grid spare_slopes_;
+  Grid further_slopes_;  // What the outputs after the first add to the last layer's input slopes.
   Factor left_;
   bool has_gradients_ = false;
   size_t piled_passes_ = 0;
 };
+
+// After a pass's Forward, which has made the rows' `margins` of the first output: puts those of
+// each further output `step` behind the one before, and applies the outputs' gains.
+void FinishOutputs(const pb::InputSpec& input, const NetworkPass& pass, size_t rows, float* margins,
+                   size_t step);
 
 void AddFloats(std::span<const float> values, float* sums);
 
