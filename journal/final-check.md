@@ -23,7 +23,7 @@ PyTorch modules and built-in models do not share the fault: the gate has their f
 
 **What it costs.** One more start of the program, and a few steps. Jobs that report no loss skip it. A worker's outside effects happen again for the sampled rows, so `--no-final-check` opts out.
 
-**What was given up.** The moving mean of late losses left the ledger. It also covered workers without `--data`, which have no rows to be fed again. Only their mean loss is now judged.
+**A wrong economy.** The moving mean of late losses left the ledger. But it also covered workers without `--data`, which have no rows to be fed again, so [it came back for jobs without a final check](bugs/divergence-without-data-published.md).
 
 **Tests.** `tests/cluster/test_gate_custom.py` has a last push that no step can see, and kills the worker and the master during the check.
 `simulate --final-check` has the master restart a worker under every weather. Its audit fails if an attempt that has trained gets the order, or if the dropped step reaches the model.

@@ -23,7 +23,7 @@
 | Refuse pushes that are far larger at the end | A worker may push its totals in its last step, or values that change no score. Only its own formula tells those from this one. |
 | Score a sample of the training rows, as for other models | Without `--eval` a worker need not give `finish` a way to score, and this one gives none. |
 
-**Fix.** [The final check](../final-check.md) runs the worker once more on the final weights. The late loss is gone.
+**Fix.** [The final check](../final-check.md) runs the worker once more on the final weights. The late loss is judged only without that check.
 
 **Cost of the earlier fix.** Two more calls of `pow` for each step on each replica. In a copy of the rule in NumPy, with a quick mean over 1,000 rows, 2 of 6,000 sound nights with long-tailed losses were refused, and none before.
 

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "core/protocol/worker_range.h"
+#include "core/replica/late_loss.h"
 
 namespace nightjar {
 namespace {
@@ -176,6 +177,7 @@ void Ledger::Record(const Step& step) {
   if (totals_.counters.first_loss() == 0 && summary.rows > 0) {
     totals_.counters.set_first_loss(summary.loss / summary.rows);
   }
+  NoteLateLoss(step, totals_.counters);
   AddCounters(step.trailer.counters, totals_.counters);
   totals_.keyed_counters.Add(step.trailer.keyed_counters);
   const ByteView kept = step.trailer.kept.value_or("");

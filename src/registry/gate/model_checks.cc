@@ -242,11 +242,31 @@ void CheckDivergence(const pb::JobSpec& job, const pb::GatePlan& plan, const Evi
       plan.parent_binds() && !nights.empty() ? nights.rbegin()->worker_loss() : 0;
   const double loss = evidence.mean_loss();
   const double start = std::max({evidence.first_loss, parents, weight * untrained});
-  if (loss <= factor * start) return;
-  findings.Add(
-      Check::kConstant,
-      absl::StrFormat("the training loss diverged: it began at %.4g a row, and averaged %.4g",
-                      evidence.first_loss, loss));
+  const auto object = [&](const char* verb, double figure) {
+    findings.Add(Check::kConstant,
+                 absl::StrFormat("the training loss diverged: it began at %.4g a row, and %s %.4g",
+                                 evidence.first_loss, verb, figure));
+  };
+  if (!(loss <= factor * start)) return object("averaged", loss);
+
+  // The mean hides the last steps. If nothing has scored the final weights, only those steps tell
+  // of them.
+  if (evidence.training.loss() || evidence.held_out.value_or(Metrics()).loss() ||
+      evidence.final_check.loss() > 0) {
+    return;
+  }
+  // The last rows may be as hard as a coin's toss, or harder if they are mostly clicks that came
+  // late. `hardest` puts that into the worker's own scale.
+  const double rate = totals.weight() > 0 ? totals.labels() / totals.weight() : 0;
+  const double constant = PredictsRatings(job) || totals.weight() <= 0 ? 0 : Entropy(rate);
+  double hardest = 0;
+  if (constant > 0) {
+    const double late_constant = -std::lerp(std::log1p(-rate), std::log(rate), evidence.late_rate);
+    hardest = (parents > 0 ? parents : loss) * std::max(Entropy(0.5), late_constant) / constant;
+  }
+  const double late = evidence.late_loss * std::max(weight, 1.0);
+  // A loss that grows steadily by design ends at twice its mean.
+  if (late > factor * std::max({start, hardest, 2 * loss})) object("ended at", late);
 }
 
 // The job's mean hides its last pushes. The final check shows them, in the worker's own scale.

@@ -20,6 +20,8 @@ struct Evidence {
   double loss = 0;
   uint64_t rows_trained = 0;
   double first_loss = 0;              // For a row of the first step that had a loss.
+  double late_loss = 0;               // As in pb::Counters.
+  double late_rate = 0;               // The mean label of the steps that `late_loss` stands for.
   pb::FinalCheck final_check;         // Of a custom worker without --eval.
   std::optional<pb::Night> estimate;  // From the sample, for a custom worker.
   Metrics training;                   // Of the final model, on a sample of the training rows.

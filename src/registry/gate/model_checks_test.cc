@@ -78,6 +78,24 @@ TEST(ModelChecksTest, AnotherModuleIsHeldToThePreviousReport) {
   EXPECT_TRUE(is_refused(100'000, 0.3, 0.95)) << "other rows, with a lower loss";
 }
 
+TEST(ModelChecksTest, TheLastStepsAreJudgedOnlyIfThereWasNoFinalCheck) {
+  const auto is_refused = [](double late_loss, double final_loss) {
+    Evidence evidence{
+        .loss = 56, .rows_trained = 1000, .first_loss = 0.056, .late_loss = late_loss};
+    evidence.final_check.set_loss(final_loss);
+    evidence.totals.set_rows(1000);
+    evidence.totals.set_weight(1000);
+    evidence.totals.set_labels(10);
+    pb::GatePlan plan;
+    Findings findings;
+    CheckModel(pb::JobSpec(), plan, evidence, findings);
+    return !findings.Settle(plan).empty();
+  };
+  EXPECT_TRUE(is_refused(2, 0));
+  EXPECT_FALSE(is_refused(0.69, 0)) << "half of the last rows are clicks";
+  EXPECT_FALSE(is_refused(2, 0.056));
+}
+
 TEST(ModelChecksTest, RefusesALateDivergenceButNotAHardSample) {
   const auto is_refused = [](double mean_loss, double final_loss, double final_rate) {
     Evidence evidence{.loss = 1000 * mean_loss, .rows_trained = 1000, .first_loss = mean_loss};

@@ -1,11 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A custom worker without --data that diverges in its last steps must not replace the good model.
 
 The worker makes its own rows, is plain logistic regression by SGD, and reports each step's loss. In
 the last 2% of the second night its rate is a thousand times too high.
 
-Cause: the final check needs --data, and the mean loss hides a few bad steps.
+The final check needs --data, and the mean loss hides a few bad steps, so the late loss must tell.
 
 Kind: wrong answer
 --control: the rate stays as it was.
