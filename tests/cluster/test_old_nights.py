@@ -97,17 +97,21 @@ def test_the_first_command_does_not_replace_the_series(lab):
 
 
 @pytest.mark.parametrize("odd", ["new", "monday", "copy"])
-def test_a_resumed_job_whose_files_were_not_compared_needs_that_accept(lab, odd):
+def test_a_resumed_job_whose_files_were_not_compared_waits_for_promote(lab, odd):
     restore(lab, f"job-{odd}")
     save_many(lab.folder, odd)
-    check_uncompared(lab, "many")
+    said, unchanged = train(lab, "many", 3)
+    assert "Resuming" in said and "uncompared" in said and "promote" in said and unchanged, said
     if odd == "new":
-        assert not train(lab, "many", accept="uncompared")[1]
+        before = lab.dump()
+        lab.run("promote", "model")
+        assert lab.dump() != before
+        said, unchanged = train(lab, "many", 2)
+        assert "already holds" in said and unchanged, said
 
 
-@pytest.mark.xfail(strict=True, reason="The refusal removes the job's work.")
-def test_that_accept_keeps_the_steps_of_the_resumed_job(lab):
+def test_such_a_job_can_be_trained_again_with_that_accept(lab):
     restore(lab, "job-new")
     save_many(lab.folder)
-    check_uncompared(lab, "many")
-    assert "Resuming" in train(lab, "many", accept="uncompared")[0]
+    assert train(lab, "many", 3)[1]
+    assert not train(lab, "many", accept="uncompared")[1]

@@ -369,6 +369,7 @@ pb::GatePlan JudgeModel(const pb::JobSpec& job, const pb::InputPlan& input_plan,
   const Evidence evidence = EvidenceIn(job, input_plan, publication, report);
   pb::GatePlan plan = input_plan.gate();
   Findings findings(plan);
+  if (!plan.uncompared().empty()) findings.Add(Check::kUncompared, plan.uncompared());
   CheckModel(job, plan, evidence, findings);
   report.refusals = findings.Settle(plan);
 

@@ -59,10 +59,7 @@ class RepeatJudge {
   // Adds the fingerprint to tonight's entry of the history.
   absl::Status CheckTrainingRows(const pb::Publication& publication) {
     tonight_.mutable_rows();
-    if (upgrade::IsOldJob(job_)) {
-      CheckOldJob();
-      return absl::OkStatus();
-    }
+    if (upgrade::IsOldJob(job_)) return absl::OkStatus();
     const pb::ModelPart& keeper = publication.parts(kTallyKeeper);
     NJ_ASSIGN_OR_RETURN(const Tallies tallies, ReadTallies(job_, keeper));
     NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> planned, FilesOf(input_.train()));
@@ -146,6 +143,16 @@ class RepeatJudge {
     return absl::OkStatus();
   }
 
+  // Release 0.2.0 compared only a sample of a night of over 1,000 files before training, and left
+  // the rest to its master. Such a night is probably sound, so JudgeModel makes the objection: the
+  // model is then kept as a refused version, which `promote` can take.
+  void CheckOldJob() {
+    if (!upgrade::IsOldJob(job_) || job_.init().empty() || tonight_.accepts_overlap()) return;
+    input_.mutable_gate()->set_uncompared(
+        "release 0.2.0 began this job, whose files can no longer be compared with the earlier "
+        "nights");
+  }
+
   std::optional<pb::RepeatVerdict> Settle() {
     for (const Refusal& objection : findings_.Settle(*input_.mutable_gate())) {
       pb::Finding& refusal = *verdict_.add_refusals();
@@ -156,15 +163,6 @@ class RepeatJudge {
   }
 
  private:
-  // Release 0.2.0 compared only a sample of a night of over 1,000 files before training, and left
-  // the rest to its master.
-  void CheckOldJob() {
-    if (job_.init().empty() || tonight_.accepts_overlap()) return;
-    findings_.Add(Check::kUncompared,
-                  "release 0.2.0 began this job, whose files can no longer be compared with the "
-                  "earlier nights");
-  }
-
   // The order of TrainedNight.files. The plan lacks those that can hold no row.
   std::vector<BlobInfo> InListedOrder(std::vector<BlobInfo> planned) const {
     absl::flat_hash_map<uint64_t, BlobInfo*> by_identity;
@@ -305,6 +303,7 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
   RepeatJudge judge(job, input, history);
   NJ_RETURN_IF_ERROR(judge.ReadReplacedHistory());
   if (incomplete) NJ_RETURN_IF_ERROR(judge.CheckTrainingRows(publication));
+  judge.CheckOldJob();
   NJ_RETURN_IF_ERROR(judge.CheckHeldOutRows(*publication.mutable_eval()));
   if (std::optional<pb::RepeatVerdict> verdict = judge.Settle()) {
     NJ_RETURN_IF_ERROR(WriteBlob(VerdictUrl(job), Sealed(verdict->SerializeAsString())));
