@@ -21,7 +21,7 @@ Triton's and KServe's Python clients pass each element through `str()`, so a dat
 Merging such a word in training too would only have made the two agree, with the same score. So workers now count each word in the tallies that every step carries, which takes about 1% of the CPU time of an `lr` job on Criteo rows. The share of empty rows is counted only in reads that have such a word: at first it was counted everywhere, which would have added 48 bytes to each step for each of up to 50,000 columns. The master adds the words to the mask before it publishes.
 
 A count of one must not suffice. A single stray `nan` in a billion rows would then turn every gap that Triton's client sends into a value with no weight, for the rest of the series. So a word is left out if the column has over 10,000 gaps for each row with it. That is about as rare as a sample of a megabyte can notice, so it makes no request worse than the sample did. In a column that is never empty, one row is enough.
-Below that share there are two worlds with the same request, and we choose the one that is 10,000 times as common in the logs. We expected a job's own `--eval` to read a word as empty on its first night, wrongly: it [never reads such words as empty](bugs/eval-scores-null-word-as-unseen.md).
+Below that share there are two worlds with the same request, and we choose the one that is 10,000 times as common in the logs. A job's own `--eval` [asks the servers for those counts](bugs/eval-scores-null-word-as-unseen.md), so it reads words as the published model does.
 
 **What it costs.** A model of 0.5.0 has no mask, so it scores as before until its next night.
 `predict` on 3 million Criteo rows took 1.62 to 1.70 s of user time with a new model, and 1.50 to 1.64 s with one of 0.5.0, in five alternating runs of one program on a loaded machine. So the comparisons cost about 5%.

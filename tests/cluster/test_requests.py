@@ -1,5 +1,6 @@
 """A request scores as the same row does in a file, through every interface."""
 
+import json
 import random
 import subprocess
 from types import SimpleNamespace
@@ -232,6 +233,37 @@ def test_a_word_that_the_sample_misses_scores_as_it_was_trained(lab, kind):
         scores, *others = scores_of_each_interface(lab, [{"plan": a, "tags": b} for a, b in pairs])
         assert others == [scores] * 3
         assert scores[1] == scores[0] < min(scores[2:])
+
+
+def test_the_gate_reads_words_for_missing_values_as_the_published_model_does(lab):
+    """Only the workers meet the plan `None`, and nobody meets `nan` before --eval."""
+    draw = random.Random(0)
+
+    def rows(count, plans):
+        return [
+            {"click": int(draw.random() < 0.1), "plan": draw.choice(plans), "note": "x" * 32}
+            for _ in range(count)
+        ]
+
+    def with_clicks(rows, plan):
+        return [row | {"click": 1} if row["plan"] == plan else row for row in rows]
+
+    write_rows(lab.folder / "0.csv", with_clicks(rows(20_000, ["basic", "plus", ""]), ""))
+    night = with_clicks(rows(200_000, ["basic", "plus", ""]), "")
+    night[54_000:54_100] = rows(100, ["None"])
+    write_rows(lab.folder / "1.csv", night)
+    held = with_clicks(rows(3000, ["basic", "None", "nan"]), "nan")
+    write_rows(lab.folder / "held.csv", held)
+    options = {"init": "model", "ignore": "note", "eval": "held.csv", **CSV}
+    losses = []
+    for data in "0.csv", "1.csv":
+        train(lab, data=data, **options)
+        scores = predict(lab, "held.csv")
+        losses.append(-np.log(np.where([row["click"] for row in held], scores, 1 - scores)).mean())
+        report = json.loads((lab.folder / "model/report.json").read_text())
+        assert report["eval"]["logloss"] == pytest.approx(losses[-1], rel=1e-3)
+    compared = report["gate"]["comparison"]["plain"]
+    assert [compared["previous_loss"], compared["loss"]] == pytest.approx(losses, rel=1e-3)
 
 
 def convert_to_parquet(lab, source, target):

@@ -107,6 +107,19 @@ std::string MeasureForTable(Worker& worker, const std::function<std::string(int)
   return sums.SerializeAsString() + score_probe(pb::Split::LEVEL);
 }
 
+// The published model will know which words such as "None" its training rows had, so held-out rows
+// must be read with that knowledge too. Returns the job with them.
+pb::JobSpec WithCountedNullWords(Worker& worker) {
+  const Read read = AwaitRead(worker, [](Session& session) {
+    return session.StartCountersRead(kNullWordRows, kNullWordRows);
+  });
+  Tallies tallies;
+  tallies.Add(read.kept());
+  pb::JobSpec job = worker.job();
+  NoteCountedNullWords(tallies, *job.mutable_input());
+  return job;
+}
+
 Scores ScoreLevelSample(Worker& worker, ShardId shard,
                         const std::function<Scores(const RowSource&)>& score) {
   const Read read =
@@ -423,6 +436,14 @@ void Task::Finish(const std::function<Scores(const RowSource&)>& score,
       const auto split = Carried<pb::Split>(order->split());
       if (split.purpose() == pb::Split::TRAINING_SAMPLE) {
         state_->bias_shift += found.shift_of_own_rows();
+      }
+      const bool reads_held_out =
+          split.purpose() == pb::Split::HELD_OUT || split.purpose() == pb::Split::COMPARISON;
+      if (reads_held_out && !state_->knows_null_words) {
+        const pb::JobSpec job = WithCountedNullWords(worker);
+        state_->input = WithNumbersOf(job.module(), job.input());
+        state_->job.spec = job.SerializeAsString();
+        state_->knows_null_words = true;
       }
       pb::EvalResult result;
       result.set_index(order->index());

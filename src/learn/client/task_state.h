@@ -32,7 +32,8 @@ struct Task::State {
   // By URL, for files that are granted whole: whether it is an archive or Parquet.
   std::map<std::string, bool> packed_files = {};
   bool has_feed = false;
-  std::optional<LabelSums> labels = {};          // What CountLabels has given the open step.
+  bool knows_null_words = false;         // `input` and `job` have those that training has counted.
+  std::optional<LabelSums> labels = {};  // What CountLabels has given the open step.
   std::optional<FinalLosses> final_losses = {};  // Set in the attempt that runs the final check.
   float bias_shift = 0;
   std::string column_averages = {};

@@ -135,7 +135,8 @@ class Trainer {
   // A previous model that cannot be read is no reason to fail the job that would replace it.
   pb::Comparison Compare() {
     pb::EvalSums unused;
-    auto comparison = CompareWithBaseline(job_, make_batch_, scoring_lots_,
+    // The task's spec now says how the published model will read these rows.
+    auto comparison = CompareWithBaseline(SpecOf(task_), make_batch_, scoring_lots_,
                                           [&](const Rows& rows) { return Score(rows, unused); });
     if (comparison.ok()) return *comparison;
     if (IsTransient(comparison.status())) throw Error(comparison.status().ToString());

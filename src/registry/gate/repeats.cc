@@ -314,7 +314,7 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
     const absl::StatusOr<Tallies> tallies = ReadTallies(job, publication.parts(kTallyKeeper));
     if (IsTransient(tallies.status())) return tallies.status();
     if (tallies.ok()) {
-      NoteCountedNullWords(*tallies, publication.status().rows_trained(), *job.mutable_input());
+      NoteCountedNullWords(*tallies, *job.mutable_input());
       AddTalliedDoubts(*tallies, std::max(job.epochs(), 1U), *job.mutable_input());
     }
   }

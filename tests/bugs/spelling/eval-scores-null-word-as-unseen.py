@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The training file leaves a missing plan empty, and the --eval file writes None. The loss that the
 job reports must be that of the published model on the same file.
 
-`predict` reads None as empty, as documented. The job's own --eval scores it as an unseen value.
+`predict` reads None as empty, as documented, and so must the job's own --eval.
 
 Kind: wrong answer
 --control: the --eval file leaves those plans empty too.

@@ -55,6 +55,8 @@ NullWordCounter::NullWordCounter(const pb::InputSpec& spec) {
 }
 
 void NullWordCounter::Count(const Rows& rows, size_t first, Tallies& tallies) const {
+  if (categories_.empty() && items_.empty()) return;
+  tallies.Add({kNullWordRows, kAllCountedRows, rows.size() - first});
   for (const Category& category : categories_) {
     const auto features = std::span(rows.columns[category.column]).subspan(first);
     if (!HasAnyOf(features, category.words)) continue;
@@ -78,7 +80,7 @@ void NullWordCounter::Count(const Rows& rows, size_t first, Tallies& tallies) co
   }
 }
 
-void NoteCountedNullWords(const Tallies& tallies, uint64_t rows, pb::InputSpec& spec) {
+void NoteCountedNullWords(const Tallies& tallies, pb::InputSpec& spec) {
   constexpr double kGapsOfASlip = 10'000;
   absl::flat_hash_map<Feature, Tally> counts;
   for (const Tally& tally : tallies.Sorted()) {
@@ -91,7 +93,7 @@ void NoteCountedNullWords(const Tallies& tallies, uint64_t rows, pb::InputSpec& 
     const Tally empty = counts[EmptyFeatureOf(spec, column)];
     const double share_of_gaps =
         empty.sum == 0 ? 1 : static_cast<double>(empty.count) / static_cast<double>(empty.sum);
-    const double gaps = share_of_gaps * static_cast<double>(rows);
+    const double gaps = share_of_gaps * static_cast<double>(counts[kAllCountedRows].count);
     for (size_t i = 0; i < words.size(); ++i) {
       const auto count = static_cast<double>(counts[words[i]].count);
       if (count == 0 || gaps > kGapsOfASlip * count) continue;

@@ -19,6 +19,7 @@ namespace nightjar {
 // Empty rows are counted only in the reads that have such a word, so that other input adds nothing
 // to a step. Tally::sum then has all the rows of those reads.
 constexpr uint64_t kNullWordRows = 4;
+constexpr uint64_t kAllCountedRows = 1;  // In place of such a feature.
 
 class NullWordCounter {
  public:
@@ -41,9 +42,9 @@ class NullWordCounter {
   std::bitset<kFilterBits> may_be_item_;
 };
 
-// Adds the words that a job of `rows` has trained to each column's `seen_null_words`. A word is
+// Adds the words that a job has trained to each column's `seen_null_words`. A word is
 // left out as a slip if the column has over 10,000 gaps for each row with it, so that a stray "nan"
 // does not change the meaning of every request that sends a gap as "nan".
-void NoteCountedNullWords(const Tallies& tallies, uint64_t rows, pb::InputSpec& spec);
+void NoteCountedNullWords(const Tallies& tallies, pb::InputSpec& spec);
 
 }  // namespace nightjar

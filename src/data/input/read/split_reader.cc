@@ -35,12 +35,20 @@ size_t BurstRecords(const pb::Split& split, const pb::Piece& piece) {
                         : std::clamp<uint64_t>(records, 2, 64);
 }
 
+// A worker reads held-out rows with its training spec, and only their pieces say what they are.
+pb::InputSpec SpecForSplit(pb::InputSpec spec, const pb::Split& split) {
+  if (split.pieces_size() > 0 && split.pieces(0).held_out_dialect().held_out()) {
+    spec.mutable_dialect()->set_held_out(true);
+  }
+  return spec;
+}
+
 }  // namespace
 
 class SplitReader::Impl {
  public:
   Impl(pb::InputSpec spec, pb::Split split, Labels labels, OddNumbers* odd_numbers)
-      : spec_(std::move(spec)),
+      : spec_(SpecForSplit(std::move(spec), split)),
         first_id_(uint64_t{split.number()} << 40),
         split_(std::move(split)),
         labels_(labels),
