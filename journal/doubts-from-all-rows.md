@@ -37,7 +37,10 @@ I had guessed that the scalar test would take 2 ns a value. It took about 13. Li
 
 ## `1.234` beside decimal commas
 
-Under `:number`, it was read as 1.234 even where the file had `2,5`. Reading it as 1234 was rejected: a typed 1.234 reaches the encoder as the same text. So it is refused. The text parser checks every row of a category whose comma is decimal. Lists and Parquet's strings are checked in the sample only. A file with `2.5` and no decimal comma shows that its points are decimal, and passes.
+Under `:number`, it was read as 1.234 even where the file had `2,5`. Reading it as 1234 was rejected: a typed 1.234 reaches the encoder as the same text. So it is refused. A file with `2.5` and no decimal comma shows that its points are decimal, and passes.
+
+At first only the text parser checked every row, and only of categories. Requests were not checked, since a typed 1.234 and the string reach the scorer as one text. Passing a flag with every value would have changed each interface. But all of them spell typed values in one place, which now writes `1.2340` for such a column. No writer groups thousands so, and it has the same feature. So one check of the text, `ColumnEncoder::CheckPoints`, serves files, lists, Parquet and requests.
+A list's comma is now found from its items. It was sought in the whole text, so `2,5|7` showed none.
 
 ## `--eval` without weights
 

@@ -240,6 +240,38 @@ def test_a_column_of_numbers_refuses_points_beside_decimal_commas(lab):
     assert cause in refusal(lab, "predict", "both.csv")
 
 
+@pytest.mark.parametrize("as_list", [False, True])
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_a_point_beside_decimal_commas_is_refused_beyond_the_sample(lab, suffix, as_list):
+    usual = ["2,5|7", "7|1234"] if as_list else ["2,5", "1234"]
+    write_semicolons(lab.folder / "commas.csv", usual * 1000)
+    codes = usual * 270_000 + [usual[1].replace("1234", "1.234")] + usual * 730_000
+    (lab.folder / "rare.csv").write_text("click,code\n" + "".join(f'0,"{c}"\n' for c in codes))
+    if suffix == "parquet":
+        python(lab, "-c", TO_PARQUET, "rare", "String")
+    train(lab, "commas.csv", "--categorical", "code:number", *["--list", "code:|"] * as_list)
+    assert "may group thousands" in refusal(lab, "predict", f"rare.{suffix}")
+
+
+@in_process
+@pytest.mark.parametrize("as_list", [False, True])
+def test_a_request_may_have_a_typed_fraction_beside_decimal_commas_but_not_its_text(lab, as_list):
+    wrap = (lambda code: [code]) if as_list else (lambda code: code)
+    codes = ["1,234", "2,5", "1234", "8", "8", "8", "8"]  # Only the first of seven is clicked.
+    codes = [f"{code}|7" if as_list else code for code in codes]
+    write_semicolons(lab.folder / "commas.csv", codes * 500)
+    train(lab, "commas.csv", "--categorical", "code:number", *["--list", "code:|"] * as_list)
+    model = test_serving.nightjar.load(lab.folder / "model")
+    typed, written, whole = (model.predict({"code": [wrap(c)]})[0] for c in (1.234, "1,234", 1234))
+    assert typed == written > 2 * whole
+    with pytest.raises(test_serving.nightjar.Error, match="may group thousands"):
+        model.predict({"code": [wrap("1.234")]})
+    service = serve(lab)
+    assert service.infer([tensor("code", [1.234], "FP64")])[1] == pytest.approx([typed])
+    status, reply = service.call(f"{service.path}/infer", {"inputs": [tensor("code", ["1.234"])]})
+    assert status == 400 and "may group thousands" in reply["error"], reply
+
+
 @pytest.mark.parametrize("model_kind", ["lr", "deep"])
 @pytest.mark.parametrize(
     ("nights", "held_out", "learnt_as"),

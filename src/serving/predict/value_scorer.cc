@@ -25,7 +25,9 @@ void DropUnfinishedRow(Rows& rows) {
 ValueScorer::ValueScorer(const Model& model)
     : spec_(model.job().input()), scorer_(model), encoders_(model.encoders()) {
   for (size_t column = 0; column < encoders_.size(); ++column) {
-    if (HasLearntSpelling(encoders_[column].encoding())) spelt_columns_.push_back(column);
+    const pb::ColumnEncoding& encoding = encoders_[column].encoding();
+    if (HasLearntSpelling(encoding)) spelt_columns_.push_back(column);
+    if (HasDecimalCommas(encoding)) comma_columns_.push_back(column);
   }
 }
 
@@ -112,6 +114,9 @@ absl::Status ValueScorer::CheckSpelling(size_t column, std::string_view text) co
 
 absl::Status ValueScorer::CheckSpellings(ValueOf value_of, size_t row) const {
   absl::Status status;
+  for (const size_t column : comma_columns_) {
+    status.Update(encoders_[column].CheckPoints(Text(value_of, row, column)));
+  }
   for (const size_t column : spelt_columns_) {
     const auto check = [&](std::string_view text) { status.Update(CheckSpelling(column, text)); };
     if (encoders_[column].type() == pb::ColumnEncoding::LIST) {
@@ -150,7 +155,8 @@ absl::Status ValueScorer::Encode(SparseRows sparse, size_t row) {
 // A column's values take the same branches, so this is faster than row by row. False if a value
 // does not fit.
 bool ValueScorer::EncodeByColumn(ValueOf value_of, size_t first, size_t count) {
-  for (size_t row = first; !spelt_columns_.empty() && row < first + count; ++row) {
+  const bool has_checks = !spelt_columns_.empty() || !comma_columns_.empty();
+  for (size_t row = first; has_checks && row < first + count; ++row) {
     if (!CheckSpellings(value_of, row).ok()) return false;
   }
   rows_.clear();
@@ -244,6 +250,10 @@ absl::StatusOr<Rows> EncodeValues(const pb::InputSpec& spec, Names names,
     const auto text = [&](size_t column) {
       return ValueScorer::TextAt(value_of, row, places[column]);
     };
+    for (size_t column = 0; column < encoders.size(); ++column) {
+      if (!HasDecimalCommas(encoders[column].encoding())) continue;
+      NJ_RETURN_IF_ERROR(encoders[column].CheckPoints(text(column)));
+    }
     NJ_RETURN_IF_ERROR(EncodeRow(encoders, text, rows));
   }
   SplitOffNumbers(with_numbers, rows);

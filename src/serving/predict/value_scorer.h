@@ -75,6 +75,7 @@ class ValueScorer {
   std::span<const ColumnEncoder> encoders_;
   ItemEncoder items_{encoders_};
   std::vector<size_t> spelt_columns_;  // Those that pass HasLearntSpelling.
+  std::vector<size_t> comma_columns_;  // Those that pass HasDecimalCommas.
   Places places_;
   RepeatDropper repeats_;
   Rows rows_;

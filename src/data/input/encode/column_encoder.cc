@@ -12,6 +12,7 @@
 #include "data/input/encode/durations.h"
 #include "data/input/encode/kept_text.h"
 #include "data/input/encode/list_literals.h"
+#include "data/input/encode/other_spellings.h"
 #include "data/input/encode/row_id.h"
 #include "data/input/encode/timestamps.h"
 #include "data/input/encode/values.h"
@@ -301,6 +302,21 @@ void ColumnEncoder::EncodeCross(const Rows& rows, std::vector<Feature>& out) con
   for (const uint32_t column : crossed_) {
     FoldIn(rows.columns[column].data() + first, out.size() - first, out.data() + first);
   }
+}
+
+absl::Status ColumnEncoder::CheckPoints(std::string_view text) const {
+  absl::Status status;
+  if (!HasDecimalCommas(encoding_) || passing() || text.find('.') == text.npos) return status;
+  const auto check = [&](std::string_view value) {
+    if (!MayGroupByPoints(value)) return;
+    status.Update(absl::InvalidArgumentError(GroupedByPointsFault(source(), value)));
+  };
+  if (type() == ColumnEncoding::LIST) {
+    VisitItems(text, check);
+  } else {
+    check(text);
+  }
+  return status;
 }
 
 std::string ColumnEncoder::Fault(std::string_view text) const {

@@ -30,6 +30,11 @@ inline bool HoldsNumbers(const pb::ColumnEncoding& encoding) {
   return encoding.kind() == pb::ColumnEncoding::NUMBERS;
 }
 
+// Whether such a column writes 2,5 for 2.5. It then refuses the text 1.234, which may mean 1234.
+inline bool HasDecimalCommas(const pb::ColumnEncoding& encoding) {
+  return HoldsNumbers(encoding) && encoding.comma() == pb::ColumnEncoding::DECIMAL;
+}
+
 // The seed of the features in Rows::columns. A list's length is its own, even if its items are
 // shared.
 inline uint64_t SeedOfValues(std::string_view name, const pb::ColumnEncoding& encoding) {
@@ -90,6 +95,9 @@ class ColumnEncoder {
   void KeepDays() { keeps_days_ = true; }
   bool keeps_days() const { return keeps_days_; }
   void SplitOffDays(std::span<Feature> features, std::vector<uint32_t>& days) const;
+
+  // Refuses a value, or a list with an item, that is in doubt because of HasDecimalCommas.
+  absl::Status CheckPoints(std::string_view text) const;
 
   // Why Encode gave nothing.
   std::string Fault(std::string_view text) const;

@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "data/input/encode/other_spellings.h"
 #include "data/input/encode/released_spellings.h"
 #include "data/input/encode/values.h"
 
@@ -46,6 +47,14 @@ absl::StatusOr<std::string_view> SpellUnlessInDoubt(std::string_view typed,
     return CannotSpellNumber(encoding, typed);
   }
   return listed == nullptr ? typed : std::string_view(*listed);
+}
+
+// A typed 1.234 is surely a fraction. Where that text would be in doubt, it is spelt 1.2340.
+std::string_view SpellFraction(std::string_view text, const ColumnEncoding& encoding,
+                               SpellingBuffer& buffer) {
+  if (!HasDecimalCommas(encoding) || !MayGroupByPoints(text)) return text;
+  const std::string longer = std::string(text) + '0';
+  return {buffer.data(), longer.copy(buffer.data(), buffer.size())};
 }
 
 absl::StatusOr<std::string_view> SpellTruth(bool truth, const ColumnEncoding& encoding) {
@@ -98,7 +107,7 @@ absl::StatusOr<std::string_view> SpellFloating(uint64_t word, FieldType type,
   if (number == std::trunc(number)) return SpellWholeAsLearnt(text, encoding, buffer);
   if (encoding.form() == ColumnEncoding::LONG_DECIMALS && is_float)
     return CannotSpell(encoding, text);
-  if (HoldsNumbers(encoding)) return text;
+  if (HoldsNumbers(encoding)) return SpellFraction(text, encoding, buffer);
   if (TakesNoNumbers(encoding) ||
       (encoding.form() == ColumnEncoding::PADDED_DECIMALS && !encoding.reads_literals())) {
     return CannotSpellNumber(encoding, text);
@@ -236,8 +245,8 @@ absl::StatusOr<std::string_view> SpellDecimalAsLearnt(std::string_view text,
                                                       const pb::ColumnEncoding& encoding,
                                                       SpellingBuffer& buffer) {
   if (encoding.kind() == ColumnEncoding::TEXTS) return CannotSpellNumber(encoding, text);
-  if (HoldsNumbers(encoding) || !KnowsItsTexts(encoding) || encoding.has_exact_decimals())
-    return text;
+  if (HoldsNumbers(encoding)) return SpellFraction(text, encoding, buffer);
+  if (!KnowsItsTexts(encoding) || encoding.has_exact_decimals()) return text;
   if (encoding.has_written_numbers()) return CannotSpellNumber(encoding, text);
   const size_t point = text.find('.');
   if (point == text.npos || text.find_first_not_of('0', point + 1) == text.npos) {

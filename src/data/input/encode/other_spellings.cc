@@ -76,7 +76,7 @@ bool MayGroupByPoints(std::string_view text) {
 
 std::string GroupedByPointsFault(const std::string& column, std::string_view text) {
   return "the column " + Excerpt(column) + " has decimal commas, so the point in " + Excerpt(text) +
-         " may group thousands. Save the column without a separator of thousands";
+         " may group thousands. Write its values without a separator of thousands";
 }
 
 std::optional<std::string> UsualUuidOf(std::string_view text) {

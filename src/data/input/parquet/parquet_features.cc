@@ -131,7 +131,7 @@ class EntryEncoder {
 
  private:
   std::optional<std::string_view> Spell(size_t entry) {
-    if (encoder_.type() != ColumnEncoding::CATEGORY) return entries_.Spell(entry, buffer_);
+    if (!IsSpeltByEntry(encoder_)) return entries_.Spell(entry, buffer_);
     const auto text = SpellEntry(encoder_, held_out_, entries_, entry, buffer_);
     if (text.ok()) return *text;
     table_.Refuse(entries_.first + entry, std::string(text.status().message()));
@@ -241,6 +241,7 @@ absl::StatusOr<std::string_view> SpellEntry(const ColumnEncoder& encoder, bool h
                : IsRoundedId(entries.words[entry], entries.type, encoder.encoding()))) {
     return absl::InvalidArgumentError(RoundedIdsFault(encoder.source(), text));
   }
+  if (!is_typed) NJ_RETURN_IF_ERROR(encoder.CheckPoints(text));
   return text;
 }
 

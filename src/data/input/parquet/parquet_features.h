@@ -28,8 +28,12 @@ void TranslateEntries(const ColumnEncoder& encoder, bool held_out, const Parquet
   });
 }
 
-// The same with each entry's feature. Not for a column of lists. A category's faults are those of
-// SpellEntry.
+// Whether EncodeEntries gives this column's values to SpellEntry, whose faults stop the reading.
+inline bool IsSpeltByEntry(const ColumnEncoder& encoder) {
+  return encoder.type() == pb::ColumnEncoding::CATEGORY || HasDecimalCommas(encoder.encoding());
+}
+
+// Like TranslateEntries, with each entry's feature. Not for a column of lists.
 void EncodeEntries(const ColumnEncoder& encoder, bool held_out, const ParquetColumn& column,
                    EntryTable<Feature>& table);
 

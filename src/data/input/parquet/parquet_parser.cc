@@ -156,7 +156,7 @@ void ParquetParser::Gather(size_t column, std::span<Feature> out) {
     if (out[row] != 0) continue;  // A refused entry stands for 0.
     const auto fault = faults.find(features.column->index(scanner_.place() + row));
     if (fault == faults.end()) continue;
-    if (encoders_[column].type() == ColumnEncoding::CATEGORY) return Stop(row, fault->second);
+    if (IsSpeltByEntry(encoders_[column])) return Stop(row, fault->second);
     rejected_.emplace(row, fault->second);
   }
 }

@@ -38,7 +38,9 @@ bool ReadsNumbers(const ColumnEncoding& encoding) {
 
 // A column of the kind `number` refuses 1.234 while its comma is decimal. So files that have gone
 // over to decimal points must not keep the comma of earlier ones.
-void SetComma(ColumnEncoding::Comma comma, const Names& values, ColumnEncoding& encoding) {
+void SetComma(ColumnEncoding::Comma comma, const Names& column, ColumnEncoding& encoding) {
+  const Names values = ValuesOrItems(column, encoding);
+  if (encoding.type() == ColumnEncoding::LIST) comma = FindComma(values, encoding.comma());
   const bool has_points =
       HoldsNumbers(encoding) && comma == ColumnEncoding::DECIMAL && HasOnlyDecimalPoints(values);
   encoding.set_comma(has_points ? ColumnEncoding::THOUSANDS : comma);

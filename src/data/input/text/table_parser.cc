@@ -538,8 +538,6 @@ class TableParser : public Parser {
 
   void EncodeCategories(const ColumnEncoder& encoder, uint32_t field, Features features) {
     const uint64_t seed = encoder.seed();
-    const bool has_decimal_commas = HoldsNumbers(encoder.encoding()) &&
-                                    encoder.encoding().comma() == pb::ColumnEncoding::DECIMAL;
     RowMask odd = padded_;  // The kernels would hash these as they stand.
     for (size_t row = 0, digits = encoder.padded_digits(); digits > 0 && row < count_; ++row) {
       odd |= RowMask{Value(row, field).size() < digits} << row;
@@ -553,11 +551,15 @@ class TableParser : public Parser {
       if (!plain && encoder.has_whole_ids(held_out_) && IsRounded(text)) {
         Stop(row, RoundedIdsFault(encoder.source(), text));
       }
-      if (has_decimal_commas && MayGroupByPoints(text)) {
-        Stop(row, GroupedByPointsFault(encoder.source(), text));
-      }
+      CheckPoints(encoder, text, row);
     });
     encoder.MergeEmpty(features.first(count_));
+  }
+
+  void CheckPoints(const ColumnEncoder& encoder, std::string_view text, size_t row) {
+    if (!HasDecimalCommas(encoder.encoding())) return;
+    const absl::Status status = encoder.CheckPoints(text);
+    if (!status.ok()) Stop(row, std::string(status.message()));
   }
 
   // The values that begin with 0, except for 0 itself and those of just `digits` bytes.
@@ -630,6 +632,7 @@ class TableParser : public Parser {
     ForEachRow(sound(), [&](size_t row) {
       const auto append = [&](size_t column) {
         const std::string_view text = Text(row, layout.columns[column]);
+        CheckPoints(encoders_[column], text, row);
         if (!IsWatched(column)) return encoders_[column].AppendItems(text, rows);
         odd_numbers_->NoteList(column, encoders_[column], text, rows.features);
       };
