@@ -161,9 +161,11 @@ void TimeServer(const Options& options) {
     closes ? AddChange(entry, step, merger) : AddChange(entry, step);
     watch.Lap("merge");
     if (!closes) continue;
-    NJ_CHECK(PlayEntry(job, entry.view(), primary_ledger, primary.get(), /*checked=*/true).ok());
+    NJ_CHECK(PlayEntry(job, entry.view(), primary_ledger, /*checked=*/true).ok() &&
+             PlayEntry(job, entry.view(), *primary, /*checked=*/true).ok());
     watch.Lap("apply");
-    NJ_CHECK(PlayEntry(job, entry.view(), backup_ledger, backup.get()).ok());
+    NJ_CHECK(PlayEntry(job, entry.view(), backup_ledger).ok() &&
+             PlayEntry(job, entry.view(), *backup).ok());
     watch.Lap("backup");
     // A backup queues windows, and applies many at once.
     if ((number + 1) % (StepNumber{kWindowsInRound} * options.window) == 0) {

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "core/replica/server.h"
+#include "io/os/machine.h"
 #include "io/os/posix_disk.h"
 #include "load.h"
 
@@ -105,6 +106,7 @@ void RunLoadServer(const LoadShape& shape, ServerId id, const pb::ListenSpec& li
     ServerSetup setup{job, id, 1, loop->Listen(listen).value(), id};
     setup.initial_weights = [&](ShardId shard) { return InitialWeights(job, shard); };
     setup.offload = RunOnNewThread;
+    if (DescribeMachine(folder).cores() > 1) setup.run_beside = RunOnLanesOf(*loop);
     if (shape.direct) setup.limits.least_bytes_to_forward = SIZE_MAX;
     const auto server = Server::Create(setup, *loop, *disk, *loop);
     const ConnectionId link = loop->Connect(driver);

@@ -17,6 +17,7 @@ std::atomic<Time> counting_since;
 std::array<std::atomic<Duration::rep>, kActivityNames.size()> totals;
 thread_local std::optional<Activity> current;
 thread_local Time current_since;
+thread_local std::array<Duration, kActivityNames.size()> own_totals;
 
 // Returns the activity that this ends.
 std::optional<Activity> SwitchTo(std::optional<Activity> next) {
@@ -25,6 +26,7 @@ std::optional<Activity> SwitchTo(std::optional<Activity> next) {
   const Duration spent = now - std::exchange(current_since, now);
   if (current) {
     totals[static_cast<size_t>(*current)].fetch_add(spent.count(), std::memory_order_relaxed);
+    own_totals[static_cast<size_t>(*current)] += spent;
   }
   return std::exchange(current, next);
 }
@@ -41,7 +43,7 @@ void VisitTimeSpent(absl::FunctionRef<void(const char*, double)> visit) {
   }
 }
 
-Duration TimeSpentOn(Activity activity) { return Duration(totals[static_cast<size_t>(activity)]); }
+Duration TimeSpentOn(Activity activity) { return own_totals[static_cast<size_t>(activity)]; }
 
 Spending::Spending(Activity activity) : outer_(SwitchTo(activity)) {}
 

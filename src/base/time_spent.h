@@ -33,6 +33,7 @@ void StartCountingTime();
 // Gives the seconds of each activity that has had any, and of "elapsed" since counting began.
 void VisitTimeSpent(absl::FunctionRef<void(const char* name, double seconds)> visit);
 
+// By the calling thread.
 Duration TimeSpentOn(Activity activity);
 
 // Counts its own life towards an activity, apart from the lives of those nested in it. Costs two

@@ -27,7 +27,7 @@ SAFEGUARDS = {
     ],
     "duplicate check": [
         ("src/core/replica/primary.cc", "if (!tip_.Holds(header)) Admit", "Admit"),
-        ("src/core/replica/changes.cc", " || ledger_.Holds(step_.header)", ""),
+        ("src/core/replica/changes.cc", " || ledger_->Holds(step_.header)", ""),
     ],
     "sync": [
         (

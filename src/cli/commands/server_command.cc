@@ -12,6 +12,7 @@
 #include "io/net/agent_channel.h"
 #include "io/net/event_loop.h"
 #include "io/os/loopback.h"
+#include "io/os/machine.h"
 #include "io/os/open_file_limit.h"
 #include "io/os/posix_disk.h"
 #include "io/os/process.h"
@@ -90,8 +91,10 @@ absl::Status Serve() {
   // On one machine, whoever loads the model reads the same cache.
   const ReadFrom source = IsLoopback(address) ? ReadFrom::kCacheOrStorage : ReadFrom::kStorage;
   NJ_ASSIGN_OR_RETURN(SyncNote* const notes, MapSyncNotes(agent->TakeNotes(), assignment.launch()));
-  const auto server =
-      Server::Create(SetupFor(assignment.launch(), address, source, notes), *loop, *disk, *loop);
+  ServerSetup setup = SetupFor(assignment.launch(), address, source, notes);
+  // On a lone core, more threads would only take turns.
+  if (DescribeMachine(assignment.state_dir()).cores() > 1) setup.run_beside = RunOnLanesOf(*loop);
+  const auto server = Server::Create(std::move(setup), *loop, *disk, *loop);
   server->SetAgent(loop->Adopt(agent->TakeLink()));
   loop->Drive(*server, [&] { return server->dismissal().has_value(); });
   spdlog::info("dismissed: {}", *server->dismissal());

@@ -64,7 +64,7 @@ bool BackupLink::LogIsTooLong(LogIndex after) const {
     return false;
   const uint64_t entry_bytes = storage_.LogBytesAfter(after) / (state.last() - after);
   return (state.applied() - after) * entry_bytes >
-         std::max<uint64_t>(2 * state.weights->SnapshotBytes(), kNearBytes);
+         std::max<uint64_t>(2 * state.weights.SnapshotBytes(), kNearBytes);
 }
 
 // Its link is slow, and not only for the moment.
@@ -81,7 +81,7 @@ void BackupLink::WatchBacklog() {
   is_given_up_ |= loses_ground &&
                   (phase_ == Phase::kStreaming || phase_ == Phase::kSendingSnapshot) &&
                   sent_ < storage_.state().applied() &&
-                  BytesLeft() > storage_.state().weights->SnapshotBytes() &&
+                  BytesLeft() > storage_.state().weights.SnapshotBytes() &&
                   storage_.LogBytesAfter(sent_) > storage_.checkpointer().budget().History();
 }
 
@@ -275,7 +275,7 @@ void BackupLink::RefreshCheckpoints() {
   const ReplicaState& state = storage_.state();
   const uint64_t log_bytes = storage_.LogBytesAfter(state.checkpoint_index);
   const uint64_t stored = state.stored_snapshot_bytes + state.StoredDeltaBytes() + log_bytes;
-  const uint64_t fresh = state.weights->SnapshotBytes();
+  const uint64_t fresh = state.weights.SnapshotBytes();
   // The job stands still while a large shard's last replica is copied, so no byte is sent twice.
   if (storage_.replicas_in_sync() < 2 && state.applied() > 0 &&
       fresh > context_.setup.limits.large_snapshot_bytes && stored > fresh + fresh / 16 &&
@@ -305,7 +305,7 @@ void BackupLink::StartCheckpoints(std::optional<LogIndex> held) {
   sent_ = state.checkpoint_index;
   snapshot_sent_ = snapshot_written_ = 0;
   snapshot_expected_ = held ? storage_.checkpointer().DeltaBytes(*held).value_or(0)
-                            : state.weights->SnapshotBytes() + state.StoredDeltaBytes();
+                            : state.weights.SnapshotBytes() + state.StoredDeltaBytes();
 }
 
 void BackupLink::StartFromSnapshot() {

@@ -54,19 +54,32 @@ bool ParseSums(const pb::JobShape& job, ByteView bytes, std::vector<Section>& su
   return true;
 }
 
+// Applies changes to a ledger or to weights, whichever is not null.
 class Player {
  public:
-  Player(const pb::JobShape& job, Ledger& ledger, Weights* weights, bool checked)
+  Player(const pb::JobShape& job, Ledger* ledger, Weights* weights, bool checked)
       : job_(job), ledger_(ledger), weights_(weights), checked_(checked) {}
 
+  absl::Status PlayAll(ByteView entry) {
+    for (ByteReader reader(BodyOf(entry)); !reader.done();) {
+      const auto change = TakeChange(reader);
+      if (!change || !Play(change->first, change->second)) {
+        return absl::DataLossError(
+            absl::StrCat("entry ", HeaderOf(entry).index, " does not follow from those before it"));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+ private:
   bool Play(uint32_t kind, ByteView bytes) {
     switch (kind) {
       case ChangeHeader::kStep:
         return PlayStep(bytes) && PlayPushes(step_.sections, step_.header.summary.rows);
       case ChangeHeader::kFence:
-        return PlayFence(bytes);
+        return ledger_ == nullptr || PlayFence(bytes);
       case ChangeHeader::kJoin:
-        return PlayJoin(bytes);
+        return ledger_ == nullptr || PlayJoin(bytes);
       case ChangeHeader::kSums:
         return ParseSums(job_, bytes, sums_) && PlayPushes(sums_, 0);
       case ChangeHeader::kStepAndSums:
@@ -79,11 +92,10 @@ class Player {
     }
   }
 
- private:
   bool PlayFence(ByteView bytes) {
     const auto fence = ByteReader(bytes).Take<TaskFence>();
-    if (!fence || fence->task >= ledger_.tasks()) return false;
-    ledger_.Record(*fence);
+    if (!fence || fence->task >= ledger_->tasks()) return false;
+    ledger_->Record(*fence);
     return true;
   }
 
@@ -92,19 +104,20 @@ class Player {
     const auto join = reader.Take<JoinHeader>();
     if (!join || !MayHaveTask(job_, join->task) || !pb::JoinStage_IsValid(join->stage))
       return false;
-    ledger_.Record(TaskJoin{join->task, static_cast<pb::JoinStage>(join->stage),
-                            AsSpan<uint64_t>(reader.rest())});
+    ledger_->Record(TaskJoin{join->task, static_cast<pb::JoinStage>(join->stage),
+                             AsSpan<uint64_t>(reader.rest())});
     return true;
   }
 
   // Leaves its pushes to the caller.
   bool PlayStep(ByteView bytes) {
     if (!ParseStep(job_, bytes, step_, SectionKind::kLoggedStep).ok()) return false;
+    if (ledger_ == nullptr) return true;
     if (!checked_ &&
-        (ledger_.JudgeLogged(step_.header, step_.sections) || ledger_.Holds(step_.header))) {
+        (ledger_->JudgeLogged(step_.header, step_.sections) || ledger_->Holds(step_.header))) {
       return false;
     }
-    ledger_.Record(step_);
+    ledger_->Record(step_);
     return true;
   }
 
@@ -128,7 +141,7 @@ class Player {
   }
 
   const pb::JobShape& job_;
-  Ledger& ledger_;
+  Ledger* const ledger_;
   Weights* const weights_;
   const bool checked_;
   Step step_;
@@ -190,17 +203,12 @@ void AddChange(Bytes& entry, const TaskJoin& join) {
   });
 }
 
-absl::Status PlayEntry(const pb::JobShape& job, ByteView entry, Ledger& ledger, Weights* weights,
-                       bool checked) {
-  Player player(job, ledger, weights, checked);
-  for (ByteReader reader(BodyOf(entry)); !reader.done();) {
-    const auto change = TakeChange(reader);
-    if (!change || !player.Play(change->first, change->second)) {
-      return absl::DataLossError(
-          absl::StrCat("entry ", HeaderOf(entry).index, " does not follow from those before it"));
-    }
-  }
-  return absl::OkStatus();
+absl::Status PlayEntry(const pb::JobShape& job, ByteView entry, Ledger& ledger, bool checked) {
+  return Player(job, &ledger, nullptr, checked).PlayAll(entry);
+}
+
+absl::Status PlayEntry(const pb::JobShape& job, ByteView entry, Weights& weights, bool checked) {
+  return Player(job, nullptr, &weights, checked).PlayAll(entry);
 }
 
 }  // namespace nightjar

@@ -22,10 +22,12 @@ void AddChange(Bytes& entry, DenseWindow& sums);
 // so a table can add and fold them in one visit to each row.
 void AddChange(Bytes& entry, const Step& step, PushMerger& sums);
 
-// Applies an entry to a ledger, and to weights unless they are null. Returns DataLoss if the entry
-// does not follow from the ledger; part of it may have been applied by then. The primary that
+// These apply an entry: first to a ledger, and then to weights. They return DataLoss if the entry
+// does not follow from that state; part of it may have been applied by then. The primary that
 // admitted its steps passes `checked`, to skip checking them again.
-absl::Status PlayEntry(const pb::JobShape& job, ByteView entry, Ledger& ledger, Weights* weights,
+absl::Status PlayEntry(const pb::JobShape& job, ByteView entry, Ledger& ledger,
+                       bool checked = false);
+absl::Status PlayEntry(const pb::JobShape& job, ByteView entry, Weights& weights,
                        bool checked = false);
 
 }  // namespace nightjar

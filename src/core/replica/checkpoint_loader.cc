@@ -83,7 +83,8 @@ absl::Status CheckpointLoader::TakeHead(ByteView payload) {
     next.weights->PrepareForDelta();
   } else {
     name_ = kTheSnapshot;
-    NJ_ASSIGN_OR_RETURN(next.weights, setup_.create_weights(setup_.job, shard_));
+    NJ_ASSIGN_OR_RETURN(auto fresh, setup_.create_weights(setup_.job, shard_));
+    next.weights = WeightsQueue(std::move(fresh));
     next.weights->SetOffload(setup_.offload);
   }
   state_ = std::move(next);
@@ -132,7 +133,7 @@ absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId sh
     auto weights = setup.initial_weights(shard);
     if (!weights.ok()) return RecoveredState{weights.status()};
     (*weights)->SetOffload(setup.offload);
-    state = ReplicaState{.ledger = Ledger(setup.job), .weights = *std::move(weights)};
+    state = ReplicaState{.ledger = Ledger(setup.job), .weights = WeightsQueue(*std::move(weights))};
   }
   state->block_bytes = log.block_bytes();
   state->StartGeneration();

@@ -8,8 +8,9 @@ constexpr Duration kLongestCheckpointPause = 100ms;
 constexpr uint64_t kMostUnwrittenPieces = 4;
 // A backup's delta also holds what changed between its generation's start and the backup's loss.
 constexpr uint64_t kGenerationsInBacklog = 32;
+constexpr uint64_t kMostRowBytesOfLogByte = 8;
 
-uint64_t MemoryBytesOf(const Weights& weights) {
+uint64_t MemoryBytesOf(const WeightsQueue& weights) {
   uint64_t bytes = 0;
   for (const TableUsage& table : weights.Usage()) bytes += table.bytes;
   return bytes;
@@ -25,16 +26,16 @@ Checkpointer::Checkpointer(ServerContext& context, DiskLanes& lanes, CheckpointF
       state_(state),
       on_snapshot_(std::move(on_snapshot)),
       stagger_(1 - static_cast<double>(context.jitter.Next() % 128) / 1024),
-      memory_bytes_(MemoryBytesOf(*state.weights)) {}
+      memory_bytes_(MemoryBytesOf(state.weights)) {}
 
 void Checkpointer::Poll() {
   if (state_.applied_bytes - state_.generations.newest().applied_bytes >
       budget().Backlog() / kGenerationsInBacklog) {
     state_.StartGeneration();
-    memory_bytes_ = MemoryBytesOf(*state_.weights);
+    memory_bytes_ = MemoryBytesOf(state_.weights);
   }
   if (!underway_ && (demanded_ || IsDue())) Begin();
-  while (PieceIsDue()) WritePiece();
+  while (PieceIsDue()) EncodePiece();
 }
 
 void Checkpointer::Demand() {
@@ -93,7 +94,7 @@ bool Checkpointer::DeltaPays() const {
 }
 
 uint64_t Checkpointer::NextBytes() const {
-  return DeltaPays() ? *DeltaBytes(state_.checkpoint_index) : state_.weights->SnapshotBytes();
+  return DeltaPays() ? *DeltaBytes(state_.checkpoint_index) : state_.weights.SnapshotBytes();
 }
 
 bool Checkpointer::PieceIsDue() const {
@@ -103,12 +104,17 @@ bool Checkpointer::PieceIsDue() const {
   return hurried_ || underway_->bytes < underway_->wanted_bytes ||
          context_.now >= underway_->next_piece_at ||
          underway_->pieces * kLogBytesPerPiece < PacedLogBytes() ||
-         state_.weights->UndoBytes() > budget().OldRows() * 3 / 4;
+         OldRowBytes() > budget().OldRows() * 3 / 4;
 }
 
 // A step that changes a row before the checkpoint has reached it leaves the old row in memory.
 bool Checkpointer::IsBehind() const {
-  return LogIsAhead() || (underway_ && state_.weights->UndoBytes() > budget().OldRows());
+  return LogIsAhead() || (underway_ && OldRowBytes() > budget().OldRows());
+}
+
+// With the most that the entries still queued for the weights can add.
+uint64_t Checkpointer::OldRowBytes() const {
+  return state_.weights.UndoBytes() + kMostRowBytesOfLogByte * state_.queued_bytes;
 }
 
 bool Checkpointer::LogIsAhead() const {
@@ -123,7 +129,7 @@ void Checkpointer::OnLogWrite(uint64_t bytes) {
 
 // A gradient may be an eighth of its row, and all that one write holds is applied together.
 uint64_t Checkpointer::LargestLogWrite() const {
-  const bool near_limit = underway_ && state_.weights->UndoBytes() > budget().OldRows() / 2;
+  const bool near_limit = underway_ && OldRowBytes() > budget().OldRows() / 2;
   const uint64_t most =
       near_limit ? std::max<uint64_t>(budget().OldRows() / 32, kPieceBytes) : UINT64_MAX;
   if (!LogIsAhead()) return most;
@@ -147,40 +153,52 @@ void Checkpointer::Begin() {
   hurried_ = demanded_;
   demanded_ = snapshot_demanded_ = false;
   demanded_from_.reset();
-  WritePiece(state_.HeadRecord(name));
+  EncodePiece(state_.HeadRecord(name));
 }
 
-void Checkpointer::WritePiece(Bytes head) {
-  auto chunks = std::make_shared<std::vector<Bytes>>();
-  bool last = false;
-  for (size_t work = 0; work < kPieceBytes && !last;) {
-    std::optional<Bytes> chunk = state_.weights->NextSnapshotChunk();
-    last = !chunk;
-    if (last) break;
-    // A chunk of untouched rows is tiny but takes time to scan, so it counts as a minimum size.
-    work += std::max(chunk->size(), kPieceBytes / 8);
-    if (chunk->empty()) continue;
-    underway_->bytes += kRecordHeaderBytes + chunk->size();
-    chunks->push_back(*std::move(chunk));
-  }
-  underway_->bytes += head.size();
-  underway_->all_queued = last;
+void Checkpointer::EncodePiece(Bytes head) {
   underway_->next_piece_at = context_.now + kLongestCheckpointPause;
   ++underway_->pieces;
   ++underway_->unwritten_pieces;
+  const auto piece = std::make_shared<Piece>(Piece{std::move(head)});
+  const auto is_needless = std::make_shared<bool>();
+  state_.weights.Run(
+      kPieceBytes,
+      [piece, is_needless, all_encoded = underway_->all_encoded](Weights& weights) {
+        *is_needless = *all_encoded;
+        for (size_t work = 0; work < kPieceBytes && !*all_encoded;) {
+          std::optional<Bytes> chunk = weights.NextSnapshotChunk();
+          *all_encoded = piece->last = !chunk;
+          if (!chunk) break;
+          // A chunk of untouched rows is tiny but takes time to scan, so it counts as a minimum
+          // size.
+          work += std::max(chunk->size(), kPieceBytes / 8);
+          if (!chunk->empty()) piece->chunks.push_back(*std::move(chunk));
+        }
+        return absl::OkStatus();
+      },
+      [this, piece, is_needless] {
+        if (!*is_needless) WritePiece(piece);
+      });
+}
+
+void Checkpointer::WritePiece(std::shared_ptr<Piece> piece) {
+  const bool last = underway_->all_queued = piece->last;
+  underway_->bytes += piece->head.size();
+  for (const Bytes& chunk : piece->chunks) underway_->bytes += kRecordHeaderBytes + chunk.size();
   lanes_.Run(
       DiskLanes::kCheckpoints,
-      [&files = files_, name = underway_->name, head = Share(std::move(head)), chunks, last] {
-        if (!head->empty()) NJ_RETURN_IF_ERROR(files.Begin());
-        if (last) chunks->emplace_back();
+      [&files = files_, name = underway_->name, piece = std::move(piece)] {
+        if (!piece->head.empty()) NJ_RETURN_IF_ERROR(files.Begin());
+        if (piece->last) piece->chunks.emplace_back();
         std::vector<Bytes> headers;
-        std::vector<ByteView> pieces{head->view()};
-        for (const Bytes& chunk : *chunks) {
-          pieces.push_back(headers.emplace_back(RecordHeaderFor(chunk.view())).view());
-          pieces.push_back(chunk.view());
+        std::vector<ByteView> views{piece->head.view()};
+        for (const Bytes& chunk : piece->chunks) {
+          views.push_back(headers.emplace_back(RecordHeaderFor(chunk.view())).view());
+          views.push_back(chunk.view());
         }
-        NJ_RETURN_IF_ERROR(files.Write(pieces));
-        return last ? files.Finish(name) : absl::OkStatus();
+        NJ_RETURN_IF_ERROR(files.Write(views));
+        return piece->last ? files.Finish(name) : absl::OkStatus();
       },
       [this, last, bytes = underway_->bytes] {
         underway_->written_bytes = bytes;

@@ -15,12 +15,12 @@ class Checkpointer {
  public:
   static constexpr size_t kPieceBytes = size_t{2} << 20;
 
-  // Before this object or `state` goes, `lanes` must forget its results. `on_snapshot` is told the
-  // last entry of each finished snapshot.
+  // Before this object or `state` goes, `lanes` must forget its results, and the weights release
+  // their thread. `on_snapshot` is told the last entry of each finished snapshot.
   Checkpointer(ServerContext& context, DiskLanes& lanes, CheckpointFiles& files,
                ReplicaState& state, std::function<void(LogIndex)> on_snapshot);
 
-  // Do not call this while another thread reads the weights.
+  // Do not call this while the weights are lent to another thread.
   void Poll();
 
   // Writes the checkpoint that is under way, if any, at full speed. So does each Demand below.
@@ -60,7 +60,7 @@ class Checkpointer {
   // no room for them.
   std::optional<uint64_t> DeltaBytes(LogIndex from) const;
   StorageBudget budget() const {
-    return {context_.job(), state_.weights->SnapshotBytes(), memory_bytes_};
+    return {context_.job(), state_.weights.SnapshotBytes(), memory_bytes_};
   }
 
  private:
@@ -77,18 +77,27 @@ class Checkpointer {
     uint64_t wanted_bytes = 0;
     bool all_queued = false;
     Time next_piece_at;
+    // Pieces are asked for before the last is known. This is set by the work that finds it.
+    std::shared_ptr<bool> all_encoded = std::make_shared<bool>();
+  };
+  struct Piece {
+    Bytes head;
+    std::vector<Bytes> chunks;
+    bool last = false;
   };
 
   uint64_t NewLogBytes() const { return state_.applied_bytes - applied_bytes_at_start_; }
   uint64_t BacklogBytes() const { return state_.StoredDeltaBytes() + NewLogBytes(); }
   // The log with which the checkpoint under way must keep pace.
   uint64_t PacedLogBytes() const { return underway_->late_bytes + NewLogBytes(); }
+  uint64_t OldRowBytes() const;
   bool LogIsAhead() const;
   bool IsDue() const;
   bool DeltaPays() const;
   bool PieceIsDue() const;
   void Begin();
-  void WritePiece(Bytes head = {});
+  void EncodePiece(Bytes head = {});
+  void WritePiece(std::shared_ptr<Piece> piece);
   void Finish();
 
   ServerContext& context_;

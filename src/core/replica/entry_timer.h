@@ -40,9 +40,16 @@ class EntryTimer {
     }
   }
 
+  void OnCommitted(LogIndex index) {
+    for (TimedEntry& entry : entries_) {
+      if (entry.index <= index && !entry.committed) entry.committed = context_.now;
+    }
+  }
+
+  // The weights have this entry.
   void OnApplied(LogIndex index, Duration applying) {
     for (; !entries_.empty() && entries_.front().index <= index; entries_.pop_front()) {
-      Record(StepStage::kApply, applying);
+      Record(StepStage::kApply, context_.now + applying - *entries_.front().committed);
       for (const Time read : entries_.front().reads) {
         Record(StepStage::kRoundTrip, context_.now + applying - read);
       }
@@ -56,6 +63,7 @@ class EntryTimer {
     std::vector<Time> reads;
     bool synced = false;
     bool replicated = false;
+    std::optional<Time> committed;
   };
 
   void Record(StepStage stage, Duration time) { RecordStage(stage, time, context_.stage_times); }

@@ -21,6 +21,7 @@ class Generations {
     starts_.push_back(start);
     if (starts_.size() > kGenerationsKnown) starts_.pop_front();
   }
+  bool empty() const { return starts_.empty(); }
   const Start& newest() const { return starts_.back(); }
 
   // The latest from which a delta holds all that changed after entry `index`. Null if none is

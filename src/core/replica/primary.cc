@@ -128,7 +128,7 @@ bool Primary::OnStep(WorkerSession& session, ByteView bytes) {
   }
   auto objection = tip_.Judge(header, step_.sections);
   if (!objection) {
-    const absl::Status checked = storage_.state().weights->Check(step_.sections);
+    const absl::Status checked = storage_.state().weights.WithoutWaiting().Check(step_.sections);
     if (!checked.ok()) objection = Invalid(checked);
   }
   if (objection) {

@@ -13,6 +13,47 @@ absl::Status Malformed() { return absl::DataLossError("a malformed read"); }
 
 }  // namespace
 
+// A read on its way through the WeightsQueue. It may outlive its frame and its session.
+struct ReadService::Reply {
+  ConnectionId connection;
+  uint64_t session;
+  ReplyHeader header;
+  std::vector<Section> sections;
+  Bytes keys;
+  Bytes values;
+  Bytes trailer;  // Follows the values.
+
+  // Makes `sections` point into `keys`.
+  void KeepKeys() {
+    size_t bytes = 0;
+    for (const Section& section : sections) {
+      bytes += PadTo8(section.keys.size()) + PadTo8(section.values.size());
+    }
+    keys.Reserve(bytes);
+    for (Section& section : sections) {
+      section.coded_keys = {};
+      for (ByteView* part : {&section.keys, &section.values}) {
+        const char* copy = keys.data() + keys.size();
+        keys.AppendPadded(*part);
+        *part = {copy, part->size()};
+      }
+    }
+  }
+
+  void Build(const pb::JobShape& job, const Weights& weights) {
+    const Spending spending(Activity::kReading);
+    weights.Read(sections, values);
+    // Wider values seldom have zeros enough to pay for looking at each word. An embedding table's
+    // answer has no fixed size, so the worker could not tell that zeros were left out.
+    const auto embeds = [&](const Section& s) { return IsEmbedding(job.matrices(s.matrix)); };
+    if (values.size() <= CountKeys(sections) * sizeof(float) &&
+        std::ranges::none_of(sections, embeds)) {
+      if (auto sparse = OmitZeros(values.view())) values = *std::move(sparse);
+    }
+    values.Append(trailer.view());
+  }
+};
+
 ReadService::ReadService(ServerContext& context, const ReplicaStorage& storage, const Ledger& tip,
                          WorkerSessions& sessions, const BackPressure& back_pressure,
                          QuietTasks& quiet)
@@ -37,7 +78,7 @@ absl::Status ReadService::OnRead(WorkerSession& session, ByteView bytes, bool tu
   if (reply_bytes > kMaxStepBytes + sizeof(ReplyHeader)) {
     return absl::InvalidArgumentError("the read is too large");
   }
-  NJ_RETURN_IF_ERROR(storage_.state().weights->Check(sections_));
+  NJ_RETURN_IF_ERROR(storage_.state().weights.WithoutWaiting().Check(sections_));
   if (std::ranges::count(session.open_reads, header->id) > 0) return absl::OkStatus();
   if (turn) turns_.End(session.id);
   if (!turn && !back_pressure_.Yields(session.connection) && !turns_.WeightsLag() &&
@@ -133,43 +174,56 @@ size_t ReadService::ReplyBytes() const {
   return bytes;
 }
 
+// The header and the ledger's parts are taken now, so that they describe the same entries as the
+// values, which are read behind all committed entries and ahead of any later one.
 void ReadService::Answer(WorkerSession& session, uint64_t read, Duration parked) {
   const Spending spending(Activity::kReading);
-  Bytes values;
-  values.Reserve(ReplyBytes());
-  storage_.state().weights->Read(sections_, values);
-  const uint64_t keys = CountKeys(sections_);
-  keys_read_ += keys;
-  // Wider values seldom have zeros enough to pay for looking at each word. An embedding table's
-  // answer has no fixed size, so the worker could not tell that zeros were left out.
-  const auto embeds = [&](const Section& s) {
-    return IsEmbedding(context_.job().matrices(s.matrix));
-  };
-  if (values.size() <= keys * sizeof(float) && std::ranges::none_of(sections_, embeds)) {
-    if (auto sparse = OmitZeros(values.view())) values = *std::move(sparse);
-  }
-  values.Append(WantedKept());
+  const size_t bytes = ReplyBytes();
+  const auto reply = std::make_shared<Reply>(
+      Reply{session.connection, session.id, HeaderFor(session, read, parked), sections_});
+  keys_read_ += CountKeys(sections_);
+  reply->values.Reserve(bytes);
+  reply->trailer.Append(WantedKept());
   if (const auto range = ByteReader(trailer_.keyed_counters).Take<KeyedCounter>()) {
-    values.Append(committed().totals().keyed_counters.Serialize(range->key, range->subkey));
+    reply->trailer.Append(committed().totals().keyed_counters.Serialize(range->key, range->subkey));
   }
-  replies_.OnSent(session.connection, values.size());
-  bytes_read_ += values.size();
-  session.read_at = context_.now;
-  SendReply(session, read, parked, Share(std::move(values)));
+  WeightsQueue& weights = storage_.state().weights;
+  if (weights.WouldQueue(bytes)) reply->KeepKeys();
+  weights.Run(
+      bytes,
+      [&job = context_.job(), reply](const Weights& rows) {
+        reply->Build(job, rows);
+        return absl::OkStatus();
+      },
+      [self = std::weak_ptr(self_), reply] {
+        if (const auto alive = self.lock()) (*alive)->OnReplyBuilt(*reply);
+      });
 }
 
-void ReadService::SendReply(const WorkerSession& session, uint64_t read, Duration parked,
+void ReadService::OnReplyBuilt(Reply& reply) {
+  WorkerSession* session = FindSession(sessions_, reply.connection, reply.session);
+  if (session == nullptr) return;
+  replies_.OnSent(reply.connection, reply.values.size());
+  bytes_read_ += reply.values.size();
+  session->read_at = context_.now;
+  SendReply(*session, reply.header, Share(std::move(reply.values)));
+}
+
+ReplyHeader ReadService::HeaderFor(const WorkerSession& session, uint64_t read,
+                                   Duration parked) const {
+  return {storage_.shard(),
+          static_cast<uint32_t>(gate_.waiting()),
+          committed().steps(session.task),
+          read,
+          static_cast<uint32_t>(std::min<int64_t>(parked / 1us, UINT32_MAX)),
+          IsElastic(context_.job()) ? tip_.active_tasks() : context_.job().workers(),
+          committed().totals().rows,
+          context_.job().standing_turns() ? tip_.MostStepsFor(session.task)
+                                          : tip_.MeanStepsFor(session.task)};
+}
+
+void ReadService::SendReply(const WorkerSession& session, const ReplyHeader& header,
                             SharedBytes values) {
-  const ReplyHeader header{
-      storage_.shard(),
-      static_cast<uint32_t>(gate_.waiting()),
-      committed().steps(session.task),
-      read,
-      static_cast<uint32_t>(std::min<int64_t>(parked / 1us, UINT32_MAX)),
-      IsElastic(context_.job()) ? tip_.active_tasks() : context_.job().workers(),
-      committed().totals().rows,
-      context_.job().standing_turns() ? tip_.MostStepsFor(session.task)
-                                      : tip_.MeanStepsFor(session.task)};
   context_.network.Send(session.connection, FrameType::kReply, AsBytes(std::span(&header, 1)),
                         std::move(values));
 }

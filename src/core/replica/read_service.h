@@ -21,7 +21,7 @@ class ReadService {
   void Forget(WorkerSession& session, std::span<const uint64_t> reads);
   // A reply without values. It acknowledges what is saved, and shows that the primary is alive.
   void SendBareReply(const WorkerSession& session) {
-    SendReply(session, 0, session.arriving_for, nullptr);
+    SendReply(session, HeaderFor(session, 0, session.arriving_for), nullptr);
   }
   void OnStep(const WorkerSession& session) { turns_.End(session.id); }
   void OnRetired(TaskIndex task) { turns_.OnRetired(task); }
@@ -43,12 +43,16 @@ class ReadService {
   uint64_t bytes_read() const { return bytes_read_; }
 
  private:
+  struct Reply;
+
   bool Parse(ByteView sections);
   // WantedKept, ReplyBytes and Answer work on the read that Parse was last given.
   ByteView WantedKept() const;
   size_t ReplyBytes() const;
   void Answer(WorkerSession& session, uint64_t read, Duration parked);
-  void SendReply(const WorkerSession& session, uint64_t read, Duration parked, SharedBytes values);
+  ReplyHeader HeaderFor(const WorkerSession& session, uint64_t read, Duration parked) const;
+  void OnReplyBuilt(Reply& reply);
+  void SendReply(const WorkerSession& session, const ReplyHeader& header, SharedBytes values);
   const Ledger& committed() const { return storage_.state().ledger; }
 
   ServerContext& context_;
@@ -63,6 +67,8 @@ class ReadService {
   Turns turns_;
   uint64_t keys_read_ = 0;
   uint64_t bytes_read_ = 0;
+  // Queued reads hold this weakly, since they may end after the primary has stepped down.
+  const std::shared_ptr<ReadService*> self_ = std::make_shared<ReadService*>(this);
 
   // Reused from read to read.
   std::vector<Section> sections_;

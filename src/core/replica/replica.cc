@@ -38,6 +38,7 @@ void Replica::UpdateRole() {
   const bool is_on_its_own = Appointed() || (config_.epoch() > 0 && !config_.has_primary());
   if (is_on_its_own) storage_.StopAwaitingPrimary();
   if (is_on_its_own && !storage_.initial_weights().ok()) storage_.Fail(storage_.initial_weights());
+  if (Appointed() && !primary_) storage_.DrainWeights();
   if (!Appointed() || !storage_.ready()) return StepDown();
   if (primary_) return;
   auto tip = storage_.state().LedgerAtTip(context_.job());
@@ -112,6 +113,7 @@ void Replica::OnClosed(ConnectionId connection) {
 }
 
 bool Replica::Poll() {
+  storage_.PollWeights();
   UpdateRole();
   const auto is_self = [this](const pb::Member& member) { return member == context_.self(); };
   backup_.Poll(std::ranges::any_of(config_.in_sync(), is_self));
@@ -174,7 +176,7 @@ void Replica::Report(pb::ServerReport& report) const {
   const ReplicaState& state = storage_.state();
   replica.mutable_last()->set_term(LastTerm(state.log));
   replica.mutable_last()->set_index(state.last());
-  for (const TableUsage& usage : state.weights->Usage()) {
+  for (const TableUsage& usage : state.weights.Usage()) {
     pb::TableReport& table = *replica.add_tables();
     table.set_rows(usage.rows);
     table.set_bytes(usage.bytes);

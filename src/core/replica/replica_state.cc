@@ -24,20 +24,47 @@ absl::Status ReplicaState::ApplyThrough(const pb::JobShape& job, LogIndex index,
                                         std::optional<uint64_t> own_term) {
   while (applied() < index && !tail.empty()) {
     const Spending spending(Activity::kApplying);
-    const ByteView entry = tail.front()->view();
-    NJ_RETURN_IF_ERROR(
-        PlayEntry(job, entry, ledger, weights.get(), HeaderOf(entry).term == own_term));
-    tail_bytes -= entry.size();
-    applied_bytes += (entry.size() + block_bytes - 1) / block_bytes * block_bytes;
+    const SharedBytes& entry = tail.front();
+    const size_t bytes = entry->size();
+    const bool checked = HeaderOf(entry->view()).term == own_term;
+    NJ_RETURN_IF_ERROR(PlayEntry(job, entry->view(), ledger, checked));
+    ++queued_entries;
+    queued_bytes += bytes;
+    weights.Run(
+        bytes,
+        [&job, entry, checked](Weights& rows) {
+          const Spending on_rows(Activity::kApplying);
+          return PlayEntry(job, entry->view(), rows, checked);
+        },
+        [this, bytes] {
+          --queued_entries;
+          queued_bytes -= bytes;
+        });
+    // A primary numbers new steps from the weights, so it must know that they took the old ones.
+    if (own_term && !checked) weights.Drain();
+    NJ_RETURN_IF_ERROR(weights.status());
+    tail_bytes -= bytes;
+    applied_bytes += (bytes + block_bytes - 1) / block_bytes * block_bytes;
     tail.pop_front();
   }
   return absl::OkStatus();
 }
 
+void ReplicaState::StartGeneration() {
+  if (generations.empty())
+    return generations.Add({weights->StartGeneration(), applied(), applied_bytes});
+  const Generation next = generations.newest().generation + 1;
+  generations.Add({next, applied(), applied_bytes});
+  weights.Run(0, [next](Weights& rows) {
+    NJ_CHECK(rows.StartGeneration() == next);
+    return absl::OkStatus();
+  });
+}
+
 absl::StatusOr<Ledger> ReplicaState::LedgerAtTip(const pb::JobShape& job) const {
   Ledger tip = ledger;
   for (const SharedBytes& entry : tail) {
-    NJ_RETURN_IF_ERROR(PlayEntry(job, entry->view(), tip, nullptr));
+    NJ_RETURN_IF_ERROR(PlayEntry(job, entry->view(), tip));
   }
   return tip;
 }

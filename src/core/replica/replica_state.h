@@ -5,8 +5,8 @@
 
 #include "core/replica/generations.h"
 #include "core/replica/ledger.h"
+#include "core/replica/weights_queue.h"
 #include "core/storage/checkpoint_files.h"
-#include "core/table/weights.h"
 
 namespace nightjar {
 
@@ -17,7 +17,7 @@ struct StoredDelta {
 
 struct ReplicaState {
   Ledger ledger;
-  std::shared_ptr<Weights> weights;
+  mutable WeightsQueue weights;  // Mutable, because reads queue too.
   pb::TermHistory log;
   std::deque<SharedBytes> tail;  // The entries that are not applied yet.
   size_t tail_bytes = 0;
@@ -31,6 +31,10 @@ struct ReplicaState {
   // each write is padded to a whole block.
   uint64_t applied_bytes = 0;
   size_t block_bytes = 1;
+  // The last of the applied entries, which the ledger has, but which are still queued for the
+  // weights.
+  size_t queued_entries = 0;
+  size_t queued_bytes = 0;
 
   LogIndex last() const { return log.last_index(); }
   LogIndex applied() const { return last() - tail.size(); }
@@ -38,15 +42,14 @@ struct ReplicaState {
 
   void Append(SharedBytes entry);
   void KeepThrough(LogIndex index);
-  // Entries of `own_term` are not checked again: this process did that when it admitted them.
+  // Entries of `own_term` are not checked again: this process did that when it admitted them. If
+  // the weights have a thread, a failure may show only later, in their status.
   absl::Status ApplyThrough(const pb::JobShape& job, LogIndex index,
                             std::optional<uint64_t> own_term = {});
   // The ledger as it will be once the whole tail is applied.
   absl::StatusOr<Ledger> LedgerAtTip(const pb::JobShape& job) const;
 
-  void StartGeneration() {
-    generations.Add({weights->StartGeneration(), applied(), applied_bytes});
-  }
+  void StartGeneration();
   // The first record of a checkpoint of what is applied.
   Bytes HeadRecord(const CheckpointName& name) const;
   // That checkpoint, which ends with entry `index`, is now on the disk.

@@ -58,6 +58,7 @@ void ReplicaStorage::Fail(const absl::Status& status) {
   if (failed_) return;
   failed_ = true;
   lanes_.ForgetResults();
+  if (state_) state_->weights.ReleaseThread();
   needs_other_release_ = absl::IsUnimplemented(status);
   error_ = std::string(status.message());
   context_.report_soon = true;
@@ -119,6 +120,10 @@ void ReplicaStorage::StopAwaitingPrimary() {
 
 void ReplicaStorage::SetState(ReplicaState state) {
   state_ = std::move(state);
+  if (const ServerSetup& setup = context_.setup; setup.run_beside) {
+    state_->weights.UseThread({std::bind_front(setup.run_beside, shard_),
+                               setup.limits.least_bytes_to_queue, setup.limits.most_queued_bytes});
+  }
   checkpointer_.emplace(context_, lanes_, checkpoint_files_, *state_,
                         std::bind_front(&ReplicaStorage::OnSnapshot, this));
   synced_ = state_->last();
@@ -129,6 +134,7 @@ void ReplicaStorage::SetState(ReplicaState state) {
 
 std::optional<ReplicaState> ReplicaStorage::TakeState() {
   lanes_.ForgetResults();
+  if (state_) state_->weights.ReleaseThread();
   sync_note_.Blank();
   initial_weights_ = absl::OkStatus();
   awaits_primary_until_.reset();
@@ -202,6 +208,17 @@ void ReplicaStorage::Commit(LogIndex index, std::optional<uint64_t> own_term) {
   const absl::Status status =
       state_->ApplyThrough(context_.job(), std::min(index, synced_), own_term);
   if (!status.ok()) Fail(status);
+}
+
+void ReplicaStorage::PollWeights() {
+  if (!ready()) return;
+  state_->weights.Poll(context_.now);
+  if (!state_->weights.status().ok()) Fail(state_->weights.status());
+}
+
+void ReplicaStorage::DrainWeights() {
+  if (ready()) state_->weights.Drain();
+  PollWeights();
 }
 
 void ReplicaStorage::Poll() {
@@ -379,7 +396,8 @@ void ReplicaStorage::AbandonReceiving() {
 }
 
 std::shared_ptr<const Weights> ReplicaStorage::LendWeights() {
-  auto owner = std::make_shared<std::shared_ptr<Weights>>(state_->weights);
+  state_->weights.Drain();
+  auto owner = std::make_shared<std::shared_ptr<Weights>>(state_->weights.Share());
   std::shared_ptr<const Weights> loan(owner, owner->get());
   lent_weights_ = loan;
   return loan;

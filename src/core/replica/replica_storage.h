@@ -2,7 +2,8 @@
 // writes the log, has checkpoints taken, and drops the log that they cover.
 //
 // Every call is made on the server's event loop. The files are read and written on other threads,
-// the lanes of disk_lanes.h, whose results arrive in a later Poll.
+// the lanes of disk_lanes.h, whose results arrive in a later Poll. The weights have a thread too:
+// see weights_queue.h.
 #pragma once
 
 #include "core/replica/checkpoint_loader.h"
@@ -67,6 +68,10 @@ class ReplicaStorage {
   void Commit(LogIndex index, std::optional<uint64_t> own_term = {});
   void Fail(const absl::Status& status);
   void Poll();
+  // These take the results of the weights' queued work, and so may fail the replica. The second
+  // waits for all of it.
+  void PollWeights();
+  void DrainWeights();
 
   // ReadLog and ReadCheckpoints read the files back for a backup that is catching up. The result is
   // empty if the data is gone or damaged, and the caller must then start over.

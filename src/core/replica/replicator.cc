@@ -92,10 +92,9 @@ Bytes& Replicator::OpenEntry() {
 void Replicator::AddStep(const Step& step, std::optional<Time> read_at) {
   NJ_CHECK(serving() && !open_.empty());
   timer_.OnStep(read_at);
-  Weights& weights = *storage_.state().weights;
   if (!window_rows_) {  // The term's first step: earlier ones have been applied, or never will be.
-    window_rows_ = weights.WindowRows();
-    weights.CancelNumbers();
+    window_rows_ = storage_.state().weights->WindowRows();
+    storage_.state().weights->CancelNumbers();
   }
   unmerged_ = step;
   dense_.Take(unmerged_.sections);
@@ -111,6 +110,7 @@ void Replicator::AddStep(const Step& step, std::optional<Time> read_at) {
   }
   *window_rows_ += step.header.summary.rows;
   const bool closes_window = *window_rows_ >= context_.job().window_rows();
+  Weights& weights = WeightsToNumber();
   if (closes_window && row_merger_.has_gradients()) AddChange(open_, row_merger_, weights);
   // Only now: rows must be numbered in the order in which they are logged.
   numbered_.resize(step.sections.size());
@@ -120,6 +120,11 @@ void Replicator::AddStep(const Step& step, std::optional<Time> read_at) {
   open_ends_window_ = merger_.bytes() >= context_.setup.limits.sums_worth_an_entry;
   AddChange(open_, unmerged_, merger_);
   window_rows_ = 0;
+}
+
+Weights& Replicator::WeightsToNumber() const {
+  const WeightsQueue& weights = storage_.state().weights;
+  return numbering_searches_ ? *weights : weights.WithoutWaiting();
 }
 
 bool Replicator::OpenIsFull() const {
@@ -150,7 +155,7 @@ void Replicator::Seal() {
   const Duration merged = TimeSpentOn(Activity::kMerging);
   AddChange(open_, dense_);
   AddChange(open_, merger_);
-  AddChange(open_, row_merger_, *storage_.state().weights);
+  AddChange(open_, row_merger_, WeightsToNumber());
   timer_.OnSealed(open_index(), TimeSpentOn(Activity::kMerging) - merged);
   open_ends_window_ = false;
   // The next entry reserves this much, because growing it would copy its steps again.
@@ -184,7 +189,9 @@ void Replicator::Commit() {
   const size_t queued = storage_.state().tail_bytes;
   const Duration applied = TimeSpentOn(Activity::kApplying);
   storage_.Commit(commit_index, term_);
-  timer_.OnApplied(storage_.state().applied(), TimeSpentOn(Activity::kApplying) - applied);
+  timer_.OnCommitted(storage_.state().applied());
+  timer_.OnApplied(storage_.state().applied() - storage_.state().queued_entries,
+                   TimeSpentOn(Activity::kApplying) - applied);
   if (advances) {
     NJ_CHECK(storage_.state().applied() <= commit_index && Lacking(commit_index).empty());
     timely_bytes_ += static_cast<double>(queued - storage_.state().tail_bytes);
@@ -327,7 +334,7 @@ void Replicator::Report(pb::ReplicaReport& replica, pb::ServerReport& report) co
     replica.add_waited_us(times.waited / 1us);
     replica.add_busy_us(times.busy / 1us);
   }
-  replica.set_snapshot_bytes(storage_.state().weights->SnapshotBytes());
+  replica.set_snapshot_bytes(storage_.state().weights.SnapshotBytes());
   for (const Progress& backup : backups_) {
     const BackupLink& link = *backup.link;
     if (!backup.in_sync) {

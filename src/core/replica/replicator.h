@@ -81,6 +81,7 @@ class Replicator {
   bool OpenIsFull() const;
   bool HasSlowLink() const;
   size_t MostEntriesAhead() const;
+  Weights& WeightsToNumber() const;
   void Seal();
   const Progress* JoinerToHold() const;
   void AdvanceJoin(Progress& backup);
@@ -99,6 +100,7 @@ class Replicator {
   const pb::Member self_;
   const uint64_t term_;
   const LogIndex first_index_;
+  const bool numbering_searches_ = std::ranges::any_of(context_.job().matrices(), NumbersItsRows);
   std::vector<Progress> backups_;
   bool on_hold_ = false;         // As in ShardConfig.
   bool awaits_release_ = false;  // Only the hold keeps an entry from being committed.

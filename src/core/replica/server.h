@@ -23,6 +23,12 @@ struct ServerLimits {
   // Reads that become allowed together are answered a few at a time, between other work.
   size_t keys_in_one_poll = 100'000;
 
+  // For each replica's WeightsQueue. Less work than the first is not worth waking a thread. A
+  // backup that takes over first applies what is queued, which for the second takes about a fifth
+  // of a second.
+  size_t least_bytes_to_queue = size_t{32} << 10;
+  size_t most_queued_bytes = size_t{32} << 20;
+
   size_t full_entry_bytes = size_t{1} << 20;
   // A log entry that went on into the optimizer's next window would split that one's sums in two.
   size_t sums_worth_an_entry = size_t{16} << 10;
@@ -77,9 +83,19 @@ struct ServerSetup {
   bool initial_weights_are_stored = false;
 
   Offload offload = RunWhenAwaited;
+  // Runs a task on a thread that only this shard's weights use, and then has the server polled.
+  // Without it, the server's own thread does their work.
+  std::function<void(ShardId, std::function<void()>)> run_beside;
 
   ServerLimits limits;
 };
+
+// A ServerSetup::run_beside that uses lanes which no disk work does.
+inline auto RunOnLanesOf(Background& background) {
+  return [&background](ShardId shard, std::function<void()> task) {
+    background.Run(UINT32_MAX - shard.value(), std::move(task), [] {});
+  };
+}
 
 class Server : public Node {
  public:

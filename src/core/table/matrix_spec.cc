@@ -117,6 +117,12 @@ bool IsPacked(const pb::MatrixSpec& matrix) {
          matrix.width() == 1 && matrix.init_scale() == 0;
 }
 
+bool NumbersItsRows(const pb::MatrixSpec& matrix) {
+  if (IsEmbedding(matrix) || UsesAdam(matrix)) return false;
+  // Numbers could double the size of narrower dense rows, and an entry must fit in a frame.
+  return IsSparse(matrix) || (matrix.init_scale() > 0 && matrix.width() >= 4);
+}
+
 uint64_t StepsInDenseWindow(const pb::JobShape& job) {
   if (job.window_rows() == 0 || job.step_rows() == 0) return std::max(job.workers(), 1U);
   return (job.window_rows() + job.step_rows() - 1) / job.step_rows();

@@ -60,6 +60,9 @@ bool HasExpired(const pb::MatrixSpec& matrix, uint16_t pushed_at);
 // Whether these are logistic weights, which are held at 8 bytes each.
 bool IsPacked(const pb::MatrixSpec& matrix);
 
+// Whether Weights::Number looks its keys up, and adds rows for them.
+bool NumbersItsRows(const pb::MatrixSpec& matrix);
+
 // How many steps' gradients make one whole update of a dense table. Steps are counted, since a
 // custom worker's may have any number of rows, or none.
 uint64_t StepsInDenseWindow(const pb::JobShape& job);

@@ -63,8 +63,7 @@ class RowTable final : public Table {
   void Prefetch(const Section& section) const override { store_.Prefetch(section); }
 
   void Number(Section& section, Bytes& numbers) override {
-    // Numbers could double the size of narrower dense rows, and an entry must fit in a frame.
-    if (slice_.sparse || (noisy_ && width_ >= 4)) store_.Number(section, numbers);
+    if (NumbersItsRows(slice_.spec)) store_.Number(section, numbers);
   }
   void CancelNumbers() override { store_.CancelNumbers(); }
   bool IsNext(const NumberingHeader& numbering) const override {

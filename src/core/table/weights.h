@@ -41,10 +41,12 @@ class Weights {
   virtual void SetOffload(Offload offload) = 0;
 
   // Refuses keys that this shard does not hold, values that are not finite, and row numbers that
-  // do not follow from the rows it has.
+  // do not follow from the rows it has. For a worker's sections, which have no numbers, it may run
+  // beside any other call.
   virtual absl::Status Check(std::span<const Section> sections) const = 0;
   // Gives a checked section row numbers in place of its keys, if that makes it cheaper to apply.
   // They are kept in `numbers`. Sections must be applied in the order in which they were numbered.
+  // Unless the matrix NumbersItsRows, this may run beside any other call.
   virtual void Number(Section& section, Bytes& numbers) = 0;
   // Call before numbering more if some numbered sections will never be applied. Reads, snapshots
   // and exports see nothing of those either way.

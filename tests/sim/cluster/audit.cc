@@ -100,9 +100,14 @@ void Audit::Started(const pb::ProcessId& process, const Process& host) {
     Require(MayBeReplaced(process, attempt, place), "healthy replaced", host.name(), " replaces ",
             place.name, ", which no fault has touched");
   }
-  if (process.role() != pb::ProcessId::WORKER) return;
-  Task& task = tasks_[process.id()];
-  task.attempt = std::max<AttemptNumber>(task.attempt, process.attempt());
+  if (process.role() == pb::ProcessId::WORKER) RaiseAttempt(process.id(), process.attempt());
+}
+
+// Steps that are queued for the weights were committed before this attempt took over.
+void Audit::RaiseAttempt(TaskIndex task, AttemptNumber attempt) {
+  if (attempt <= tasks_[task].attempt) return;
+  weights_threads_.RunAll();
+  tasks_[task].attempt = attempt;
 }
 
 const Process* Audit::ProcessOf(const pb::ProcessId& process) const {
@@ -160,6 +165,7 @@ void Audit::Committed(TaskIndex task, AttemptNumber attempt, bool blind) {
 void Audit::Acknowledged(TaskIndex task, ShardId shard, StepNumber steps) {
   Line& line = tasks_[task].lines[shard];
   line.acknowledged = std::max(line.acknowledged, steps);
+  weights_threads_.RunUntil([&] { return steps <= line.applied.size(); });
   Require(steps <= line.applied.size() || !history_holds_, "acknowledged survives", "shard ", shard,
           " acknowledged ", steps, " steps of task ", task, " and applied ", line.applied.size());
   // Entries are applied whole, and sums lie in the entry of their steps.
@@ -290,12 +296,14 @@ void Audit::Shown(const pb::JobStatus& status, const pb::JobStatus& before) {
   Require(master_pids_.emplace(master.attempt(), master.pid()).first->second == master.pid(),
           "one process an attempt", "two masters are attempt ", master.attempt());
   for (const pb::ProcessStatus& task : status.tasks()) {
-    tasks_[task.id()].attempt = std::max<AttemptNumber>(tasks_[task.id()].attempt, task.attempt());
+    RaiseAttempt(task.id(), task.attempt());
     if (!tasks_[task.id()].missed) continue;
     const TaskClock clock = task.clocks().empty() ? 0 : task.clocks(kFirstTally);
     for (const Line& line : tasks_[task.id()].lines) {
-      Require(clock <= MissedBy(task.id()) + line.applied.size(), "status shows saved clocks",
-              "task ", task.id(), " is shown at ", clock, " and a shard has ", line.applied.size());
+      const auto is_applied = [&] { return clock <= MissedBy(task.id()) + line.applied.size(); };
+      weights_threads_.RunUntil(is_applied);
+      Require(is_applied(), "status shows saved clocks", "task ", task.id(), " is shown at ", clock,
+              " and a shard has ", line.applied.size());
     }
   }
   auto highest = std::make_shared<pb::JobStatus>(*shown_);

@@ -10,6 +10,7 @@
 #include "sim/cluster/level_audit.h"
 #include "sim/cluster/probes.h"
 #include "sim/cluster/scenario.h"
+#include "sim/cluster/weights_threads.h"
 #include "sim/world/process.h"
 
 namespace nightjar::sim {
@@ -91,6 +92,7 @@ class Audit {
 
   Probes probes;
   LevelAudit level;
+  WeightsThreads& weights_threads() { return weights_threads_; }
 
  private:
   struct Line {  // One task at one shard.
@@ -126,6 +128,7 @@ class Audit {
   TaskClock FirstClock(TaskIndex task, MatrixId matrix) const {
     return scenario_.ClockAt(matrix, MissedBy(task));
   }
+  void RaiseAttempt(TaskIndex task, AttemptNumber attempt);
   void NoteStep(ShardId shard, TaskIndex id, const Tally& tally);
   void NoteRounded(ShardId shard, std::span<const Section> sections);
   void CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tally& tally);
@@ -137,6 +140,7 @@ class Audit {
 
   World& world_;
   const Scenario& scenario_;
+  WeightsThreads weights_threads_{world_};
   const Audit* faulted_ = this;
   std::string violation_;
   bool history_holds_ = true;

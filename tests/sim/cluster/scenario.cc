@@ -178,6 +178,11 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
     has_parent = job.seed() % 19 < 6;
     if (job.seed() % 23 < 8) limits.large_snapshot_bytes = 0;
   }
+  if (!trial && weather != Weather::kLasting && !overrides.with_costs && job.seed() % 29 < 14) {
+    weights_have_threads = true;
+    limits.least_bytes_to_queue = job.seed() % 29 < 10 ? 0 : 300;
+    if (job.seed() % 31 < 10) limits.most_queued_bytes = 3000;
+  }
   if (trial) SetUpTrial(overrides);
   if (trial || overrides.with_costs) world.costs = overrides.costs;
   if (overrides.spread) SpreadReplicas(random);

@@ -192,6 +192,7 @@ struct Scenario {
   bool shards_grow = false;
   uint32_t domains = 0;  // Machines are dealt to them in turn.
   ServerLimits limits;
+  bool weights_have_threads = false;
 
  private:
   void SpreadReplicas(Random& random);

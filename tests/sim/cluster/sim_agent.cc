@@ -256,6 +256,16 @@ class SimAgent : public Node, public AgentHost, public Launcher {
       stage_.audit.Struck(process);
       setup.initial_weights = [](ShardId) { return absl::NotFoundError("--init has moved"); };
     }
+    if (job_->scenario.weights_have_threads) {
+      WeightsThreads& threads = job_->audit.weights_threads();
+      setup.run_beside = [&threads, &process](ShardId, std::function<void()> task) {
+        threads.Post(process, std::move(task));
+      };
+      process.on_death = [&threads, &process, tell_agent = process.on_death] {
+        threads.RunAllOf(process);
+        tell_agent();
+      };
+    }
     if (stage_.refuses_snapshots) {
       setup.create_weights = [](auto&&...) { return absl::UnimplementedError("unknown version"); };
     }
