@@ -90,4 +90,5 @@ int main(int argc, char** argv) {
   if (fastest || (hwy::SupportedTargets() & HWY_AVX3) == 0) return 0;
   hwy::SetSupportedTargetsForTest(HWY_AVX2);
   TimeSteps(job, rows, kFloatMultiplier, "float32 with AVX2");
+  TimeSteps(job, rows, kByteMultiplier, "bytes with AVX2");
 }

@@ -126,14 +126,12 @@ void DeepBatch::Forward(Learner& member, size_t first, size_t count,
   const EmbeddedRows folded = WithValues(features_.Folded(), first, count);
   std::fill_n(&margins_[first], count, 0.0F);
   if (folded.columns > 0) member.folded.Forward(folded, features_.repeated(), &margins_[first]);
-  const Grid& sums = member.folded.sums();
   for (size_t done = 0; done < count; done += NetworkPass::kMostRows) {
     const EmbeddedRows part = unfolded.Part(done, NetworkPass::kMostRows);
     std::array<float, NetworkPass::kMostRows> margins{};
     GatherEmbeddings(part, member.pass.inputs(), margins.data());
-    member.pass.Forward(
-        {margins.data(), part.rows},
-        {.values = folded.columns > 0 ? sums.row(done) : nullptr, .step = sums.step()});
+    member.pass.Forward({margins.data(), part.rows},
+                        folded.columns > 0 ? member.folded.Sums(done, part.rows) : GridView());
     AddFloats({margins.data(), part.rows}, &margins_[part.first_row]);
     FinishOutputs(job_.input(), member.pass, part.rows, &margins_[part.first_row], targets_.size());
     after_pass(part);
@@ -258,10 +256,7 @@ void DeepBatch::LearnGroup(Learner& learner, size_t first, size_t count) {
     const GridView input_slopes = learner.pass.Backward(slopes);
     KeepSlopes(learner.pass, part, input_slopes);
     ScatterSlopes(part, input_slopes, slopes.data(), repeated, learner.sums.data());
-    for (size_t row = 0; folds && row < part.rows; ++row) {
-      std::copy_n(learner.pass.first_slopes().row(row), units,
-                  learner.folded.sums().row(done + row));
-    }
+    if (folds) learner.folded.TakeSlopes(done, learner.pass.first_slopes().First(part.rows, units));
   });
   learner.pass.FinishGradients();
   if (folds) learner.folded.Backward(learner.slopes.data(), repeated, learner.sums.data());

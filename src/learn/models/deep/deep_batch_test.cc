@@ -182,11 +182,25 @@ double RelativeDistance(const std::vector<float>& found, const std::vector<float
 // Rounding to bfloat16 switches a few units on or off. multiply_test.cc holds each product exactly.
 TEST_P(DeepBatchTest, GradientsHardlyDependOnTheThreadsOrTheMultiplier) {
   const std::vector<float> exact = Gradients(kFloatMultiplier, 1);
-  for (const Multiplier* multiplier : Multipliers()) {
+  for (const Multiplier* multiplier : ExactMultipliers()) {
     SCOPED_TRACE(multiplier->name);
     const std::vector<float> alone = Gradients(*multiplier, 1);
     EXPECT_LT(RelativeDistance(alone, exact), 0.05);
     EXPECT_LT(RelativeDistance(Gradients(*multiplier, 3), alone), 1e-5);
+  }
+}
+
+// Bytes switch more units, and their scales depend on which rows are computed together. That
+// follows from the number of threads, and not from which thread takes which rows.
+TEST_P(DeepBatchTest, GradientsInBytesAreCloseAndDoNotDependOnTiming) {
+  if (!HasByteMultiplier()) GTEST_SKIP() << "this processor does not train in bytes";
+  const std::vector<float> exact = Gradients(kFloatMultiplier, 1);
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target);
+    const std::vector<float> shared = Gradients(kByteMultiplier, 3);
+    EXPECT_LT(RelativeDistance(shared, exact), 0.05);
+    EXPECT_LT(RelativeDistance(Gradients(kByteMultiplier, 3), shared), 1e-5);
   }
 }
 
@@ -278,7 +292,8 @@ INSTANTIATE_TEST_SUITE_P(Shapes, DeepBatchTest,
 // Scores and gradients of two steps. Column c has values[c] values in the first, and those of the
 // next column in the second, so that other columns are folded.
 std::vector<float> LearnFromCategories(const std::vector<uint64_t>& values, const DeepCase& shape,
-                                       float rows_worth_folding, size_t threads) {
+                                       float rows_worth_folding, size_t threads,
+                                       StripWords words = StripWords::kFloats) {
   pb::JobSpec job;
   for (size_t column = 0; column < values.size(); ++column) {
     job.mutable_input()->add_columns(std::to_string(column));
@@ -287,6 +302,7 @@ std::vector<float> LearnFromCategories(const std::vector<uint64_t>& values, cons
   AddTestNetwork(shape.width, shape.layers, 0, 0, job);
   Multiplier multiplier = kFloatMultiplier;
   multiplier.rows_worth_folding = rows_worth_folding;
+  multiplier.folded_words = words;
   DeepBatch batch(job, multiplier);
   Crew crew(threads);
   batch.UseCrew(crew);
@@ -307,6 +323,11 @@ std::vector<float> LearnFromCategories(const std::vector<uint64_t>& values, cons
       // Sums of such weights are exact in any order, so no rounding switches a unit on or off.
       for (float& value : std::get<std::span<float>>(part.values)) {
         value = (static_cast<float>(random() % 5) - 2) / 8;
+      }
+      // Nor does that of halves, since the first layer's sums then keep away from 0.
+      if (part.matrix != kFirstLayerMatrix) continue;
+      for (float& bias : std::get<std::span<float>>(part.values).last(shape.layers[0])) {
+        bias += 1.0F / 128;
       }
     }
     std::ranges::copy(batch.Score(), std::back_inserter(results));
@@ -330,6 +351,21 @@ TEST(FoldedColumns, ChangeNoScoreOrGradientWhetherSomeOrAllAreFolded) {
         ASSERT_NEAR(folded[i], plain[i], 1e-3 + 1e-4 * std::abs(plain[i])) << worth << ", " << i;
       }
     }
+  }
+}
+
+TEST(FoldedColumns, HalvesHardlyChangeTheGradients) {
+  const std::vector<uint64_t> values = {3, 1'000'000, 40, 300, 1, 500};
+  for (const DeepCase& shape : {DeepCase{16, {70, 1}, 1601}, DeepCase{21, {2, 1}, 45}}) {
+    const std::vector<float> plain = LearnFromCategories(values, shape, INFINITY, 1);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      EXPECT_LT(
+          RelativeDistance(LearnFromCategories(values, shape, 0, 1, StripWords::kHalves), plain),
+          0.005)
+          << hwy::TargetName(target);
+    }
+    hwy::SetSupportedTargetsForTest(0);
   }
 }
 

@@ -3,7 +3,7 @@
 // A column adds its embedding times its rows of the layer to a row's sums. That product is the same
 // wherever the id is, so it is taken once for a group of rows, and each row only adds it. On the
 // way back, the rows' slopes are added up by id before they are multiplied. The results are those
-// of the plain product, to rounding. See journal/folded-columns.md.
+// of the plain product, to rounding. See journal/folded-columns.md and journal/whole-numbers.md.
 #pragma once
 
 #include "learn/models/deep/embedded_rows.h"
@@ -11,17 +11,23 @@
 
 namespace nightjar {
 
-// The folded columns' rows of the layer, in strips of kGridBlock units.
+// The folded columns' rows of the layer, in strips of as many units as a strip of `words` has.
 class FoldedWeights {
  public:
+  explicit FoldedWeights(StripWords words) : words_(words) {}
+
   // Each column has `width` rows. Two threads may call one of these each.
-  void LoadForward(ListedRows weights, std::span<const float> biases);
+  void LoadForward(ListedRows weights, size_t width, std::span<const float> biases);
   void LoadBackward(ListedRows weights, size_t width);
 
  private:
   friend class FoldedColumns;
 
+  size_t strip() const { return UnitsOfStrip(words_); }
+
+  StripWords words_;
   PlainVector<float> biases_;
+  std::vector<float> longest_;   // By column: the greatest length of a unit's weights.
   PlainVector<float> forward_;   // By strip, input and unit.
   PlainVector<float> backward_;  // By strip, column, unit and place in the padded embedding.
 };
@@ -30,16 +36,19 @@ class FoldedWeights {
 class FoldedColumns {
  public:
   // More rows would share more ids, but their sums would leave the cache.
-  static constexpr size_t kMostRows = 768;
+  static constexpr size_t kMostRows = 1536;
 
   FoldedColumns(const FoldedWeights& weights, size_t units) : weights_(weights), units_(units) {}
 
-  // Sets each row of sums() to the biases plus the columns' products, and adds their linear weights
-  // to the margins. The ids from `repeated` on occur once, and `group` has no items.
+  // Sums up the columns' products for each row, and adds their linear weights to the margins. The
+  // ids from `repeated` on occur once, and `group` has no items.
   void Forward(const EmbeddedRows& group, uint32_t repeated, float* margins);
-  Grid& sums() { return sums_; }
-  // Follows Forward, once sums() holds the derivatives by those sums. Adds to the layer's
-  // gradients, and treats the embeddings as ScatterSlopes does.
+  // Some rows of those sums, with the biases. Valid until the next call.
+  GridView Sums(size_t first, size_t count);
+  // Replaces rows of them, from `first` on, with the derivatives by them.
+  void TakeSlopes(size_t first, GridView slopes);
+  // Once all rows have their slopes: adds to the layer's gradients, and treats the embeddings as
+  // ScatterSlopes does.
   void Backward(const float* margin_slopes, uint32_t repeated, float* id_sums);
 
   void ClearGradients() { has_gradients_ = false; }
@@ -50,7 +59,13 @@ class FoldedColumns {
   size_t columns() const { return starts_.size() - 1; }
   size_t inputs() const { return columns() * distinct_.width; }
   size_t place_step() const { return PadTo(kGridBlock, rows_) + kGridLanes; }
+  size_t strip() const { return weights_.strip(); }
+  bool has_halves() const { return weights_.words_ == StripWords::kHalves; }
   size_t EndOfBand(size_t first_column) const;
+  float* RowStrips(size_t unit) { return &row_strips_[unit / strip() * rows_ * kGridBlock]; }
+  StripUses UsesOfBand(size_t first_column, size_t end_column, size_t unit);
+  float LargestSum() const;
+  void MultiplyBack(size_t column, size_t unit, const float* summed);
 
   const FoldedWeights& weights_;
   size_t units_;
@@ -62,10 +77,15 @@ class FoldedColumns {
   EmbeddedRows distinct_;         // `ids_` as one long column.
   Grid embeddings_;               // These three are by place.
   Grid slopes_;
-  std::vector<float> linear_;  // The weight, and then its slope.
-  PlainVector<float> strips_;  // For a band's places: a strip of products, or of summed slopes.
+  std::vector<float> linear_;      // The weight, and then its slope.
+  PlainVector<float> strips_;      // For a band's places: a strip of products, or of summed slopes.
+  PlainVector<float> row_strips_;  // By strip and row: the sums, and then their slopes.
   Grid sums_;
-  PlainVector<float> gradients_;  // As FoldedWeights::forward_.
+  // These three are for halves.
+  float scale_ = 0;                 // Of the sums, and then of one strip's slopes.
+  PlainVector<float> slope_sizes_;  // By unit: the sum of the slopes' magnitudes.
+  PlainVector<float> wide_strips_;  // One column's strips, as floats.
+  PlainVector<float> gradients_;    // As FoldedWeights::forward_.
   bool has_gradients_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "learn/models/deep/grid.h"
+#include "learn/models/deep/strip_sums.h"
 
 namespace nightjar {
 
@@ -24,7 +25,12 @@ struct Factor {
   Turned turned = Turned::kNo;
   GridView given;  // A left factor may still point into it.
   Grid packed;
-  PlainVector<float> scales;  // By place, if `packed` has bytes.
+  PlainVector<float> scales;  // By stretch and place, if `packed` has bytes.
+  // The rest is kByteMultiplier's. A stretch is a part of the depth with scales of its own.
+  std::vector<size_t> stretches;    // Their words.
+  PlainVector<int32_t> first_sums;  // As `scales`.
+  Grid unturned;
+  size_t packings = 0;
 };
 
 // A factor whose depth is up to `room` rows of input, which it gets a few at a time. A turned one
@@ -45,13 +51,16 @@ struct Multiplier {
   // A faster one that rounds each place of a factor to 8 bits, which is how embeddings' gradients
   // are pushed anyway. It takes only turned right factors, and its piles are this one's.
   const Multiplier* coarse = nullptr;
+  StripWords folded_words = StripWords::kFloats;  // In which FoldedColumns adds.
 };
 
 // In float32, on the processor's widest vectors.
 extern const Multiplier kFloatMultiplier;
+// In bytes, with AVX2 or VNNI. Weights and piled slopes are dithered, and so right on average.
+extern const Multiplier kByteMultiplier;
 
-// All that this processor has, and the fastest last. All but kFloatMultiplier round their
-// factors to bfloat16, and sum in float32.
+// All that this processor has, and the fastest last. AMX's rounds its factors to bfloat16, and sums
+// in float32.
 const std::vector<const Multiplier*>& Multipliers();
 
 // out = start + left × right, where the matrices lie. All but `left` have room for whole vectors.

@@ -1,5 +1,4 @@
-// Products of packed factors, with AVX-512 and with AMX. Highway 1.0 has none of these
-// instructions.
+// Products of packed factors, with AMX. Highway 1.0 has none of these instructions.
 #include "learn/models/deep/packed_factors.h"
 
 #if defined(__x86_64__)
@@ -18,47 +17,6 @@
 
 namespace nightjar {
 namespace {
-
-// A tile of 8 rows by 2 vectors reads the fewest cache lines for its 16 products.
-NJ_BFLOAT16 void MultiplyOnVectors(const Factor& left, const Factor& right, GridView start,
-                                   Grid& out) {
-  constexpr size_t kRows = 8;
-  for (size_t column = 0; column < right.places; column += kGridBlock) {
-    for (size_t row = 0; row < left.places; row += kRows) {
-      __m512 sums[2 * kRows];
-#pragma GCC unroll 16
-      for (size_t i = 0; i < 2 * kRows; ++i) {
-        sums[i] = start.values
-                      ? _mm512_load_ps(start.row(row + i / 2) + column + i % 2 * kGridLanes)
-                      : _mm512_setzero_ps();
-      }
-      const size_t within = row % kGridBlock;
-      const float* xs = left.packed.row(0) + BlockStart(left, row - within) + within * kGridLanes;
-      const float* ys = right.packed.row(0) + BlockStart(right, column);
-      for (size_t done = 0; done < left.depth; done += kGridBlock) {
-        const size_t pairs = std::min(left.depth - done + 1, kGridBlock) / 2;
-#pragma GCC unroll 1
-        for (size_t pair = 0; pair < pairs; ++pair) {
-#pragma GCC unroll 16
-          for (size_t i = 0; i < 2 * kRows; ++i) {
-            const __m512 x = _mm512_set1_ps(xs[i / 2 * kGridLanes + pair]);
-            const __m512 y = _mm512_load_ps(ys + i % 2 * kSquareWords + pair * kGridLanes);
-            sums[i] = _mm512_dpbf16_ps(sums[i], reinterpret_cast<__m512bh>(x),
-                                       reinterpret_cast<__m512bh>(y));
-          }
-        }
-        xs += kBlockWords;
-        ys += kBlockWords;
-      }
-      float* const to = out.row(row) + column;
-      const size_t step = out.step();
-#pragma GCC unroll 16
-      for (size_t i = 0; i < 2 * kRows; ++i) {
-        _mm512_store_ps(to + i / 2 * step + i % 2 * kGridLanes, sums[i]);
-      }
-    }
-  }
-}
 
 // Eight tiles of 16 × 16 words.
 constexpr struct alignas(64) {
@@ -193,14 +151,12 @@ NJ_BFLOAT16 void MultiplyOnTiles(const Factor& left, const Factor& right, GridVi
   _tile_release();
 }
 
-constexpr Multiplier kByteMultiplier{"bytes with AMX", INFINITY, PackRightBytes, PackLeftBytes,
-                                     MultiplyOnTiles<true>};
-constexpr Multiplier kVectorMultiplier{"bfloat16 with AVX-512", 4, PackRightPairs, PackLeftPairs,
-                                       MultiplyOnVectors};
+constexpr Multiplier kTileByteMultiplier{"bytes with AMX", INFINITY, PackRightBytes, PackLeftBytes,
+                                         MultiplyOnTiles<true>};
 // AMX multiplies an embedding in about the time that vectors take to add its product.
 constexpr Multiplier kTileMultiplier{"bfloat16 with AMX",    INFINITY,
                                      PackRightPairs,         PackLeftPairs,
-                                     MultiplyOnTiles<false>, &kByteMultiplier};
+                                     MultiplyOnTiles<false>, &kTileByteMultiplier};
 
 // A virtual machine may offer AMX's tiles, and yet hide its products of bfloat16 or of bytes.
 bool HasTileProducts() {
@@ -221,9 +177,12 @@ const std::vector<const Multiplier*>& Multipliers() {
   static const std::vector<const Multiplier*> all = [] {
     std::vector found{&kFloatMultiplier};
 #if defined(__x86_64__)
+    // Without VNNI, bytes gain too little on AVX-512's floats.
+    if (__builtin_cpu_supports("avx512f") ? __builtin_cpu_supports("avx512vnni")
+                                          : __builtin_cpu_supports("avx2")) {
+      found.push_back(&kByteMultiplier);
+    }
     if (!__builtin_cpu_supports("avx512bf16")) return found;
-    // On Intel's vectors, bfloat16 takes 1.7 times as long as float32.
-    found.insert(__builtin_cpu_is("intel") ? found.begin() : found.end(), &kVectorMultiplier);
     constexpr int kTileData = 18;  // Linux grants the tiles only to a process that asks for them.
     if (HasTileProducts() && syscall(SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, kTileData) == 0) {
       found.push_back(&kTileMultiplier);

@@ -1,10 +1,13 @@
 #include "learn/models/deep/multiply.h"
 
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <cmath>
 #include <numeric>
 #include <random>
+
+#include "learn/models/deep/testing.h"
 
 namespace nightjar {
 namespace {
@@ -26,7 +29,7 @@ struct WholeMatrix {
 };
 
 TEST(Multiplier, EachIsExactOnWholeNumbersOfAnyShape) {
-  for (const Multiplier* multiplier : Multipliers()) {
+  for (const Multiplier* multiplier : ExactMultipliers()) {
     std::mt19937 random(1);
     Factor left, right;
     Grid out(100, 100);
@@ -53,7 +56,7 @@ TEST(Multiplier, EachIsExactOnWholeNumbersOfAnyShape) {
 
 // Each place's largest value is 127 times a power of two, so that it rounds to bytes exactly.
 TEST(Multiplier, ACoarseOneScalesEachPlaceByItself) {
-  for (const Multiplier* multiplier : Multipliers()) {
+  for (const Multiplier* multiplier : ExactMultipliers()) {
     const Multiplier& coarse = multiplier->coarse != nullptr ? *multiplier->coarse : *multiplier;
     std::mt19937 random(3);
     Factor left, right;
@@ -86,7 +89,7 @@ TEST(Multiplier, ACoarseOneScalesEachPlaceByItself) {
 }
 
 TEST(Multiplier, PilesGiveTheSumOverAllTheirRows) {
-  for (const Multiplier* multiplier : Multipliers()) {
+  for (const Multiplier* multiplier : ExactMultipliers()) {
     std::mt19937 random(2);
     Factor unused, left = EmptyPile(192, Turned::kYes), right = EmptyPile(192, Turned::kNo);
     Grid out(70, 70);
@@ -112,6 +115,129 @@ TEST(Multiplier, PilesGiveTheSumOverAllTheirRows) {
     }
   }
 }
+
+// Runs on each instruction set, as they round to different numbers of bits.
+class ByteMultiplierTest : public testing::TestWithParam<int64_t> {
+ protected:
+  void SetUp() override {
+    if (!HasByteMultiplier()) GTEST_SKIP() << "this processor does not train in bytes";
+    hwy::SetSupportedTargetsForTest(GetParam());
+  }
+  void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
+
+  // Each row, or each column, holds 0 and a size of its own with either sign. Bytes can hold that.
+  WholeMatrix Signs(size_t rows, size_t columns, bool sizes_by_row) {
+    WholeMatrix matrix(rows, columns, random_);
+    const size_t shift = random_();
+    for (size_t i = 0; i < matrix.values.size(); ++i) {
+      const size_t place = (sizes_by_row ? i / columns : i % columns) + shift;
+      matrix.values[i] = (static_cast<float>(random_() % 3) - 1) *
+                         std::ldexp(static_cast<float>(place % 11), -static_cast<int>(place % 23));
+    }
+    return matrix;
+  }
+
+  // What the last products should be, and the sum of their terms' magnitudes.
+  void AddExactly(const WholeMatrix& a, bool a_turned, const WholeMatrix& b, bool b_turned) {
+    const size_t columns = b_turned ? b.view.rows : b.view.columns;
+    exact_.resize((a_turned ? a.view.columns : a.view.rows) * columns);
+    for (size_t i = 0; i < exact_.size(); ++i) {
+      for (size_t k = 0; k < (a_turned ? a.view.rows : a.view.columns); ++k) {
+        const double term = double{a.At(i / columns, k, a_turned)} * b.At(k, i % columns, b_turned);
+        exact_[i] = {exact_[i].first + term, exact_[i].second + std::abs(term)};
+      }
+    }
+  }
+
+  void ExpectExact(size_t columns) {
+    for (size_t i = 0; const auto& [sum, size] : std::exchange(exact_, {})) {
+      const float found = out_.row(i / columns)[i % columns];
+      ASSERT_NEAR(found, sum, 1e-6 * size) << i;
+      ++i;
+    }
+  }
+
+  const Multiplier& bytes_ = kByteMultiplier;
+  std::mt19937 random_{1};
+  Factor left_, right_, unused_;
+  Grid out_{100, 100};
+  std::vector<std::pair<double, double>> exact_;
+};
+
+TEST_P(ByteMultiplierTest, ScalesEachPlaceByItselfInAnyShape) {
+  for (int trial = 0; trial < 20; ++trial) {
+    const size_t rows = 1 + random_() % 30, depth = 1 + random_() % 150,
+                 columns = 1 + random_() % 100;
+    const bool turned = trial % 2 == 1;
+    const WholeMatrix a = Signs(rows, depth, true);
+    const WholeMatrix b = turned ? Signs(columns, depth, true) : Signs(depth, columns, false);
+    bytes_.pack_left(a.view, left_, nullptr);
+    bytes_.pack_right({b.starts, b.view.columns}, static_cast<Turned>(turned), right_);
+    for (const GridView start : {GridView(), out_.First(rows, columns)}) {
+      bytes_.multiply(left_, right_, start, out_);
+      AddExactly(a, false, b, turned);
+    }
+    ExpectExact(columns);
+  }
+}
+
+TEST_P(ByteMultiplierTest, PilesScaleEachPartByItself) {
+  left_ = EmptyPile(192, Turned::kYes), right_ = EmptyPile(192, Turned::kNo);
+  for (int trial = 0; trial < 12; ++trial) {
+    const size_t rows = 1 + random_() % 40, columns = 1 + random_() % 100;
+    left_.depth = right_.depth = 0;
+    for (int part = 0; part <= trial % 3; ++part) {
+      const size_t depth = 1 + random_() % 64;
+      const WholeMatrix a = Signs(depth, rows, false), b = Signs(depth, columns, false);
+      bytes_.pack_left(a.view, unused_, &left_);
+      bytes_.pack_left(b.view, unused_, &right_);
+      AddExactly(a, true, b, false);
+    }
+    bytes_.multiply(left_, right_, {}, out_);
+    ExpectExact(columns);
+  }
+}
+
+TEST_P(ByteMultiplierTest, ANaNShowsInItsOwnRowOnly) {
+  WholeMatrix a = Signs(2, 21, true);
+  const WholeMatrix b = Signs(21, 3, false);
+  a.values[20] = NAN;
+  bytes_.pack_left(a.view, left_, nullptr);
+  bytes_.pack_right({b.starts, 3}, Turned::kNo, right_);
+  bytes_.multiply(left_, right_, {}, out_);
+  EXPECT_TRUE(std::isnan(out_.row(0)[2]));
+  EXPECT_FALSE(std::isnan(out_.row(1)[2]));
+}
+
+// A column's first value is 1, and the others are less than half of what a byte then counts.
+TEST_P(ByteMultiplierTest, SmallSlopesAndWeightsAreRightOnAverage) {
+  constexpr size_t kDepth = 96;
+  constexpr float kSmall = 0.002F;
+  WholeMatrix ones(kDepth, 1, random_), small(kDepth, 1, random_);
+  std::ranges::fill(ones.values, 1);
+  std::ranges::fill(small.values, kSmall);
+  small.values[0] = 1;
+  left_ = EmptyPile(kDepth, Turned::kYes), right_ = EmptyPile(kDepth, Turned::kNo);
+  bytes_.pack_left(ones.view, unused_, &left_);
+  bytes_.pack_left(small.view, unused_, &right_);
+  bytes_.multiply(left_, right_, {}, out_);
+  EXPECT_NEAR(out_.row(0)[0], 1 + (kDepth - 1) * kSmall, 0.03);
+
+  // Each weight by itself, over many steps.
+  std::ranges::fill(ones.values, 0);
+  ones.values[5] = 1;
+  Factor row;
+  bytes_.pack_left({ones.values.data(), 1, kDepth, kDepth}, row, nullptr);
+  constexpr int kSteps = 512;
+  for (int step = 0; step < kSteps; ++step) {
+    bytes_.pack_right({small.starts, 1}, Turned::kNo, right_);
+    bytes_.multiply(row, right_, step > 0 ? out_.First(1, 1) : GridView(), out_);
+  }
+  EXPECT_NEAR(out_.row(0)[0] / kSteps, kSmall, 0.02 * kSmall);
+}
+
+INSTANTIATE_TEST_SUITE_P(Targets, ByteMultiplierTest,
+                         testing::ValuesIn(hwy::SupportedAndGeneratedTargets()));
 
 }  // namespace
 }  // namespace nightjar

@@ -121,7 +121,8 @@ DeepNetwork::DeepNetwork(const pb::JobSpec& job, Use use, const Multiplier& mult
       multiplier_(multiplier),
       width_(EmbeddingWidth(job)),
       layers_end_(LayersEnd(job)),
-      layers_(job.matrices_size()) {
+      layers_(job.matrices_size()),
+      folded_(multiplier.folded_words) {
   for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
     const size_t rows = job.matrices(matrix).rows();
     const size_t width = job.matrices(matrix).width();
@@ -173,7 +174,7 @@ void DeepNetwork::LoadPart(int matrix, int part, std::span<const float> values) 
                            turned ? layer.inputs : layer.outputs};
   if (is_folded)
     return is_backward ? folded_.LoadBackward(weights, width_)
-                       : folded_.LoadForward(weights, values.last(step));
+                       : folded_.LoadForward(weights, width_, values.last(step));
   if (!is_backward) return multiplier_.pack_right(weights, layer.stored, layer.forward);
   layer.backward_multiplier->pack_right(weights, static_cast<Turned>(!turned), layer.backward);
 }

@@ -1,4 +1,4 @@
-// Factors in bfloat16 and in bytes, for processors that have AVX-512 with bfloat16.
+// Factors in bfloat16 and in bytes, for processors that have AMX.
 //
 // A word of a packed factor holds two values that follow each other along the depth. So a left
 // factor has rows × depth / 2 words, and a right one depth / 2 × columns. Packing fills whole

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "learn/models/deep/layout.h"
+#include "learn/models/deep/multiply.h"
 
 namespace nightjar {
 
@@ -21,6 +22,15 @@ inline void AddTestNetwork(uint32_t width, const std::vector<uint32_t>& layers,
     add(LayerInputs(job, kFirstLayerMatrix), cross_rank + 1);
   }
   job.set_cross_layers(cross_layers);
+}
+
+inline bool HasByteMultiplier() { return std::ranges::count(Multipliers(), &kByteMultiplier) > 0; }
+
+// Those that multiply small whole numbers exactly, whatever other values the factors have.
+inline std::vector<const Multiplier*> ExactMultipliers() {
+  std::vector<const Multiplier*> exact = Multipliers();
+  std::erase(exact, &kByteMultiplier);
+  return exact;
 }
 
 }  // namespace nightjar

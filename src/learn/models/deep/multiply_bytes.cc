@@ -1,0 +1,326 @@
+// Products of factors that are rounded to bytes, with a scale for each place. See
+// journal/whole-numbers.md.
+//
+// A word holds four values of the depth: of n words, word i has the values i, i + n, i + 2n and
+// i + 3n. The instructions want one factor without a sign, so a left factor's bytes are raised by
+// kByteOffset, and each sum starts at what takes that back.
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "learn/models/deep/dither.h"
+#include "learn/models/deep/multiply.h"
+
+// Highway compiles this file once for each instruction set.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "learn/models/deep/multiply_bytes.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "learn/models/deep/whole_lanes.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nightjar::HWY_NAMESPACE {
+namespace {
+
+constexpr uint32_t kEachByte = 0x01010101;
+constexpr uint32_t kByteOffset = kLargestByte + 1;
+
+constexpr size_t WordsOfDepth(size_t depth) { return PadTo(8, depth) / 4; }
+
+// Rounds four vectors to the bytes of one.
+template <bool kSigned>
+HWY_INLINE Floats JoinBytes(const Floats (&values)[4]) {
+  // The bits that Whole leaves above each value add up to a constant.
+  constexpr uint32_t kRaise = ((kSigned ? 128 : kByteOffset) - kWholeZero) * kEachByte;
+  const Words low = hn::Add(Whole(values[0]), hn::ShiftLeft<8>(Whole(values[1])));
+  const Words high = hn::Add(Whole(values[2]), hn::ShiftLeft<8>(Whole(values[3])));
+  const Words raised = hn::Add(hn::Add(low, SetWords(kRaise)), hn::ShiftLeft<16>(high));
+  return hn::BitCast(kFloats, kSigned ? hn::Xor(raised, SetWords(128 * kEachByte)) : raised);
+}
+
+// Each of `rows` becomes a place, and a row of `packed`.
+template <bool kSigned>
+HWY_INLINE void RoundRows(auto row_at, size_t rows, size_t columns, Grid& packed, float* scales) {
+  constexpr size_t kTogether = 4;  // A scale takes long to find, so several are under way.
+  const size_t words = WordsOfDepth(columns);
+  packed.Reshape(rows, words);
+  for (size_t first = 0; first < rows; first += kTogether) {
+    const float* from[kTogether];
+    Words largest[kTogether];
+    for (size_t i = 0; i < kTogether; ++i) {
+      from[i] = row_at(std::min(first + i, rows - 1));
+      largest[i] = hn::Zero(kWords);
+    }
+    for (size_t column = 0; column < columns; column += kLaneCount) {
+      for (size_t i = 0; i < kTogether; ++i) {
+        largest[i] = Larger(largest[i], LoadBefore(from[i], column, columns));
+      }
+    }
+    Floats inverses[kTogether];
+    for (size_t i = 0; i < kTogether; ++i) {
+      const Floats size = hn::BitCast(kFloats, hn::MaxOfLanes(kWords, largest[i]));
+      if (first + i < rows) scales[first + i] = hn::GetLane(size) * (1.0F / kLargestByte);
+      inverses[i] = hn::Set(kFloats, kLargestByte / (hn::GetLane(size) + kSmallestSize));
+    }
+    for (size_t word = 0; word < words; word += kLaneCount) {
+      for (size_t i = 0; i < kTogether; ++i) {
+        Floats values[4];
+        for (size_t byte = 0; byte < 4; ++byte) {
+          values[byte] = hn::Mul(LoadBefore(from[i], byte * words + word, columns), inverses[i]);
+        }
+        hn::Store(JoinBytes<kSigned>(values), kFloats, packed.row(first + i) + word);
+      }
+    }
+  }
+}
+
+// Each column becomes a place, and the rows a further stretch of the factor's depth. A right factor
+// is dithered, from the given number on.
+template <bool kRight>
+HWY_INLINE void RoundColumns(auto row_at, size_t rows, size_t columns, size_t dither,
+                             Factor& factor) {
+  const size_t words = WordsOfDepth(rows);
+  if (factor.depth == 0) factor.stretches.clear();
+  const size_t earlier = factor.stretches.size() * PadTo(kGridBlock, columns);
+  factor.places = columns;
+  factor.packed.Reshape(WordsOfDepth(factor.room), columns);
+  factor.scales.resize(earlier + PadTo(kGridBlock, columns));
+  float* const packed = factor.packed.row(factor.depth / 4);
+  const size_t step = factor.packed.step();
+  const auto round = [&](size_t column, auto load) HWY_ATTR __attribute__((always_inline)) {
+    Words largest[2] = {hn::Zero(kWords), hn::Zero(kWords)};
+    for (size_t row = 0; row < 4 * words; row += 2) {
+      for (size_t i = 0; i < 2; ++i) largest[i] = Larger(largest[i], load(row + i));
+    }
+    const Floats sizes = hn::BitCast(kFloats, hn::Max(largest[0], largest[1]));
+    const Floats inverses =
+        hn::Div(hn::Set(kFloats, kLargestByte), hn::Add(sizes, hn::Set(kFloats, kSmallestSize)));
+    hn::Store(hn::Mul(sizes, hn::Set(kFloats, 1.0F / kLargestByte)), kFloats,
+              &factor.scales[earlier + column]);
+    for (size_t word = 0; word < words; ++word) {
+      Floats values[4];
+      for (size_t byte = 0; byte < 4; ++byte) {
+        const Floats given = load(byte * words + word);
+        values[byte] =
+            kRight ? hn::MulAdd(given, inverses,
+                                hn::LoadU(kFloats, Dither(dither + column + 4 * word) + byte))
+                   : hn::Mul(given, inverses);
+      }
+      hn::Store(JoinBytes<kRight>(values), kFloats, packed + word * step + column);
+    }
+  };
+  for (size_t column = 0; column < columns; column += kLaneCount) {
+    if (rows == 4 * words && column + kLaneCount <= columns) {
+      round(column, [&](size_t row) HWY_ATTR { return hn::LoadU(kFloats, row_at(row) + column); });
+    } else {
+      round(column, [&](size_t row) HWY_ATTR {
+        return row < rows ? LoadBefore(row_at(row), column, columns) : hn::Zero(kFloats);
+      });
+    }
+  }
+  factor.stretches.push_back(words);
+  factor.depth += 4 * words;
+}
+
+// For a right factor's last stretch.
+void FindFirstSums(Factor& right) {
+  const size_t padded = PadTo(kGridBlock, right.places);
+  right.first_sums.resize(right.stretches.size() * padded);
+  const size_t end = right.depth / 4;
+  const Words offsets = SetWords(kByteOffset * kEachByte);
+  for (size_t column = 0; column < right.places; column += kLaneCount) {
+    Words sums = hn::Zero(kWords);
+    for (size_t word = end - right.stretches.back(); word < end; word += 2) {
+      sums = AddByteProducts(sums, offsets, LoadWords(right.packed.row(word) + column), offsets,
+                             LoadWords(right.packed.row(word + 1) + column));
+    }
+    hn::Store(hn::Neg(sums), kWords, &right.first_sums[right.first_sums.size() - padded + column]);
+  }
+}
+
+// One stretch of a product, from its first place and word on.
+struct ByteProduct {
+  size_t words;
+  const float* left;
+  size_t left_step;  // To the next place, or to the next word if it is turned.
+  const float* left_scales;
+  const float* right;
+  size_t right_step;
+  const float* right_scales;
+  const int32_t* first_sums;
+  GridView start;
+  float* out;
+  size_t out_step;
+};
+
+template <bool kTurned, size_t kRows, size_t kVectors>
+HWY_INLINE void MultiplyByteTile(const ByteProduct& p, size_t row, size_t column) {
+  const size_t place_step = kTurned ? 1 : p.left_step;
+  const size_t word_step = kTurned ? p.left_step : 1;
+  const float* left = p.left + row * place_step;
+  const float* right = p.right + column;
+  Words sums[kRows * kVectors];
+#pragma GCC unroll 32
+  for (size_t i = 0; i < kRows * kVectors; ++i) {
+    sums[i] = hn::Load(kWords, p.first_sums + column + i % kVectors * kLaneCount);
+  }
+#pragma GCC unroll 1
+  for (size_t word = 0; word < p.words; word += kWordsAtOnce) {
+    Words ys[kWordsAtOnce][kVectors];
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kWordsAtOnce * kVectors; ++i) {
+      ys[i / kVectors][i % kVectors] =
+          LoadWords(right + i / kVectors * p.right_step + i % kVectors * kLaneCount);
+    }
+#pragma GCC unroll 16
+    for (size_t r = 0; r < kRows; ++r) {
+      const Words x = SpreadWord(left + r * place_step);
+      const Words next = SpreadWord(left + r * place_step + (kWordsAtOnce - 1) * word_step);
+#pragma GCC unroll 4
+      for (size_t v = 0; v < kVectors; ++v) {
+        Words& sum = sums[r * kVectors + v];
+        sum = kWordsAtOnce == 1 ? AddByteProducts(sum, x, ys[0][v])
+                                : AddByteProducts(sum, x, ys[0][v], next, ys[kWordsAtOnce - 1][v]);
+      }
+    }
+    left += kWordsAtOnce * word_step;
+    right += kWordsAtOnce * p.right_step;
+  }
+  const auto finish = [&](bool starts) HWY_ATTR __attribute__((always_inline)) {
+    const float* const left_scales = p.left_scales + row;
+    const float* const right_scales = p.right_scales + column;
+    const GridView start = p.start;
+    float* const out = p.out + row * p.out_step + column;
+    const size_t out_step = p.out_step;
+#pragma GCC unroll 32
+    for (size_t i = 0; i < kRows * kVectors; ++i) {
+      const size_t r = i / kVectors;
+      const size_t at = i % kVectors * kLaneCount;
+      const Floats some =
+          hn::Mul(hn::ConvertTo(kFloats, sums[i]), hn::Load(kFloats, right_scales + at));
+      const Floats scale = hn::Set(kFloats, left_scales[r]);
+      hn::Store(starts
+                    ? hn::MulAdd(some, scale, hn::Load(kFloats, start.row(row + r) + column + at))
+                    : hn::Mul(some, scale),
+                kFloats, out + r * out_step + at);
+    }
+  };
+  p.start.values != nullptr ? finish(true) : finish(false);
+}
+
+// Does the columns from `column` on, for as long as they reach the last of kVectors. A tile goes
+// through all stretches while its sums are in cache.
+template <bool kTurned, size_t kRows, size_t kVectors>
+HWY_NOINLINE size_t MultiplyByteColumns(std::span<const ByteProduct> stretches, size_t rows,
+                                        size_t columns, size_t column) {
+  constexpr size_t kColumns = kVectors * kLaneCount;
+  for (; column + kColumns - kLaneCount < columns; column += kColumns) {
+    size_t row = 0;
+    for (; row + kRows <= rows; row += kRows) {
+      for (const ByteProduct& p : stretches)
+        MultiplyByteTile<kTurned, kRows, kVectors>(p, row, column);
+    }
+    for (; row < rows; row += 2) {  // The grids have room for an even number.
+      for (const ByteProduct& p : stretches) MultiplyByteTile<kTurned, 2, kVectors>(p, row, column);
+    }
+  }
+  return column;
+}
+
+template <bool kTurned>
+void MultiplyStretches(std::span<const ByteProduct> stretches, size_t rows, size_t columns) {
+  constexpr bool kWide = kLaneCount == 16;  // AVX-512 has 32 registers, and the others 16.
+  const size_t column = MultiplyByteColumns < kTurned, kWide ? 6 : 4,
+               kWide ? 4 : 2 > (stretches, rows, columns, 0);
+  MultiplyByteColumns<kTurned, 8, 1>(stretches, rows, columns, column);
+}
+
+}  // namespace
+
+void PackRightBytesOnTarget(ListedRows matrix, Turned turned, Factor& right) {
+  const auto row_at = [rows = matrix.rows.data()](size_t row) { return rows[row]; };
+  const size_t rows = matrix.rows.size();
+  if (turned == Turned::kNo) {
+    right.depth = 0;
+    right.room = rows;
+    constexpr size_t kFarAhead = 389;  // It has no factor in common with the dither's period.
+    RoundColumns<true>(row_at, rows, matrix.columns, right.packings++ * kFarAhead, right);
+  } else {
+    const size_t words = WordsOfDepth(matrix.columns);
+    right.places = rows;
+    right.depth = 4 * words;
+    right.stretches = {words};
+    right.scales.assign(PadTo(kGridBlock, rows), 0.0F);
+    RoundRows<true>(row_at, rows, matrix.columns, right.unturned, right.scales.data());
+    std::vector<const float*> places(rows);
+    for (size_t row = 0; row < rows; ++row) places[row] = right.unturned.row(row);
+    right.packed.Reshape(words, rows);
+    TransposeFloats({places, words}, right.packed.row(0), right.packed.step());
+  }
+  FindFirstSums(right);
+}
+
+void PackLeftBytesOnTarget(GridView matrix, Factor& left, Factor* pile) {
+  const auto row_at = [matrix](size_t row) { return matrix.row(row); };
+  left.places = matrix.rows;
+  left.scales.resize(PadTo(kGridBlock, matrix.rows), 0.0F);
+  RoundRows<false>(row_at, matrix.rows, matrix.columns, left.packed, left.scales.data());
+  if (pile == nullptr) return;
+  if (pile->turned == Turned::kYes) {
+    return RoundColumns<false>(row_at, matrix.rows, matrix.columns, 0, *pile);
+  }
+  RoundColumns<true>(row_at, matrix.rows, matrix.columns, pile->depth, *pile);
+  FindFirstSums(*pile);
+}
+
+void MultiplyBytesOnTarget(const Factor& left, const Factor& right, GridView start, Grid& out) {
+  if (left.places == 0 || right.places == 0) return;
+  absl::InlinedVector<ByteProduct, 8> stretches;
+  for (size_t done = 0; const size_t words : right.stretches) {
+    const size_t number = stretches.size();
+    stretches.push_back({words, left.packed.row(done), left.packed.step(),
+                         &left.scales[number * PadTo(kGridBlock, left.places)],
+                         right.packed.row(done), right.packed.step(),
+                         &right.scales[number * PadTo(kGridBlock, right.places)],
+                         &right.first_sums[number * PadTo(kGridBlock, right.places)], start,
+                         out.row(0), out.step()});
+    start = out.First(left.places, right.places);
+    done += words;
+  }
+  (left.turned == Turned::kYes ? MultiplyStretches<true>
+                               : MultiplyStretches<false>)(stretches, left.places, right.places);
+}
+
+}  // namespace nightjar::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nightjar {
+namespace {
+
+HWY_EXPORT(PackRightBytesOnTarget);
+HWY_EXPORT(PackLeftBytesOnTarget);
+HWY_EXPORT(MultiplyBytesOnTarget);
+
+}  // namespace
+
+const Multiplier kByteMultiplier{
+    .name = "bytes",
+    .rows_worth_folding = 6,
+    .pack_right =
+        [](ListedRows matrix, Turned turned, Factor& right) {
+          HWY_DYNAMIC_DISPATCH(PackRightBytesOnTarget)(matrix, turned, right);
+        },
+    .pack_left =
+        [](GridView matrix, Factor& left, Factor* pile) {
+          HWY_DYNAMIC_DISPATCH(PackLeftBytesOnTarget)(matrix, left, pile);
+        },
+    .multiply =
+        [](const Factor& left, const Factor& right, GridView start, Grid& out) {
+          HWY_DYNAMIC_DISPATCH(MultiplyBytesOnTarget)(left, right, start, out);
+        },
+    .folded_words = StripWords::kHalves};
+
+}  // namespace nightjar
+#endif
