@@ -17,6 +17,20 @@ A first version fetched 145 times the size of a remote Parquet file of one row g
 
 **Left.** A place more than 64 MiB of text beyond a restart point or a remote row group's start still moves back to it, or 256 MiB for the survey. That concerns very large row groups, and [some samples](bugs/long-zstd-window-hides-later-rows.md) of `zstd --long`. The gate's samples prefer many files to true places.
 
+## Very many archives
+
+On real machines that pass made planning the deep night take about 45 s, where it had taken 3.7. It pulled 32 archives of 47 MB, and all held-out ones, through one link.
+
+| Option | Verdict |
+| --- | --- |
+| Take the heads if there are very many files | Heads of files that are each sorted by a number or by label mislead, however many there are. |
+| Let the workers check during training | The types and cuts are needed before the first step. |
+| Compare the text at the head and deep inside | Every real log has a timestamp that ascends, although no feature follows it. |
+| **Survey by heads, and then read one archive whole under that schema** | If its labels and frequent features are the same at up to 33 places, and its rows as many as estimated, the heads were typical. Otherwise the survey starts again, as before. |
+
+With 24,000 archives of 22 MB and four held-out ones on one nginx, planning fetched over 1,101 MB, and fetches 171 MB. The old figure is of a plan that was then refused for its size, so it lacks the gate's samples.
+An input whose archives are sorted pays for one more archive. If only some of the archives are sorted, the one that is read may not show it, and the sample is then as in release 0.5.0.
+
 ## The order of a history
 
 The check also failed on its plain file. A week of 400,000 rows in order, without any weekly pattern, gave `lr` weekdays of 0.62 to 1.20 and hours of 0.80 to 1.18. A step holds a few neighbouring hours, and the bias takes its level. A log for each host has the same fault. So our guess that seven rounds of the day suffice was wrong.

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/numbers.h"
 #include "data/input/read/packing.h"
 #include "data/input/test_files.h"
 #include "data/input/text/record_scanner.h"
@@ -54,6 +55,33 @@ std::string Ratings(int first, int count) {
   for (int i = first; i < first + count; ++i)
     absl::StrAppend(&text, i, ",", i % 97, ",", i % 5, "\n");
   return text;
+}
+
+// How many of 50 like archives a survey indexes. Row i of each has `click(i)` and `depth(i)`.
+size_t IndexedOfManyArchives(auto click, auto depth) {
+  constexpr int kRows = 20'000;
+  std::string text = "click,depth,note\n";
+  for (int row = 0; row < kRows; ++row) {
+    absl::StrAppend(&text, click(row) ? 1 : 0, ",", depth(row), ".5,", std::string(320, 'x'), "\n");
+  }
+  const TestFolder folder;
+  const std::string archive = Zstd(text);
+  for (int file = 0; file < 50; ++file) folder.Write(absl::StrCat(file, ".csv.zst"), archive);
+  pb::InputSpec spec;
+  spec.set_format(pb::InputSpec::CSV);
+  spec.set_label("click");
+  const InputSurvey survey = SurveyInput({folder.path()}, spec).value();
+  EXPECT_NEAR(survey.estimated_rows, 50 * kRows, 10 * kRows);
+  return survey.indexes.size();
+}
+
+TEST(ManyArchives, AreSampledAtTheirHeadsOnlyIfTheyHaveNoOrderOfTheirOwn) {
+  const auto any_click = [](int row) { return Mix64(2 * row) % 10 == 0; };
+  const auto any_depth = [](int row) { return Mix64(2 * row + 1) % 20'000; };
+  EXPECT_EQ(IndexedOfManyArchives(any_click, any_depth), 0);
+  EXPECT_GT(IndexedOfManyArchives(any_click, std::identity()), 24) << "sorted by a number";
+  const auto last_click = [](int row) { return row >= 19'980; };
+  EXPECT_GT(IndexedOfManyArchives(last_click, any_depth), 24) << "the clicks come last";
 }
 
 class PlannerTest : public testing::Test {

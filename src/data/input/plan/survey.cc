@@ -7,6 +7,7 @@
 
 #include "data/input/archive/decompress.h"
 #include "data/input/plan/cut_input.h"
+#include "data/input/plan/inner_order.h"
 #include "data/input/plan/listing.h"
 #include "data/input/plan/sampler.h"
 #include "data/input/schema/event_time.h"
@@ -102,9 +103,8 @@ absl::Status IndexSampledArchives(std::span<const size_t> files, InputSurvey& su
 
 // Restart points lie where records start, which depends on the quoting. So the archives' heads
 // settle that first, and the points are found again if the rows beyond need another.
-absl::StatusOr<TextSample> SampleThroughArchives(Labels labels, const SchemaHints& hints,
-                                                 InputSurvey& survey) {
-  NJ_ASSIGN_OR_RETURN(const std::vector<size_t> archives, ChooseSampledArchives(survey));
+absl::StatusOr<TextSample> SampleThroughArchives(std::span<const size_t> archives, Labels labels,
+                                                 const SchemaHints& hints, InputSurvey& survey) {
   NJ_ASSIGN_OR_RETURN(TextSample sample, SampleText(labels, hints, survey));
   if (archives.empty()) return sample;
   const pb::Dialect::Quote of_heads = survey.spec.dialect().quote();
@@ -171,6 +171,40 @@ absl::Status ReadFirstRows(Labels labels, InputSurvey& survey) {
                                     reader.damaged()[0].message);
 }
 
+// Resolves the schema, and fills in all that follows from rows. The samples go through `archives`,
+// and take only the heads of other large ones.
+absl::StatusOr<InputSurvey> LearnFromSamples(std::span<const size_t> archives, Labels labels,
+                                             const SchemaHints& hints, InputSurvey survey) {
+  const bool held_out = survey.spec.dialect().held_out();
+  NJ_ASSIGN_OR_RETURN(TextSample text, SampleThroughArchives(archives, labels, hints, survey));
+  if (!held_out) NJ_RETURN_IF_ERROR(ChooseEncodingsOfFeatures(text, hints, survey.spec));
+  if (!held_out) NoteForScorers(text, hints.previous, survey.spec);
+  if (!held_out && hints.has_day_levels) {
+    NJ_RETURN_IF_ERROR(ChooseEventTime(text, survey.files, hints.previous, survey.spec));
+  }
+  if (held_out) FindCommas(text, survey.spec);
+  if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(ResolveLabels(text, survey.spec));
+  NJ_RETURN_IF_ERROR(CheckValuesFit(text, survey.spec));
+  survey.columns = ProfileColumns(text, survey.spec);
+  NJ_RETURN_IF_ERROR(SampleRows(labels, survey));
+  if (survey.sample.size() == 0) NJ_RETURN_IF_ERROR(ReadFirstRows(labels, survey));
+  if (text.share == 1 && survey.sample.size() > 0 && survey.text_bytes() <= kShallowBytes &&
+      survey.files.size() <= kSamplePlaces) {
+    survey.estimated_rows = text.labels.size();  // All of it was read.
+  }
+  return survey;
+}
+
+// Whether it saves time to read one of the sampled archives first, in the hope of sparing the rest.
+// A plan indexes up to 48 local archives in any case, to share them among workers.
+bool AreCostlyToIndex(std::span<const size_t> archives, const InputSurvey& survey) {
+  constexpr uint64_t kQuickBytes = 128 << 20;
+  uint64_t bytes = 0;
+  for (const size_t file : archives) bytes += survey.texts[file].bytes;
+  return bytes > kQuickBytes && archives.size() >= 4 &&
+         (IsRemoteUrl(survey.files[archives[0]].url) || survey.files.size() > 48);
+}
+
 }  // namespace
 
 uint64_t InputSurvey::text_bytes() const {
@@ -204,25 +238,15 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
   if (!held_out) NJ_RETURN_IF_ERROR(FindColumns(survey.files, hints, survey.spec));
   if (survey.files.empty()) return survey;
   NJ_ASSIGN_OR_RETURN(survey.texts, MeasureTexts(survey.files));
-  NJ_ASSIGN_OR_RETURN(TextSample text, survey.is_cheap
-                                           ? SampleText(labels, hints, survey)
-                                           : SampleThroughArchives(labels, hints, survey));
-  if (!held_out) NJ_RETURN_IF_ERROR(ChooseEncodingsOfFeatures(text, hints, survey.spec));
-  if (!held_out) NoteForScorers(text, hints.previous, survey.spec);
-  if (!held_out && hints.has_day_levels) {
-    NJ_RETURN_IF_ERROR(ChooseEventTime(text, survey.files, hints.previous, survey.spec));
+  if (survey.is_cheap) return LearnFromSamples({}, labels, hints, std::move(survey));
+  NJ_ASSIGN_OR_RETURN(const std::vector<size_t> archives, ChooseSampledArchives(survey));
+  if (AreCostlyToIndex(archives, survey)) {
+    // An error may come from heads that are not typical, so only the full survey may report one.
+    absl::StatusOr<InputSurvey> by_heads = LearnFromSamples({}, labels, hints, survey);
+    const size_t tried = archives[archives.size() / 2];
+    if (by_heads.ok() && !HasInnerOrder(*by_heads, tried, labels).value_or(true)) return by_heads;
   }
-  if (held_out) FindCommas(text, survey.spec);
-  if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(ResolveLabels(text, survey.spec));
-  NJ_RETURN_IF_ERROR(CheckValuesFit(text, survey.spec));
-  survey.columns = ProfileColumns(text, survey.spec);
-  NJ_RETURN_IF_ERROR(SampleRows(labels, survey));
-  if (survey.sample.size() == 0) NJ_RETURN_IF_ERROR(ReadFirstRows(labels, survey));
-  if (text.share == 1 && survey.sample.size() > 0 && survey.text_bytes() <= kShallowBytes &&
-      survey.files.size() <= kSamplePlaces) {
-    survey.estimated_rows = text.labels.size();  // All of it was read.
-  }
-  return survey;
+  return LearnFromSamples(archives, labels, hints, std::move(survey));
 }
 
 }  // namespace nightjar

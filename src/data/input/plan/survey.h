@@ -43,7 +43,8 @@ struct InputSurvey {
 // Lists `paths` (files, folders or URLs) and samples them. Resolves the schema, unless `spec` has
 // one: then the files are held-out data, and must have its columns. Fails, with a message for the
 // user, on a missing path, a missing column, or input in which no sampled record fits the format.
-// It reads up to 32 archives to their ends, so that the sample is typical.
+// It reads up to 32 archives to their ends, so that the sample is typical. Of many large ones it
+// first reads one, and takes only the heads of the others if that has no order of its own.
 // Input with no rows is no error: `estimated_rows` is then 0.
 absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         const pb::InputSpec& spec,
