@@ -57,6 +57,34 @@ We guessed that 30 trips in an epoch would do, and two of our tests said otherwi
 
 So each epoch now has the steps and the rows in flight of a job of its own. The night with true interactions then ends at 0.1560, 0.1550 and 0.1530 after 3, 10 and 40 epochs. The smaller steps make a job of many epochs slower than before.
 
+## A trace of the frequent ids
+
+Even with all its trips, the last epoch [sometimes missed an interaction](bugs/last-epoch-misses-interaction.md) that earlier epochs had found. Embeddings of zeros lie on a saddle: no id of a pure interaction has a gradient until its partners have moved.
+
+We guessed that only rare ids do harm, and first built the obvious cure: a row whose bias has a large sum of squares belongs to all epochs. That cured the test's night, and **the guess was wrong**. Twelve columns of ten values each, with 5,000 rows for every value and no signal, lost 0.8% and scored new rows 3% high. No id can hold a label there, but twelve of them name a row, and the network learns the label from that. So the restart also protects the network, by taking away the inputs on which it has learnt rows by heart.
+
+What works is to shrink. A real interaction grows back from a small trace, and noise does not. Each cell has predicted over true clicks and the held-out loss after three epochs, as the mean of two or three runs on 50,000 weighted rows. The held-out clicks have a chance of 1.4%, which a night's cells share. "Frequent" means a sum of squares of 17 for each column, or a quarter to 0.4 of that where marked.
+
+| Night | All restart | Frequent ids stay | Frequent keep 0.3 | Frequent keep 0.1 | Frequent keep 0.03 (0.4) | All keep 0.1 | All stay |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| 16 columns of rare ids | | | | 0.995, 0.1471 (0.25) | | 1.041, 0.1476 | |
+| 12 columns of 1,000 ids | 0.990, 0.1466 | 0.991, 0.1466 | | 0.995, 0.1467 (0.25) | | 1.007, 0.1473 | 1.168, 0.1741 |
+| 12 columns of 30 | 0.991, 0.1468 | 1.060, 0.1490 | | 0.994, 0.1468 (0.25) | | 0.993, 0.1469 | 1.066, 0.1493 |
+| 12 columns of 10 | 0.991, 0.1467 | 1.030, 0.1479 | 0.998, 0.1469 | 0.992, 0.1467 | | 0.992, 0.1467 | 1.032, 0.1479 |
+| Zipf ids | 1.011, 0.0710 | 1.023, 0.0711 | 1.014, 0.0711 | 1.012, 0.0710 | 1.011, 0.0710 | 1.035, 0.0711 | 0.707, 0.1249 |
+| True interactions | 1.013, 0.1552 | 1.056, 0.1537 | 1.032, 0.1539 | 1.027, 0.1539 | 1.016, 0.1553 | 1.024, 0.1553 | 1.056, 0.1538 |
+| The same, beside rare ids | 0.989, 0.1550 | 1.039, 0.1520 | 1.010, 0.1519 | 1.003, 0.1520 | 1.000, 0.1526 | 1.024, 0.1522 | 1.109, 0.2196 |
+
+The test's night, as its loss over the planted one, with 15 or 16 values of `--seed`:
+
+| | Median | Worst | Over 1.02 |
+| --- | --: | --: | --: |
+| All restart | 1.008 | 1.071 | 5 |
+| Frequent ids stay | 1.004 | 1.005 | 0 |
+| Frequent keep 0.3, 0.1 or 0.03 | 1.005 | 1.007 | 0 |
+
+So a row whose bias has a sum of squares of 128 keeps a sixteenth of its values, and its sums start afresh. A power of two is exact in bfloat16. The result is not sensitive to either constant, so they are the table's own, and no setting of a job.
+
 ## What went
 
 `OwnUpdates` replays one epoch, and the level sample is drawn in the last epoch only. Unweighted rows need no replay at all. `deep` no longer demands `--eval` for several epochs.

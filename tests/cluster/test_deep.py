@@ -218,18 +218,13 @@ def test_a_small_night_with_more_clicks_by_chance_moves_the_level_little(lab):
     assert abs(predictions(lab, "2.csv").sum() / chances.sum() - 1) < 0.06
 
 
-@pytest.mark.parametrize("rate", [QUICK["learning_rate"], None], ids=["quick", "default"])
-def test_the_unit_of_the_weights_does_not_matter(lab, rate):
+def test_the_unit_of_the_weights_does_not_matter(lab):
     _, best = write_night(lab.folder / "test", 10_000, 2)
     write_night(lab.folder / "night", 100_000, 1)
     for name in "night", "test":
         header, *lines = (lab.folder / name).read_text().splitlines()
         (lab.folder / name).write_text(f"{header},w\n" + "".join(f"{x},1e-14\n" for x in lines))
-    report = train(
-        lab, data="night", eval="test", weight="w", epochs=3, learning_rate=rate, **SMALL
-    )
-    if rate is None and report["eval"]["logloss"] >= 1.04 * best:
-        pytest.xfail("a known issue in some runs: journal/bugs/last-epoch-misses-interaction.md")
+    report = train(lab, data="night", eval="test", weight="w", epochs=3, **SMALL)
     assert report["eval"]["logloss"] < 1.04 * best
 
 

@@ -218,6 +218,25 @@ TEST(EmbeddingsTest, ARestartingTableEndsWithTheLastEpochsPushesInAnyOrder) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST(EmbeddingsTest, OnlyAFrequentIdKeepsATraceOfItsEarlierEpoch) {
+  pb::MatrixSpec matrix = Embeddings(3, 1, /*bfloat16=*/false);
+  matrix.set_bias_values(1);
+  matrix.set_restarts_each_epoch(true);
+  ShardedTable table(1, matrix);
+  const auto in_epoch = [&](uint16_t left) {
+    return *RouteKeys(table.job(), 0, IdRange(7, 2), {}, {left});
+  };
+  for (int push = 0; push < 200; ++push) table.Push(*in_epoch(1), {1, 1, 1, 0.5, 1, 1});
+  const std::vector<float> first = table.Pull(in_epoch(1));
+  ASSERT_EQ(std::ranges::count(first, 0.0F), 0);
+  table.Push(*in_epoch(0), std::vector<float>(6, 1e-30F));
+  EXPECT_THAT(
+      table.Pull(in_epoch(0)),
+      testing::Pointwise(testing::FloatNear(1e-6F),
+                         std::vector<float>{first[0] / 16, first[1] / 16, first[2] / 16, 0, 0, 0}));
+  EXPECT_THAT(table.Pull(in_epoch(0), Encoding::kSquares), testing::Each(0));
+}
+
 TEST(EmbeddingsTest, EveryProcessorGivesTheSameBits) {
   uint64_t digest = 0;
   for (const bool bfloat16 : {false, true}) {

@@ -8,7 +8,8 @@
 // each row restarts by itself. Every read and push names its epoch, and a row's age tells the epoch
 // of its last push. A read finds only the rows of its own epoch. A push of a later epoch empties
 // the row first, and a push of an earlier one is ignored. So whatever the order of the pushes, a
-// row ends with exactly those of the last epoch. See journal/epochs-of-deep.md.
+// row ends with exactly those of the last epoch, beside a trace of its values if its id is
+// frequent. See journal/epochs-of-deep.md.
 
 #include "core/table/id_counts.h"
 #include "core/table/key_index.h"
@@ -333,10 +334,7 @@ class EmbeddingTable final : public Table {
     for (size_t i = 0, count = found.count; i < count; ++i) {
       char* const row = found.updates[i].row;
       tracked_.BeforeChange(found.places[i], row);
-      if (restarts_ && EpochsLeftAt(row) != epochs_left_) {
-        std::memset(row, 0, row_bytes_);
-        StartRow(found.places[i]);
-      }
+      if (restarts_ && EpochsLeftAt(row) != epochs_left_) RestartRow(found.places[i]);
       StateOf(row).age = AgeOfPush();
     }
     rule_.Apply({found.updates, found.gradients}, section.encoding, section.clock);
@@ -367,6 +365,21 @@ class EmbeddingTable final : public Table {
     if (!noise_) return;
     noise_->Fill(index_.KeyAt(place), fresh_);
     EncodeFloats(stored_, fresh_.data(), width_, index_.RowAt(place));
+  }
+
+  // From zeros, the ids of an interaction may not find each other again, since none of them
+  // predicts anything alone. So a frequent id keeps a trace of its values, from which what is real
+  // grows back. A rare id's trace would give its rows' labels away.
+  void RestartRow(KeyIndex::Place place) {
+    constexpr float kSquaresOfFrequentId = 128;  // About as many clicks.
+    constexpr float kTrace = 1.0F / 16;
+    char* const row = index_.RowAt(place);
+    const bool is_frequent = StateOf(row).bias_squares >= kSquaresOfFrequentId;
+    if (is_frequent) DecodeFloats(stored_, row, width_, fresh_.data());
+    std::memset(row, 0, row_bytes_);
+    if (!is_frequent) return StartRow(place);
+    for (float& value : fresh_) value *= kTrace;
+    EncodeFloats(stored_, fresh_.data(), width_, row);
   }
 
   KeyIndex::Place FindOrAdd(Key key) {
