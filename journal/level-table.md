@@ -72,4 +72,4 @@ The Saturday after a busy Friday, in `odd-traffic-shifts-other-weekdays`, still 
 
 **A first week.** A Wednesday that differs once may be a holiday or every Wednesday. So any weekday outside the weekend needs two weeks, even in one job.
 
-**The latest day's jobs.** A change between two jobs of the latest day is followed, and the same change within one job is averaged. Following hours within a job would let late clicks, or an outage in the last hour, set tomorrow's level.
+**The latest day's jobs.** A change between two jobs of the latest day is followed, and the same change within one job only [once it has lasted six hours](local-nights.md#a-change-within-the-latest-day). Following all hours would let late clicks, or an outage in the last hour, set tomorrow's level.

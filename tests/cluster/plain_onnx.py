@@ -1,6 +1,6 @@
 """`plain_onnx.py TABLES NETWORK < FILE` scores CSV rows with an exported deep model, by the manual.
 
-It knows categories, numbers and lists, in their plain spellings, and tables that columns share.
+It knows categories, numbers, lists and times, in their plain spellings, and shared tables.
 """
 
 import bisect
@@ -8,6 +8,7 @@ import csv
 import json
 import struct
 import sys
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
@@ -48,6 +49,10 @@ def keys_of(name, encoding, value):
         return number(seed, len(items)), keys
     if encoding["type"] == "NUMBER" and value:
         return number(seed, float(value), encoding["cuts"], encoding["octave_bits"]), ()
+    if encoding["type"] in ("HOUR", "WEEKDAY"):
+        time = datetime.fromisoformat(value)
+        place = time.hour if encoding["type"] == "HOUR" else time.isoweekday() % 7
+        return mix(seed ^ (1 + place)), ()
     shared = table and encoding["type"] == "CATEGORY"
     return tag(table, text(table, value)) if shared else text(seed, value), ()
 

@@ -10,6 +10,7 @@ from harness import BUILD, ROOT, flags
 from other_tools import dumped_rows, exported_rows, needs_other_tools, python
 from storage_servers import start_nginx
 from test_released import extract
+from test_weekdays import write_local_days
 
 pytestmark = needs_other_tools
 
@@ -86,6 +87,17 @@ def test_onnx_runtime_gives_predicts_scores_for_a_series_with_weekdays(lab):
     (lab.folder / "week.csv").write_text("".join([week[0], *rows]))
     check_network(lab, "week.csv")
     assert exported_rows(lab, "tables") == dumped_rows(lab)
+
+
+def test_onnx_runtime_gives_predicts_scores_where_days_begin_at_a_local_midnight(lab):
+    write_local_days(lab.folder / "weeks.csv", 0, 14, 40_000, offset=9)
+    # A network that barely learns leaves the whole weekend to the level table.
+    options = SMALL | DEEP | {"format": "csv", "label": "click", "learning_rate": 1e-6}
+    job = lab.train(**options, data="weeks.csv")
+    columns = job.finish()["model"]["job"]["averages"]["columns"]
+    assert max(abs(edge["level"]) for column in columns for edge in column["edge_levels"]) > 0.3
+    write_local_days(lab.folder / "week.csv", 14, 21, 1000, offset=9)
+    check_network(lab, "week.csv")
 
 
 @pytest.mark.parametrize("model", ["criteo", "fm", "mf", "count", "custom"])

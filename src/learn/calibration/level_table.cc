@@ -17,6 +17,9 @@ constexpr size_t kSeparatePeriods = 24;
 constexpr LevelChanges kChangesOfDay{.drift = 0.02, .jump_chance = 0.05};
 constexpr LevelChanges kChangesOfLatestJob{.drift = 0.1, .jump_chance = 0.3};
 
+// The few rows of a night that lie after midnight must not set the level by themselves.
+bool IsFewAfterMidnight(double weight, double of_day_before) { return 10 * weight < of_day_before; }
+
 // What a value without a weight of its own gets from column_averages.h.
 double AverageOfUnseen(const pb::ColumnAverage& average) {
   return average.for_new() || !average.zeros().empty() ? average.weight() : 0;
@@ -108,8 +111,11 @@ TableUpdate::TableUpdate(const pb::JobSpec& job, pb::LevelTable table, const pb:
   if (cells.empty()) return;
   job.latest_level() ? FollowParts(cells) : AddCells(cells);
   if (!now_) return;
-  std::vector<pb::Cell> own;
-  for (const pb::Cell& cell : cells) own.push_back(WithEffects(cell));
+  std::vector<pb::Cell> own = cells;
+  for (pb::Cell& cell : own) {
+    times_.BeginDayLater(table_.day_start(), cell);
+    cell = WithEffects(cell);
+  }
   shift_of_own_rows_ = LevelOfCells(own) - now_->level;
   mean_shift_ = night.shift - shift_of_own_rows_;
   if (!job.latest_level()) BoundCells();
@@ -177,23 +183,75 @@ void TableUpdate::AddCells(const std::vector<pb::Cell>& cells) {
           ->set_is_trained(true);
     }
   }
-  all.Add(cells.begin(), cells.end());
-  std::ranges::stable_sort(all, {}, &pb::Cell::day);
+  std::vector<pb::Cell> tonight = cells;
+  for (pb::Cell& cell : tonight) times_.BeginDayLater(table_.day_start(), cell);
+  PlaceMisdatedJobs(times_, tonight, table_);
+  all.Add(tonight.begin(), tonight.end());
   table_.set_jobs(table_.jobs() + 1);
-  effects_ = FitEffects(table_);
+  // The latest day may have gained hours, so its change is looked for anew.
+  for (const int latest = LatestDay(); pb::Cell & cell : all) {
+    if (cell.day() >= latest) cell.clear_follows_change();
+  }
+  Fit();
+  FollowDayStart();
+  FollowLatestDay();
   now_ = FollowLevel(LastPeriods(), kChangesOfDay);
 }
 
-pb::Cell TableUpdate::WithEffects(pb::Cell cell) const {
+void TableUpdate::Fit() {
+  std::ranges::stable_sort(*table_.mutable_cells(), {}, DayOfLevel);
+  effects_ = FitEffects(table_);
+}
+
+HourlyLevels TableUpdate::LevelsOfHours() const {
+  std::vector<pb::Cell> cells;
+  for (const pb::Cell& cell : table_.cells()) {
+    cells.push_back(WithEffects(cell, times_.weekday_column()));
+  }
+  return {times_, cells};
+}
+
+// The few rows after a night's last midnight do not count as a day.
+int TableUpdate::LatestDay() const {
+  std::map<int, double> weights;
+  for (const pb::Cell& cell : table_.cells()) weights[cell.day()] += cell.weight();
+  const auto [last, weight] = *weights.rbegin();
+  return IsFewAfterMidnight(weight, weights[last - 1]) ? last - 1 : last;
+}
+
+// Scorers can only be told of a day start if rows have both an hour and a weekday.
+void TableUpdate::FollowDayStart() {
+  if (!times_.planned().hours || !times_.planned().weekdays) return;
+  const int start = LevelsOfHours().FindDayStart(table_.day_start());
+  if (start == table_.day_start()) return;
+  for (pb::Cell& cell : *table_.mutable_cells()) {
+    times_.BeginDayLater(start - table_.day_start(), cell);
+    cell.clear_follows_change();
+  }
+  table_.set_day_start(start);
+  Fit();
+}
+
+void TableUpdate::FollowLatestDay() {
+  const std::optional<int64_t> change = LevelsOfHours().FindLastingChange(LatestDay());
+  if (!change) return;
+  for (pb::Cell& cell : *table_.mutable_cells()) {
+    if (times_.HourOf(cell) >= change) cell.set_follows_change(true);
+  }
+  Fit();
+}
+
+pb::Cell TableUpdate::WithEffects(pb::Cell cell, std::optional<int> without_column) const {
   for (size_t column = 0; column < effects_.size(); ++column) {
     const int value = ValueIn(cell, column);
-    if (value >= 0)
+    if (value >= 0 && static_cast<int>(column) != without_column)
       cell.set_offset(static_cast<float>(cell.offset() + cell.slope() * effects_[column][value]));
   }
   return cell;
 }
 
-// A period is one job's share of a day. The newest hour comes last, whichever job has brought it.
+// A period is one job's share of a day, or a part of that. The newest hour comes last, whichever
+// job has brought it.
 std::vector<Period> TableUpdate::LastPeriods() const {
   struct Share {
     double weight = 0;
@@ -205,11 +263,12 @@ std::vector<Period> TableUpdate::LastPeriods() const {
     share.weight += cell.weight();
     share.hours_left = std::min(share.hours_left, cell.hours_left());
   }
-  // The few rows of a night that lie after midnight must not set the level by themselves.
   const auto end_of = [&](const pb::Cell& cell) {
     auto share = shares.find({cell.job(), cell.day()});
     const auto before = shares.find({cell.job(), cell.day() - 1});
-    if (before != shares.end() && 10 * share->second.weight < before->second.weight) share = before;
+    if (before != shares.end() && IsFewAfterMidnight(share->second.weight, before->second.weight)) {
+      share = before;
+    }
     return int64_t{24} * share->first.second - share->second.hours_left;
   };
   using End =
@@ -219,7 +278,8 @@ std::vector<Period> TableUpdate::LastPeriods() const {
   CorrectPartialDays(corrected);
   std::map<End, std::vector<pb::Cell>> by_end;
   for (const pb::Cell& cell : corrected) {
-    by_end[{end_of(cell), cell.job(), cell.part()}].push_back(cell);
+    by_end[{end_of(cell), cell.job(), cell.part() + (cell.follows_change() ? 1 : 0)}].push_back(
+        cell);
   }
   // All but the last few periods are joined by day, which keeps the filter quick.
   std::vector<Period> periods;
@@ -297,6 +357,33 @@ double TableUpdate::PublishColumn(int planned, pb::ColumnAverage& average) const
   return to_bias;
 }
 
+// The hours between midnight and the day start belong to the weekday before, or to the one after.
+void TableUpdate::PublishEdge(pb::ColumnAverages& averages) const {
+  for (pb::ColumnAverage& column : *averages.mutable_columns()) {
+    column.clear_edge_hours();
+    column.clear_edge_levels();
+  }
+  const auto [hours, weekdays] = times_.planned();
+  const int start = table_.day_start();
+  if (start == 0 || !hours || !weekdays) return;
+  const auto feature_of = [&](int planned, int value) {
+    return table_.columns(static_cast<int>(plan_.columns(planned))).values(value).feature();
+  };
+  const auto average_of = [&](int planned) {
+    return averages.mutable_columns(static_cast<int>(plan_.places(planned)));
+  };
+  for (int hour = std::min(start, 0); hour < std::max(start, 0); ++hour) {
+    average_of(*hours)->add_edge_hours(feature_of(*hours, (hour + kHoursOfDay) % kHoursOfDay));
+  }
+  const std::vector<double>& effects = effects_[plan_.columns(*weekdays)];
+  for (int weekday = 0; weekday < 7; ++weekday) {
+    pb::DayLevel& level = *average_of(*weekdays)->add_edge_levels();
+    level.set_feature(feature_of(*weekdays, weekday));
+    const int neighbour = (weekday + (start > 0 ? 6 : 1)) % 7;
+    level.set_level(static_cast<float>(effects[neighbour] - effects[weekday]));
+  }
+}
+
 void TableUpdate::Publish(pb::Calibration& found) const {
   pb::ColumnAverages& averages = *found.mutable_averages();
   averages.set_tables(0, table_.SerializeAsString());
@@ -305,6 +392,7 @@ void TableUpdate::Publish(pb::Calibration& found) const {
     shift +=
         PublishColumn(planned, *averages.mutable_columns(static_cast<int>(plan_.places(planned))));
   }
+  if (!effects_.empty()) PublishEdge(averages);
   found.set_bias_shift(static_cast<float>(shift));
   found.set_shift_of_own_rows(static_cast<float>(shift_of_own_rows_));
   if (now_) averages.mutable_level()->set_variance(static_cast<float>(now_->variance));

@@ -8,11 +8,13 @@
 //  cells.
 //  3. probe.h measures the effect that the trained model gives each value.
 //  4. table_fit.h finds each value's true effect. Its day level makes up the difference.
+//     hourly_levels.h finds the hour at which days begin, and a change within the latest day.
 //  5. level_filter.h finds the level of the latest rows, which the bias gets.
 // See journal/level-table.md.
 #pragma once
 
 #include "learn/calibration/cells.h"
+#include "learn/calibration/hourly_levels.h"
 #include "learn/calibration/level_filter.h"
 #include "learn/calibration/table_fit.h"
 
@@ -35,15 +37,22 @@ class TableUpdate {
   void TakePriors();
   void FollowParts(const std::vector<pb::Cell>& cells);
   void AddCells(const std::vector<pb::Cell>& cells);
+  void Fit();
+  HourlyLevels LevelsOfHours() const;
+  int LatestDay() const;
+  void FollowDayStart();
+  void FollowLatestDay();
   pb::Cell CellOfParent(const pb::Cell& first) const;
-  pb::Cell WithEffects(pb::Cell cell) const;
+  pb::Cell WithEffects(pb::Cell cell, std::optional<int> without_column = {}) const;
   std::vector<Period> LastPeriods() const;
   void BoundCells();
   double PublishColumn(int planned, pb::ColumnAverage& average) const;
+  void PublishEdge(pb::ColumnAverages& averages) const;
 
   const pb::JobSpec& job_;
   pb::LevelTable table_;
   const pb::TablePlan plan_;
+  const CellTimes times_{table_, plan_};
   pb::LevelSums sums_;
   double anchor_ = 0;  // The level that the trained model has.
   TableEffects effects_;

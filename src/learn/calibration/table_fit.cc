@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "learn/calibration/cell_times.h"
 #include "learn/calibration/cells.h"
 #include "learn/calibration/level_filter.h"
 #include "learn/calibration/log_odds.h"
@@ -13,9 +14,7 @@ namespace {
 constexpr double kChangeOfOneNat = 0.05;   // A change of the level by this much costs one nat.
 constexpr double kCostOfEffect = 0.5;      // Relative to a change of the same size.
 constexpr double kSmallChange = 0.008;     // Below this, the cost of a change is its square's.
-constexpr double kCellNoise = 0.03;        // How far any cell may be off, however many rows it has.
 constexpr double kOutageDeviations = 2.5;  // A cell that is further off counts for less.
-constexpr int kHoursOfDay = 24;
 
 // A symmetric, positive definite matrix.
 class NormalMatrix {
@@ -62,9 +61,9 @@ bool IsWeekend(const pb::TableColumn& column, int value) {
 class EffectFit {
  public:
   explicit EffectFit(pb::LevelTable& table) : table_(table) {
-    for (int day = 0; const pb::Cell& cell : table.cells()) {
-      if (day_weights_.empty() || cell.day() != day) day_weights_.push_back(0);
-      day = cell.day();
+    for (std::pair<int, bool> day; const pb::Cell& cell : table.cells()) {
+      if (day_weights_.empty() || DayOfLevel(cell) != day) day_weights_.push_back(0);
+      day = DayOfLevel(cell);
       day_weights_.back() += cell.weight();
       terms_.push_back({day_weights_.size() - 1});
     }

@@ -7,6 +7,7 @@
 // smooth cycle.
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "job/level_table.pb.h"
@@ -15,7 +16,14 @@ namespace nightjar {
 
 using TableEffects = std::vector<std::vector<double>>;  // [column][value]
 
-// The table must have cells, sorted by day. This also notes the values that recur.
+constexpr double kCellNoise = 0.03;  // How far any cell may be off, however many rows it has.
+
+// The rest of a day in which the level has changed counts as a day of its own.
+inline std::pair<int, bool> DayOfLevel(const pb::Cell& cell) {
+  return {cell.day(), cell.follows_change()};
+}
+
+// The table must have cells, sorted by DayOfLevel. This also notes the values that recur.
 TableEffects FitEffects(pb::LevelTable& table);
 
 }  // namespace nightjar

@@ -173,7 +173,7 @@ class Trainer {
     PullFor(rows);
     const std::span<const float> scores = now_.batch->Score();
     scores_.assign(scores.begin(), scores.end());
-    AddDayLevels(job_.averages(), rows, scores_);
+    AddDayLevelsWithoutEdge(job_.averages(), rows, scores_);
     return scores_;
   }
 
@@ -188,7 +188,7 @@ class Trainer {
     scoring_lots_.Observe(rows.size(), Time::clock::now() - began, EmbeddingBytes(all));
     scores_.assign(scores.begin(), scores.end());
     if (!rows.chances.empty()) {
-      AddDayLevels(job_.averages(), rows, scores_);
+      AddDayLevelsWithoutEdge(job_.averages(), rows, scores_);
       AddColumnSums(job_.input(), *now_.batch, rows, scores_, sums);
       AddZeros(job_, *now_.batch, rows, sums);
       now_.batch->Unlearn(

@@ -1,6 +1,7 @@
 #include "serving/export/onnx_network.h"
 
 #include "io/blob/parallel.h"
+#include "learn/calibration/day_levels.h"
 #include "learn/models/deep/feature_lister.h"
 #include "learn/models/deep/layout.h"
 #include "registry/model_io/manifest.h"
@@ -77,7 +78,10 @@ class NetworkGraph {
     const int levelled = std::min(job_.averages().columns_size(), job_.input().columns_size());
     for (int column = 0; column < levelled; ++column) {
       if (job_.averages().columns(column).day_levels().empty()) continue;
-      terms.push_back(DayLevel(keys, column));
+      terms.push_back(DayLevel(keys, column, job_.averages().columns(column).day_levels()));
+    }
+    if (const std::optional<EdgeColumns> edge = FindEdgeColumns(job_.averages())) {
+      terms.push_back(EdgeLevel(keys, job_.averages(), *edge));
     }
     const std::string margins =
         graph_.Apply("Squeeze", {graph_.Apply("Sum", terms), graph_.Integers({1})});
@@ -113,10 +117,25 @@ class NetworkGraph {
                          graph_.Floats(all.last(outputs), {outputs})});
   }
 
-  std::string DayLevel(const std::string& keys, int column) {
+  using DayLevels = google::protobuf::RepeatedPtrField<pb::DayLevel>;
+
+  std::string EdgeLevel(const std::string& keys, const pb::ColumnAverages& averages,
+                        EdgeColumns edge) {
+    DayLevels ones;
+    for (const Feature hour : averages.columns(edge.hours).edge_hours()) {
+      pb::DayLevel& one = *ones.Add();
+      one.set_feature(hour);
+      one.set_level(1);
+    }
+    const std::string is_edge = DayLevel(keys, edge.hours, ones);
+    const DayLevels& levels = averages.columns(edge.weekdays).edge_levels();
+    return graph_.Apply("Mul", {is_edge, DayLevel(keys, edge.weekdays, levels)});
+  }
+
+  std::string DayLevel(const std::string& keys, int column, const DayLevels& of_column) {
     Rows days{.columns = std::vector<std::vector<Feature>>(column + 1)};
     std::vector<float> levels;
-    for (const pb::DayLevel& day : job_.averages().columns(column).day_levels()) {
+    for (const pb::DayLevel& day : of_column) {
       days.columns[column].push_back(day.feature());
       levels.push_back(day.level());
     }

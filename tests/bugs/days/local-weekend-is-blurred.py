@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Weekends are 0.6 higher in log odds and begin at California's midnight, but the times are in UTC.
-After two such weekends, Friday and Monday are scored too high, and the weekend too low.
+After two such weekends, Friday and Monday were scored too high, and the weekend too low. A job that
+ended on a local Sunday was worse: it predicted 1.26 of the next Friday's clicks.
 
 Kind: wrong answer.
 --control: the times are local.
@@ -17,8 +17,16 @@ def columns(local_hours):
     return dict(time=as_times(local_hours + (0 if CONTROL else 8)))
 
 
-series = TimedSeries("m", "lr", 30_000, lambda hours: 0.6 * (hours % WEEK >= 5 * 24), columns)
-series.train(0, THIRD_FRIDAY)
-ratios = series.calibration(THIRD_FRIDAY, THIRD_FRIDAY + 4 * 24, 24)
-days = ["Friday", "Saturday", "Sunday", "Monday"]
-end(*judge_calibration(dict(zip(days, ratios[:, None], strict=True)), 0.06))
+def weekend(hours):
+    return 0.6 * (hours % WEEK >= 5 * 24)
+
+
+ratios = {}
+for name, hours, friday in (
+    ("Thursday", THIRD_FRIDAY, THIRD_FRIDAY),
+    ("Sunday", 3 * WEEK, THIRD_FRIDAY + WEEK),
+):
+    series = TimedSeries(name, "lr", 30_000, weekend, columns)
+    series.train(0, hours)
+    ratios[f"Friday to Monday, after a {name}"] = series.calibration(friday, friday + 4 * 24, 24)
+end(*judge_calibration(ratios, 0.06))

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The fourth night's times are a year late, but still in the past. From the fifth night on, clicks
-are 0.4 higher in log odds. Four more nights do not teach the model that rise.
+are 0.4 higher in log odds. Four more nights did not teach the model that rise.
 
 Kind: wrong answer.
 --control: the fourth night has its true times.

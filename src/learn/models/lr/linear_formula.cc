@@ -3,7 +3,6 @@
 #include <array>
 
 #include "base/vectorize.h"
-#include "learn/calibration/day_levels.h"
 
 namespace nightjar {
 namespace {
@@ -30,7 +29,9 @@ LinearFormula::LinearFormula(const pb::JobSpec& job, std::span<const ServedMatri
       entry_matrices_(job),
       bias_(matrices[kBiasMatrix].Values(kBiasKey)[0]),
       scaler_(job.input()),
-      covariances_(job.averages()) {
+      covariances_(job.averages()),
+      averages_(job.averages()),
+      edge_(FindEdgeColumns(averages_)) {
   for (int matrix = 0; matrix < std::ssize(linear_); ++matrix) {
     for (const uint32_t column : job.matrices(matrix).columns()) {
       const auto& averages = job.averages().columns();
@@ -52,6 +53,7 @@ void LinearFormula::Score(const Rows& rows, std::span<float> scores) {
     if (!entries.row_ends.empty()) AddEntries(chunk, scores);
     AddTerms(chunk, scores);
   }
+  if (edge_) AddEdgeLevels(averages_, rows, scores);
 }
 
 void LinearFormula::AddColumns(const Chunk& chunk, std::span<float> scores) {
@@ -131,6 +133,7 @@ absl::StatusOr<Effects> LinearFormula::Explain(const Rows& rows, size_t row) {
     AddDayLevels(*levels, own.columns[index], {&effects.columns[index], 1});
     covariances_.Note(index, average, own.columns[index], &stored);
   }
+  if (edge_) AddEdgeLevels(averages_, own, {&effects.columns[edge_->weekdays], 1});
   covariances_.Visit([&](size_t, const pb::Covariance& covariance) {
     effects.columns[covariance.first()] -= covariance.weight() / 2;
     effects.columns[covariance.second()] -= covariance.weight() / 2;

@@ -2,6 +2,7 @@
 // model format. Other models add terms to it.
 #pragma once
 
+#include "learn/calibration/day_levels.h"
 #include "learn/models/covariance_finder.h"
 #include "learn/models/formula.h"
 #include "learn/models/value_scales.h"
@@ -58,6 +59,8 @@ class LinearFormula : public Formula {
   std::vector<Column> columns_;  // In the order in which training adds them up.
   ValueScaler scaler_;
   CovarianceFinder covariances_;
+  const pb::ColumnAverages& averages_;
+  const std::optional<EdgeColumns> edge_;
 };
 
 }  // namespace nightjar
