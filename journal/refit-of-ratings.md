@@ -48,4 +48,19 @@ So such a night costs up to a third more, which is far over the 2% that we allow
 
 ## What stays
 
-We hoped to delete `YoungFactorGains`, the laggards and `WeakDirections`. They stay, since a series whose files are moved or overwritten each night has only them. Without the first, that month [ended 20% above one job](nights-of-ratings.md#factors-that-have-yet-to-grow). With them it ends 8.8% above, as before, which is a known issue.
+We hoped to delete `YoungFactorGains`, the laggards and `WeakDirections`. They stay, since a series whose files are moved or overwritten each night has only them. Without the first, that month [ended 20% above one job](nights-of-ratings.md#factors-that-have-yet-to-grow). With them it ends 8.8% above, as before.
+
+## Keeping the ratings after all
+
+That left a wrong answer for an ordinary setup: one file that each night overwrites. There were four ways to settle it.
+
+| Way | Outcome |
+| --- | --- |
+| A better update rule | None that we tried came under 6%. With one or two ratings for each user and night, the ratings are their own smallest summary. |
+| Refuse a night whose earlier files are gone | Yesterday's model would stay, which is worse than the refused one. Series of release 0.5.0 would stop on their first night. |
+| Keep copies only once a file has gone | That night is lost by then, and a refit needs every user. |
+| **Keep a copy of each night** | Built. |
+
+The objection was that ratings are personal data, so the copies are as few and as plain to see as we could make them. They lie in a folder of their own, which no version, export or scorer needs. The first night says that they are kept. `--keep-ratings no` deletes them, and so does the end of the series' youth, `--expire-after`, and the loss of any night, since the rest are then of no use. Each is named after its job, so the parent's record of nights still chooses what is refitted, and a rollback needs nothing new. A night without a copy is read from its files, as before, which also lets an older series catch up.
+
+Each young night now reads its ratings once more in the submitting process, and writes 24 bytes for each.

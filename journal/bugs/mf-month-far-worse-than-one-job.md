@@ -8,4 +8,4 @@
 
 **Fix.** A young series [starts from a refit](../refit-of-ratings.md) of its earlier nights' files. The month ends 0.3% above one job.
 
-**Tests.** `tests/bugs/learning/mf-month-far-worse-than-one-job.py`. The gap stays at 9% if the files are gone, which `mf-month-without-its-files.py` shows. That script is open.
+**Tests.** `tests/bugs/learning/mf-month-far-worse-than-one-job.py`. `mf-month-without-its-files.py` moves the files away, and holds since [the ratings are kept](../refit-of-ratings.md#keeping-the-ratings-after-all).

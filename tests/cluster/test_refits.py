@@ -1,4 +1,4 @@
-"""A young series of ratings starts some nights from a refit of the earlier nights' files."""
+"""A young series of ratings starts some nights from a refit of the earlier nights' ratings."""
 
 import json
 import os
@@ -59,7 +59,7 @@ def test_a_refit_keeps_the_record_of_nights_and_follows_a_rollback(lab, ratings)
 @pytest.mark.parametrize("fate", ["deleted", "rewritten"])
 def test_a_night_starts_from_its_parent_if_an_earlier_file_is_not_as_it_was(lab, ratings, fate):
     for night in range(2):
-        train(lab, night)
+        train(lab, night, keep_ratings="no")
     before = error(lab, "model", ratings)
     (lab.folder / "0.csv").unlink()
     if fate == "rewritten":
@@ -67,6 +67,49 @@ def test_a_night_starts_from_its_parent_if_an_earlier_file_is_not_as_it_was(lab,
     said = train(lab, 2)
     assert "are not refitted" in said and "0.csv" in said and REFITTED not in said
     assert error(lab, "model", ratings) < before
+
+
+def copies(lab, model="model"):
+    return sorted((lab.folder / model).glob("_ratings/*"))
+
+
+def test_kept_ratings_stand_in_for_files_and_follow_a_rollback_and_a_new_folder(lab, ratings):
+    assert "--keep-ratings no" in train(lab, 0)
+    for night in 1, 2:
+        (lab.folder / f"{night - 1}.csv").unlink()
+        said = train(lab, night)
+    assert f"{REFITTED} {2 * ROWS} earlier" in said
+    dropped = set(copies(lab))
+    lab.run("rollback", "model", 2)
+    assert f"{REFITTED} {2 * ROWS} earlier" in train(lab, 3)
+    assert len(copies(lab)) == 3 and len(dropped - set(copies(lab))) == 1
+    (lab.folder / "3.csv").unlink()
+    assert f"{REFITTED} {3 * ROWS} earlier" in train(lab, 4, out="next")
+    assert len(copies(lab, "next")) == 4
+
+
+def test_a_damaged_copy_is_never_refitted(lab, ratings):
+    for night in range(2):
+        train(lab, night)
+        (lab.folder / f"{night}.csv").unlink()
+    copy = copies(lab)[0]
+    copy.write_bytes(b"damage" + copy.read_bytes()[6:])
+    said = train(lab, 2)
+    assert "are not refitted" in said and REFITTED not in said
+
+
+@pytest.mark.parametrize(
+    "option", [{"keep_ratings": "no"}, {"expire_after": 9}], ids=["no", "expiry"]
+)
+def test_ratings_are_kept_only_for_a_series_that_wants_them(lab, ratings, option):
+    lab.run("train", *flags(format="ratings", data="0.csv", out="model"))
+    assert not copies(lab)
+    train(lab, 1)
+    assert len(copies(lab)) == 2
+    train(lab, 2, **option)
+    assert not copies(lab)
+    train(lab, 3)
+    assert not copies(lab)
 
 
 def test_servers_that_start_again_need_neither_the_old_files_nor_their_disks(lab, ratings, brake):

@@ -110,6 +110,10 @@ absl::Status SetNoDelta(const std::string& text, JobRequest& request) {
   return Assign(request.job.whole_version, ParseFlag(text));
 }
 
+absl::Status SetKeepRatings(const std::string& text, JobRequest& request) {
+  return Assign(request.job.keep_ratings, ParseChoice<bool>(text, {{"yes", true}, {"no", false}}));
+}
+
 absl::Status SetLevel(const std::string& text, JobRequest& request) {
   return Assign(request.job.latest_level,
                 ParseChoice<bool>(text, {{"night", false}, {"latest", true}}));
@@ -264,6 +268,9 @@ std::vector<OptionInfo> MakeTable() {
        Whole(&O::expire_after, 1, kMaxIdleDays)},
       {"Model", "rank", "N", "fm, mf: factors for each feature, user or item (8)", kValue,
        Whole(&O::rank, 1, 4096)},
+      {"Model", "keep-ratings", "yes|no",
+       "mf: keep a young series' ratings in --out, to refit it (as before; at first yes)", kValue,
+       SetKeepRatings},
       {"Model", "width", "N", "deep: values in each embedding (16; libsvm: 64)", kValue,
        Whole(&O::width, 1, 256)},
       {"Model", "min-count", "N",

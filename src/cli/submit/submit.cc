@@ -416,6 +416,9 @@ class Submitter {
     NJ_RETURN_IF_ERROR(admitted);
     NJ_RETURN_IF_ERROR(WriteInitialVectors(vectors_, job));
     NJ_RETURN_IF_ERROR(RefitYoungSeries(night_->history(), input_->train, job));
+    if (request_.job.first_night || !job.init().empty()) {
+      KeepRatingsOfYoungSeries(night_->history(), input_->train, job);
+    }
     NJ_RETURN_IF_ERROR(std::move(*night_).Record(job));
     if (job.has_module() && job.init().empty()) {
       NJ_RETURN_IF_ERROR(WriteInitialValues(request_.job.initial_values, job));

@@ -1,15 +1,11 @@
 #include "cli/submit/young_series.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 
 #include <cmath>
 #include <iostream>
 
-#include "data/input/plan/listing.h"
-#include "data/input/read/file_text.h"
-#include "data/input/read/split_reader.h"
+#include "cli/submit/kept_ratings.h"
 #include "learn/models/mf/rating.h"
 #include "learn/models/mf/refit.h"
 #include "registry/model_io/refit_files.h"
@@ -22,13 +18,18 @@ namespace {
 constexpr uint64_t kMostRefittedRatings = 4'000'000;
 constexpr double kGrowthBetweenRefits = 1.25;
 
+// Whether a series of so many ratings is still refitted. A refit would bring back the users and
+// items that have expired.
+bool IsYoung(const pb::JobSpec& job, uint64_t rows) {
+  return job.model() == pb::JobSpec::MF && job.matrices(kUserMatrix).expire_after() == 0 &&
+         rows <= kMostRefittedRatings;
+}
+
 // A refit is due when the last night took the series past a power of kGrowthBetweenRefits. That
 // follows from the parent alone, and so holds after a rollback too.
 bool IsRefitDue(const pb::InputHistory& history, const pb::JobSpec& job) {
-  // A refit would bring back the users and items that have expired.
-  if (job.model() != pb::JobSpec::MF || job.matrices(kUserMatrix).expire_after() > 0) return false;
   const uint64_t rows = job.series().rows();
-  if (history.nights_size() < 2 || rows > kMostRefittedRatings) return false;
+  if (!IsYoung(job, rows) || history.nights_size() < 2) return false;
   const uint64_t before = rows - std::min(rows, history.nights().rbegin()->row_count());
   const auto power = [](uint64_t count) {
     return std::floor(std::log(static_cast<double>(count + 1)) / std::log(kGrowthBetweenRefits));
@@ -36,50 +37,26 @@ bool IsRefitDue(const pb::InputHistory& history, const pb::JobSpec& job) {
   return power(rows) > power(before);
 }
 
-// In the order of their training. Each must have its place, size and stamp of then.
-absl::StatusOr<std::vector<BlobInfo>> FindEarlierFiles(const pb::InputHistory& history) {
-  absl::flat_hash_set<std::string> listed;
-  absl::flat_hash_map<uint64_t, BlobInfo> known;
-  std::vector<BlobInfo> files;
-  for (const pb::TrainedNight& night : history.nights()) {
-    for (const std::string& path : night.data()) {
-      if (!listed.insert(path).second) continue;
-      NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> there, ListUnjudged({path}));
-      for (const BlobInfo& file : there) known[IdentifyFile(file)] = file;
-    }
-    for (const uint64_t identity : night.files()) {
-      const auto found = known.find(identity);
-      if (found == known.end()) {
-        return absl::NotFoundError(absl::StrCat("a file of ",
-                                                night.data().empty() ? "a night" : night.data(0),
-                                                " is gone or has changed"));
-      }
-      files.push_back(found->second);
-    }
-  }
-  return files;
-}
-
 // A refit replaces every row of the parent, so it needs every rating of the series.
 absl::StatusOr<std::vector<Rows>> ReadEarlierRatings(const pb::InputHistory& history,
                                                      const pb::JobSpec& job) {
-  NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, FindEarlierFiles(history));
   const uint64_t expected = job.series().rows();
   const uint64_t at_once = std::clamp<uint64_t>(expected / 128, 1, 1024);
-  SplitReader reader(job.input(), WholeFiles(files));
   std::vector<Rows> ratings;
   uint64_t rows = 0;
-  for (uint64_t read = at_once; read == at_once && rows <= expected;) {
-    Rows some;
-    NJ_ASSIGN_OR_RETURN(read, reader.Read(at_once, some));
-    rows += some.size();
-    if (some.size() > 0) ratings.push_back(std::move(some));
+  for (const pb::TrainedNight& night : history.nights()) {
+    NJ_ASSIGN_OR_RETURN(const KeptRatings of_night, ReadRatingsOfNight(night, job));
+    for (const KeptRating& kept : of_night) {
+      if (rows++ % at_once == 0) ratings.push_back({.columns = {{}, {}}});
+      ratings.back().columns[0].push_back(kept.user);
+      ratings.back().columns[1].push_back(kept.item);
+      ratings.back().labels.push_back(kept.rating);
+      ratings.back().weights.push_back(kept.weight);
+    }
   }
   if (rows == expected) return ratings;
-  return absl::NotFoundError(
-      absl::StrCat("as tonight's options read them, the recorded files do "
-                   "not hold the series' ",
-                   expected, " ratings"));
+  return absl::NotFoundError(absl::StrCat("as tonight's options read them, the recorded files do ",
+                                          "not hold the series' ", expected, " ratings"));
 }
 
 }  // namespace
@@ -102,6 +79,21 @@ absl::Status RefitYoungSeries(const pb::InputHistory& history, const InputSurvey
   }
   std::cerr << "Starting from a refit of the " << job.series().rows() << " earlier ratings.\n";
   return WriteRefit(*refit, job);
+}
+
+void KeepRatingsOfYoungSeries(const pb::InputHistory& history, const InputSurvey& tonight,
+                              const pb::JobSpec& job) {
+  if (job.model() != pb::JobSpec::MF) return;
+  const bool keeps = !job.series().keeps_no_ratings() &&
+                     IsYoung(job, job.series().rows() + tonight.estimated_rows);
+  if (keeps && history.nights().empty()) {
+    std::cerr << "A copy of the ratings stays in the model's folder until the series has 4 million."
+                 " To keep none, give --keep-ratings no.\n";
+  }
+  const absl::Status done =
+      keeps ? KeepRatings(history, tonight.files, job) : RemoveKeptRatings(job);
+  if (!done.ok())
+    std::cerr << "The copies of the ratings are not up to date: " << done.message() << ".\n";
 }
 
 }  // namespace nightjar

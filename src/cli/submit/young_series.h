@@ -1,5 +1,5 @@
-// Starts a night of `mf` from a refit of the earlier nights, while the series is young. A model
-// stores no ratings, so the nights' files are read again. Only the weights that the job starts from
+// Starts a night of `mf` from a refit of the earlier nights, while the series is young. Their
+// ratings come from kept_ratings.h. Only the weights that the job starts from
 // change: its parent, its record of nights and its counts of rows stay as they are.
 #pragma once
 
@@ -9,9 +9,15 @@
 namespace nightjar {
 
 // Sets job.refit if a refit is due and predicts tonight's sample better than the parent does.
-// `history` is the parent's. Files that are gone or changed are no error: the job then starts from
+// `history` is the parent's. Ratings that are gone are no error: the job then starts from
 // its parent. Call after PrepareModelFolders.
 absl::Status RefitYoungSeries(const pb::InputHistory& history, const InputSurvey& tonight,
                               pb::JobSpec& job);
+
+// For a job of a series, after RefitYoungSeries. It adds tonight's ratings to the copies, or
+// removes all copies once no refit is to come. The job can do without them, so a failure is only
+// reported.
+void KeepRatingsOfYoungSeries(const pb::InputHistory& history, const InputSurvey& tonight,
+                              const pb::JobSpec& job);
 
 }  // namespace nightjar

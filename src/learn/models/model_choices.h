@@ -45,6 +45,7 @@ struct ModelChoices {
   std::optional<uint32_t> cross_layers;
   std::optional<pb::MatrixSpec::Rule> optimizer;  // Of a network.
   std::optional<uint32_t> expire_after;
+  std::optional<bool> keep_ratings;
   std::optional<bool> latest_level;  // See JobSpec.
 
   std::optional<float> learning_rate;

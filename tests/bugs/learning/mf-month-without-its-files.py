@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Each night's ratings are moved away once they are trained, so the series is never refitted. A month
-of such nights should end at most 4% above one job's RMSE, and ends 9% above it. Over 10% is a new
-fault, which this script must not pass off as the known one.
+"""Each night's ratings are moved away once they are trained, so the series was never refitted. A month
+of such nights must end at most 4% above one job's RMSE, and ended 9% above it.
 
 --control leaves the files in place.
 """
@@ -40,6 +38,6 @@ with scratch():
     must(*train, "--out", "one", "--data", "logs")
     nights, one = (np.sqrt(np.mean((predict(m, "test.csv") - held_out) ** 2)) for m in ("m", "one"))
     end(
-        2 if nights > 1.10 * one else int(nights > 1.04 * one),
+        nights > 1.04 * one,
         f"the nights end at an RMSE of {nights:.4f}, {nights / one - 1:.1%} above one job's {one:.4f}",
     )

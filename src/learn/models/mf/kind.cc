@@ -121,6 +121,9 @@ class Factorization : public ModelKind {
     NJ_RETURN_IF_ERROR(AddFactors(request, job));
     job.mutable_matrices(kBiasMatrix)->set_summed_rows(1);
     job.set_cooled_at_rows(request.input.estimated_rows * job.epochs());
+    const bool has_kept =
+        request.previous == nullptr || !request.previous->series().keeps_no_ratings();
+    job.mutable_series()->set_keeps_no_ratings(!request.options.keep_ratings.value_or(has_kept));
     if (const pb::JobSpec* previous = request.previous) {
       job.set_lowest_rating(std::min(job.lowest_rating(), previous->lowest_rating()));
       job.set_highest_rating(std::max(job.highest_rating(), previous->highest_rating()));

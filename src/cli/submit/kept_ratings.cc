@@ -1,0 +1,108 @@
+#include "cli/submit/kept_ratings.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_cat.h>
+
+#include <set>
+
+#include "base/bytes.h"
+#include "data/input/plan/listing.h"
+#include "data/input/read/file_text.h"
+#include "data/input/read/split_reader.h"
+#include "registry/model_io/checked_file.h"
+#include "registry/model_io/input_history.h"
+
+namespace nightjar {
+namespace {
+
+// Each copy is named after its night's job. The underscore hides the folder from listings of data.
+std::string FolderOfCopies(const std::string& model) {
+  return JoinUrl(FolderOf(model), "_ratings");
+}
+
+absl::Status WriteCopy(const KeptRatings& ratings, const std::string& url) {
+  return WriteBlob(url, Sealed(AsBytes<KeptRating>(ratings)));
+}
+
+absl::StatusOr<KeptRatings> ReadCopy(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(const std::string bytes, ReadSealed(url));
+  const std::span<const KeptRating> ratings = AsSpan<KeptRating>(bytes);
+  return KeptRatings(ratings.begin(), ratings.end());
+}
+
+// In the order of their training. Each must have its place, size and stamp of then.
+absl::StatusOr<std::vector<BlobInfo>> FindFilesOfNight(const pb::TrainedNight& night) {
+  absl::flat_hash_map<uint64_t, BlobInfo> known;
+  for (const std::string& path : night.data()) {
+    const absl::StatusOr<std::vector<BlobInfo>> there = ListUnjudged({path});
+    if (IsTransient(there.status())) return there.status();
+    for (const BlobInfo& file : there.value_or(std::vector<BlobInfo>())) {
+      known[IdentifyFile(file)] = file;
+    }
+  }
+  std::vector<BlobInfo> files;
+  for (const uint64_t identity : night.files()) {
+    if (known.contains(identity)) files.push_back(known[identity]);
+  }
+  if (!files.empty() && std::ssize(files) == night.files_size()) return files;
+  return absl::NotFoundError(absl::StrCat(
+      "a file of ", night.data().empty() ? "a night" : night.data(0), " is gone or has changed"));
+}
+
+absl::StatusOr<KeptRatings> ReadRatings(std::span<const BlobInfo> files, const pb::JobSpec& job) {
+  constexpr uint64_t kAtOnce = 512;
+  SplitReader reader(job.input(), WholeFiles(files));
+  KeptRatings ratings;
+  Rows rows;
+  for (uint64_t read = kAtOnce; read == kAtOnce; rows.clear()) {
+    NJ_ASSIGN_OR_RETURN(read, reader.Read(kAtOnce, rows));
+    for (size_t row = 0; row < rows.size(); ++row) {
+      ratings.push_back({rows.columns[0][row], rows.columns[1][row], rows.labels[row],
+                         rows.weights.empty() ? 1 : rows.weights[row]});
+    }
+  }
+  return ratings;
+}
+
+absl::Status RemoveCopiesBut(const std::set<std::string>& wanted, const pb::JobSpec& job) {
+  const std::string folder = FolderOfCopies(job.out());
+  NJ_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(folder));
+  for (const std::string& name : names) {
+    if (!wanted.contains(name)) NJ_RETURN_IF_ERROR(RemoveBlob(JoinUrl(folder, name)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<KeptRatings> ReadRatingsOfNight(const pb::TrainedNight& night,
+                                               const pb::JobSpec& job) {
+  for (const std::string& model : {job.out(), job.init()}) {
+    absl::StatusOr<KeptRatings> copy = ReadCopy(JoinUrl(FolderOfCopies(model), night.job()));
+    if (copy.ok() || IsTransient(copy.status())) return copy;
+  }
+  NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, FindFilesOfNight(night));
+  return ReadRatings(files, job);
+}
+
+absl::Status KeepRatings(const pb::InputHistory& history, std::span<const BlobInfo> tonight,
+                         const pb::JobSpec& job) {
+  const std::string folder = FolderOfCopies(job.out());
+  NJ_ASSIGN_OR_RETURN(const std::vector<std::string> present, ListNames(folder));
+  std::set<std::string> wanted{job.id()};
+  for (const pb::TrainedNight& night : history.nights()) {
+    wanted.insert(night.job());
+    if (std::ranges::count(present, night.job()) > 0) continue;
+    const absl::StatusOr<KeptRatings> rows = ReadRatingsOfNight(night, job);
+    if (absl::IsNotFound(rows.status())) return RemoveKeptRatings(job);
+    NJ_RETURN_IF_ERROR(rows.status());
+    NJ_RETURN_IF_ERROR(WriteCopy(*rows, JoinUrl(folder, night.job())));
+  }
+  NJ_ASSIGN_OR_RETURN(const KeptRatings rows, ReadRatings(tonight, job));
+  NJ_RETURN_IF_ERROR(WriteCopy(rows, JoinUrl(folder, job.id())));
+  return RemoveCopiesBut(wanted, job);
+}
+
+absl::Status RemoveKeptRatings(const pb::JobSpec& job) { return RemoveCopiesBut({}, job); }
+
+}  // namespace nightjar

@@ -1,0 +1,36 @@
+// The ratings of a young series, which its refits need. Their files may be moved or overwritten, so
+// the folder `_ratings` in --out has a copy of each night for as long as refits are to come. No
+// version of the model needs that folder. See journal/refit-of-ratings.md.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "io/blob/blob.h"
+#include "job/input_history.pb.h"
+#include "job/job.pb.h"
+#include "nightjar/rows.h"
+
+namespace nightjar {
+
+// A copy is a sealed array of these.
+struct KeptRating {
+  Feature user;
+  Feature item;
+  float rating;
+  float weight;
+};
+using KeptRatings = std::vector<KeptRating>;
+
+// From the night's copy, or else from its files. NotFound if those are gone or have changed.
+absl::StatusOr<KeptRatings> ReadRatingsOfNight(const pb::TrainedNight& night,
+                                               const pb::JobSpec& job);
+
+// Leaves in --out the copies of the nights of `history` and of `tonight`, and no others. If one of
+// those nights is NotFound, the others are of no use, and it leaves none.
+absl::Status KeepRatings(const pb::InputHistory& history, std::span<const BlobInfo> tonight,
+                         const pb::JobSpec& job);
+
+absl::Status RemoveKeptRatings(const pb::JobSpec& job);
+
+}  // namespace nightjar
