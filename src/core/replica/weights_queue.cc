@@ -7,8 +7,9 @@ namespace nightjar {
 namespace {
 
 // The master notices a server whose event loop stands still, but not one whose second thread does.
-// So the loop waits for work that has been queued for this long.
-constexpr Duration kLongestQueued = 500ms;
+// So once no work has ended for this long, the loop waits for it. A thread that is only behind, as
+// on a machine that loses time to its neighbours, must not hold up the loop's acknowledgements.
+constexpr Duration kLongestStandstill = 2s;
 
 WeightsQueue::Sizes SizesOf(const Weights& weights) {
   return {weights.Usage(), weights.SnapshotBytes(), weights.UndoBytes()};
@@ -107,8 +108,11 @@ void WeightsQueue::Run(size_t bytes, Work work, std::function<void()> done) {
     if (status_.ok() && done) done();
     return;
   }
-  if (idle()) sizes_ = SizesOf(*weights_);
-  pending_.push_back({bytes, polled_at_, std::move(done)});
+  if (idle()) {
+    sizes_ = SizesOf(*weights_);
+    advanced_at_ = polled_at_;
+  }
+  pending_.push_back({bytes, std::move(done)});
   pending_bytes_ += bytes;
   thread_.post([jobs = jobs_, count = jobs_->Add(std::move(work))] { jobs->WorkThrough(count); });
   while (pending_bytes_ > thread_.most_bytes) Collect(1);
@@ -116,9 +120,7 @@ void WeightsQueue::Run(size_t bytes, Work work, std::function<void()> done) {
 
 void WeightsQueue::Poll(Time now) {
   polled_at_ = now;
-  const auto recent =
-      std::ranges::upper_bound(pending_, now - kLongestQueued, {}, &Pending::queued_at);
-  if (!idle()) Collect(recent - pending_.begin());
+  if (!idle()) Collect(now - advanced_at_ > kLongestStandstill ? 1 : 0);
 }
 
 void WeightsQueue::Drain() {
@@ -138,6 +140,7 @@ void WeightsQueue::Collect(size_t count) {
     const Pending ended = std::move(pending_.front());
     pending_.pop_front();
     pending_bytes_ -= ended.bytes;
+    advanced_at_ = polled_at_;
     if (ended.done) ended.done();
   }
   if (results.status.ok()) return;

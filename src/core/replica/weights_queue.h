@@ -71,7 +71,6 @@ class WeightsQueue {
   // What the owner remembers about a piece of work until it has seen it end.
   struct Pending {
     size_t bytes;
-    Time queued_at;
     std::function<void()> done;
   };
 
@@ -86,6 +85,7 @@ class WeightsQueue {
   size_t pending_bytes_ = 0;
   Sizes sizes_;
   Time polled_at_;
+  Time advanced_at_;  // When work last ended, or was queued behind none.
   absl::Status status_;
 };
 

@@ -67,13 +67,14 @@ TEST_F(WeightsQueueTest, AFullQueueMakesTheCallerWorkOffTheOldest) {
   EXPECT_EQ(queue_.Usage()[0].rows, 2);
 }
 
-TEST_F(WeightsQueueTest, TheOwnerWaitsForWorkThatTheThreadHasLeftForLong) {
-  Queue(kLarge, 1);
-  queue_.Poll(Time() + 400ms);
-  Queue(kLarge, 2);
-  EXPECT_THAT(worked_, testing::IsEmpty());
-  queue_.Poll(Time() + 600ms);
-  EXPECT_THAT(done_, testing::ElementsAre(1));
+TEST_F(WeightsQueueTest, TheOwnerWaitsForAThreadThatStandsStillButNotForOneThatIsBehind) {
+  for (int number = 1; number <= 3; ++number) Queue(kLarge, number);
+  tasks_.front()();
+  queue_.Poll(Time() + 1500ms);
+  queue_.Poll(Time() + 3s);
+  EXPECT_THAT(worked_, testing::ElementsAre(1));
+  queue_.Poll(Time() + 4s);
+  EXPECT_THAT(done_, testing::ElementsAre(1, 2));
 }
 
 TEST_F(WeightsQueueTest, WhoeverTakesTheWeightsFindsAllWorkDone) {
