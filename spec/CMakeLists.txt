@@ -42,6 +42,12 @@ foreach(flaw FORGET_SPAN_END FORGET_SPAN_ROWS ROWS_OF_LONGEST END_OF_SHORTEST CU
   check_model(${flaw} fails -D${flaw})
 endforeach()
 
+set(model reuse)
+check_model(replies_stand_in holds)
+foreach(flaw ANY_REPLY SPARE_OF_ARRIVED SPARE_OF_OTHER COUNT_OWN_STEPS)
+  check_model(${flaw} fails -D${flaw})
+endforeach()
+
 set(model join)
 check_model(task_joins holds)
 foreach(flaw NO_HOLD HOLD_AT_ZERO ALIGN_TO_LOWEST ALIGN_ON_ONE_ANSWER GREET_EARLY

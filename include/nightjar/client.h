@@ -97,6 +97,10 @@ class Pulled {
   // Waits, then fills `values`, which holds size * width of them, for the pull's `index`th set.
   void Get(size_t index, std::span<float> values);
   void Get(size_t index, std::span<int64_t> values);
+  // For the built-in trainers. `pulls` are of the same sets, oldest first, and have not been waited
+  // for. Waits for the last, but takes a late server's reply to an earlier one if that meets the
+  // bound for the last one's clocks. The pulls go on, and can be given again.
+  static Pulled Latest(std::span<const Pulled> pulls);
 
  private:
   friend class Task;
@@ -114,6 +118,9 @@ struct Pace {
   // Of the tasks that have not retired, less the steps that they took before this one joined.
   StepNumber mean_steps = 0;
   uint32_t workers = 0;  // How many the job has now.
+  // The rows that had reached some server, and that the one furthest behind had yet to commit.
+  uint64_t lagging_rows = 0;
+  double held_share = 0;  // Of one epoch's splits: those that this task has still to read.
 };
 
 // A step that an earlier attempt left on only some servers. It must be committed again over the

@@ -22,7 +22,8 @@ uint64_t DeepWorkerBytes(const pb::JobSpec& job, uint64_t rows) {
     if (matrix.rows() == 0) width += matrix.width();
   }
   const uint64_t entries = rows * std::max(job.input().columns_size(), 1);
-  return kWithoutRows + kPerNetworkWeight * weights + entries * (kPerEntry + 2 * width);
+  return kWithoutRows + kPerNetworkWeight * weights +
+         entries * (kPerEntry + 2 * width) * LotsOfWorker(job) / 2;
 }
 
 // docs/reference/sizing.md has the measurements. Other models were measured only on Criteo's rows.

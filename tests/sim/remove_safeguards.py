@@ -80,6 +80,9 @@ SAFEGUARDS = {
             "true",
         )
     ],
+    "bound on stand-ins": [
+        ("src/core/session/stand_ins.cc", "<= had.clock + spare;", "<= had.clock + spare + 1;")
+    ],
     "read gate": [
         ("src/core/replica/read_service.cc", "return gate_.Allows(s);", "return s.count < ~0U;")
     ],

@@ -57,6 +57,7 @@ Report MakeReport(const pb::JobRecord& job, const InputWatch& input,
   details["phases"] = PhasesJson(status, report.wall_seconds);
   details["time_spent"] = TimeSpentJson(status);
   details["stage_times"] = StageTimesJson(status);
+  details["late_rows"] = status.late_rows();
   spdlog::info("{}", DescribeStages(status.stage_times()));
   report.details = details.dump();
   return report;

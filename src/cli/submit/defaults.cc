@@ -214,15 +214,18 @@ void ChooseSpans(const JobOptions& options, const InputSurvey& input, uint64_t m
   const bool is_asked = options.span_steps && !options.module.tables().empty();
   if (job.model() != pb::JobSpec::DEEP && !is_asked) return;
   const uint64_t task_rows = input.estimated_rows * job.epochs() / job.workers();
-  const uint64_t span_rows =
-      std::clamp(kFewestSpanSteps * job.step_rows(), kUsualSpanRows, most_span_rows);
+  const auto in_short_steps = [&](uint64_t steps) {
+    return static_cast<uint32_t>(static_cast<double>(steps) * NetworkSteps::Shortening(job));
+  };
+  const uint64_t span_rows = std::clamp(
+      uint64_t{in_short_steps(kFewestSpanSteps)} * job.step_rows(), kUsualSpanRows, most_span_rows);
   const uint32_t usual = std::min(task_rows / kSlowRoundTrips, span_rows) / job.step_rows();
   job.set_span_steps(std::min(options.span_steps.value_or(std::min(usual, kUsualSpanSteps)),
                               kMaxStepRows / job.step_rows()));
   // A task's clock stands still while it pulls and pushes the slow lane. Turns keep the usual delay
   // short.
   if (job.span_steps() > 1 && job.rows_in_flight() > 0) {
-    job.set_staleness(options.staleness.value_or(std::max(job.staleness(), kStalenessWithSpans)));
+    job.set_staleness(options.staleness.value_or(in_short_steps(kStalenessWithSpans)));
   }
 }
 
@@ -256,9 +259,10 @@ absl::Status FitStepsToShape(const JobOptions& options, const ModelRequest& requ
       ChooseShape(options, std::min(useful, steps.UsefulWorkers(job)), capacity, job));
   job.set_staleness(options.staleness.value_or(kDefaultStaleness));
   const uint64_t most_span_rows = MostSpanRows(job, request, capacity);
-  job.set_step_rows(
-      options.step_rows.value_or(steps.StepRows(job, most_span_rows / kFewestSpanSteps)));
-  steps.SetWindowAndTurns(job);
+  const uint64_t most_steps = NetworkSteps::MostStandingSteps(options);
+  job.set_step_rows(options.step_rows.value_or(
+      steps.StepRows(job, most_span_rows / kFewestSpanSteps, most_steps)));
+  steps.SetWindowAndTurns(job, most_steps);
   if (NetworkSteps::HasThreads(job)) job.set_threads(options.threads.value_or(steps.Threads(job)));
   ChooseSpans(options, request.input, most_span_rows, job);
   return absl::OkStatus();

@@ -91,8 +91,9 @@ TEST(CompleteJob, ANetworkHasTwoWindowsInFlightAndLongerStepsAsItsJobGrows) {
   EXPECT_EQ(night.workers(), 100);
   EXPECT_EQ(night.threads(), 8);
   EXPECT_EQ(12'000'000'000 / night.rows_in_flight(), 300);
-  EXPECT_EQ(night.step_rows(), 133'333);
-  EXPECT_EQ(night.span_steps(), 4);
+  EXPECT_EQ(night.step_rows(), 66'666);
+  EXPECT_EQ(night.span_steps(), 8);
+  EXPECT_EQ(night.staleness(), 32);
   EXPECT_TRUE(night.standing_turns());
   EXPECT_FALSE(small.standing_turns());
   EXPECT_EQ(2 * StepsInDenseWindow(ShapeOf(night)) * night.step_rows(), night.rows_in_flight());
@@ -128,7 +129,7 @@ Capacity ClusterOf(uint32_t machines, uint32_t cores) {
 }
 
 TEST(CompleteJob, FewThreadsOrLongRowsGetShorterStandingSteps) {
-  constexpr uint64_t kRows = 4'000'000'000;
+  constexpr uint64_t kRows = 8'000'000'000;
   const JobOptions deep{.model = pb::JobSpec::DEEP, .workers = 12};
   EXPECT_EQ(Complete(deep, kRows, ClusterOf(12, 8))->step_rows(), 262'144);
   EXPECT_EQ(Complete(deep, kRows, ClusterOf(12, 2))->step_rows(), 65'536);

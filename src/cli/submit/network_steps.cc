@@ -8,10 +8,19 @@ namespace {
 constexpr uint64_t kLeastNetworkStep = 256;  // Rows.
 constexpr uint64_t kEfficientRowsOfThread = 1536;
 constexpr uint64_t kLargestNetworkStep = 32768;
-// With standing turns a task has room for one step that it computes, and two that are being saved.
-constexpr uint64_t kStandingSteps = 3;
 
 }  // namespace
+
+uint64_t NetworkSteps::MostStandingSteps(const JobOptions& options) {
+  if (options.span_steps == 1) return kStandingSteps;
+  return std::clamp(options.staleness.value_or(UINT32_MAX), kStandingSteps, 2 * kStandingSteps);
+}
+
+double NetworkSteps::Shortening(const pb::JobSpec& job) {
+  if (!job.standing_turns()) return 1;
+  const uint64_t steps = job.rows_in_flight() / job.step_rows() / job.workers();
+  return static_cast<double>(steps) / kStandingSteps;
+}
 
 // A step carries the whole network both ways, so a small one is mostly overhead. Two are in flight,
 // so that one is computed while the other is saved. Further pairs follow once they are efficient.
@@ -34,10 +43,12 @@ uint64_t NetworkSteps::UsefulWorkers(const pb::JobSpec& job) const {
   return std::min<uint64_t>(busy, std::max((cores_ - 1) / most_threads_ + 1, 2U));
 }
 
-uint32_t NetworkSteps::StepRows(const pb::JobSpec& job, uint64_t most_standing_rows) const {
-  // A step waits for the slowest shard's reply, so on a large cluster it had better be long.
-  const uint64_t standing = rows_in_flight_ / kStandingSteps / job.workers();
-  if (HasThreads(job) && standing >= 2 * kEfficientRowsOfThread * most_threads_) {
+uint32_t NetworkSteps::StepRows(const pb::JobSpec& job, uint64_t most_standing_rows,
+                                uint64_t most_steps) const {
+  const uint64_t of_task = rows_in_flight_ / job.workers();
+  const uint64_t least_standing = 2 * kEfficientRowsOfThread * most_threads_;
+  if (HasThreads(job) && of_task >= kStandingSteps * least_standing) {
+    const uint64_t standing = of_task / std::min(of_task / least_standing, most_steps);
     // A task's clock stands still while it computes, so few threads get a shorter step.
     return static_cast<uint32_t>(
         std::min({standing, CoresOfWorker(job) * kLargestNetworkStep, most_standing_rows}));
@@ -47,17 +58,19 @@ uint32_t NetworkSteps::StepRows(const pb::JobSpec& job, uint64_t most_standing_r
 }
 
 // Two windows are in flight. With more and shorter ones, the network's rate would have to be lower.
-void NetworkSteps::SetWindowAndTurns(pb::JobSpec& job) const {
+void NetworkSteps::SetWindowAndTurns(pb::JobSpec& job, uint64_t most_steps) const {
   const uint64_t step = job.step_rows();
-  const uint64_t standing = kStandingSteps * job.workers();
+  const uint64_t of_task = std::min(rows_in_flight_ / step / job.workers(), most_steps);
   job.set_standing_turns(HasThreads(job) && job.workers() > 1 &&
-                         job.staleness() >= kStandingSteps && rows_in_flight_ / step >= standing);
+                         job.staleness() >= kStandingSteps && of_task >= kStandingSteps);
   const uint64_t steps = job.standing_turns()
-                             ? standing
+                             ? of_task * job.workers()
                              : std::clamp<uint64_t>(rows_in_flight_ / step, 1, 2UL * job.workers());
   // The step that fills a window may be a little short.
   job.set_window_rows((steps + 1) / 2 * step - step / 2);
-  if (steps < job.workers() * (job.staleness() + 1UL)) job.set_rows_in_flight(steps * step);
+  if (job.standing_turns() || steps < job.workers() * (job.staleness() + 1UL)) {
+    job.set_rows_in_flight(steps * step);
+  }
 }
 
 // Each thread sums a gradient of its own for the whole network, which few rows do not pay for.

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "cli/submit/options.h"
 #include "job/job.pb.h"
 
 namespace nightjar {
@@ -18,13 +19,23 @@ class NetworkSteps {
 
   static bool HasThreads(const pb::JobSpec& job) { return job.model() == pb::JobSpec::DEEP; }
 
+  // With standing turns a task has room for one step that it computes, and two that are being
+  // saved.
+  static constexpr uint32_t kStandingSteps = 3;
+  // A job with two lanes has steps of half that size, if it can. A reply is then still fresh enough
+  // to stand in a few steps later: see journal/stand-ins.md.
+  static uint64_t MostStandingSteps(const JobOptions& options);
+  // How many times shorter its steps are for that reason.
+  static double Shortening(const pb::JobSpec& job);
+
   // More workers would only wait for a turn.
   uint64_t BusyWorkers(std::optional<uint32_t> step_rows = {}) const;
 
   // Each of these needs what those before it have settled, and the last two the staleness.
   uint64_t UsefulWorkers(const pb::JobSpec& job) const;
-  uint32_t StepRows(const pb::JobSpec& job, uint64_t most_standing_rows) const;
-  void SetWindowAndTurns(pb::JobSpec& job) const;
+  // If turns stand, each task has room for at most `most_steps` in flight: see MostStandingSteps.
+  uint32_t StepRows(const pb::JobSpec& job, uint64_t most_standing_rows, uint64_t most_steps) const;
+  void SetWindowAndTurns(pb::JobSpec& job, uint64_t most_steps) const;
   uint32_t Threads(const pb::JobSpec& job) const;
 
  private:

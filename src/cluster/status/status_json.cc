@@ -117,6 +117,7 @@ Json CommonJson(const pb::JobStatus& status) {
           {"phases", PhasesJson(status, status.seconds())},
           {"time_spent", TimeSpentJson(status)},
           {"stage_times", StageTimesJson(status)},
+          {"late_rows", status.late_rows()},
           {"step_times", StepTimesJson(status)},
           {"attempts_replaced", status.attempts_replaced()},
           {"replaced_by_cause", causes},

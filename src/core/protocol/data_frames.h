@@ -135,6 +135,9 @@ struct ReplyHeader {
   uint64_t job_rows = 0;  // In all tasks' saved steps.
   // Ledger::MeanStepsFor, or with standing turns MostStepsFor. Unsaved steps count too.
   StepNumber mean_steps = 0;
+  uint64_t arrived_rows = 0;  // In all tasks' steps that have reached this shard, saved or not.
+  // The bound would have let this read through even if its clocks had been higher by this much.
+  uint64_t spare_ticks = 0;
 };
 
 // Points into a frame or a log entry.

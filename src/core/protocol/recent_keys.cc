@@ -95,7 +95,8 @@ void RecentKeys::Note(const pb::JobShape& job, ByteView read) {
 
 void RecentKeys::Note(const pb::JobShape& job, ByteView read, std::span<const Section> sections) {
   const std::span reads = std::span(reads_).first(job.has_spans() ? reads_.size() : 2);
-  if (read.size() > kBytesForAllWorkers / reads.size() / job.workers() ||
+  const size_t shares = std::min<size_t>(reads.size(), 4);  // A span's fast pulls are small.
+  if (read.size() > kBytesForAllWorkers / shares / job.workers() ||
       sections.size() > kMostSections || CountKeys(sections) < kLeastKeys) {
     return;
   }

@@ -37,8 +37,8 @@ class RecentKeys {
   const Section* Resolve(KeyReference reference) const;
 
   // The newest first. Only spans need more than two: between a slow pull and its push come the fast
-  // pulls of two spans, and the next slow one.
-  std::array<KeptRead, 4> reads_;
+  // pulls of three spans, and the next slow one.
+  std::array<KeptRead, 5> reads_;
   std::vector<Bytes> subsets_;  // The keys of the last step's masked sections.
 };
 

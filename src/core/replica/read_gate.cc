@@ -15,6 +15,16 @@ void ReadGate::Refund(const ParkedRead& read) {
   if (read.sections) context_.parked_bytes -= read.sections->size();
 }
 
+uint64_t ReadGate::SpareTicks(std::span<const Section> sections) const {
+  uint64_t spare = UINT32_MAX;
+  for (const Section& section : sections) {
+    const TaskClock lowest = std::min(ledger_.lowest_clock(section.matrix), TaskClock(INT64_MAX));
+    const TaskClock highest_allowed = lowest + context_.job().staleness();
+    spare = std::min<uint64_t>(spare, highest_allowed - std::min(highest_allowed, section.clock));
+  }
+  return spare;
+}
+
 void ReadGate::Park(ParkedRead read, ByteView sections) {
   // A turn has no keys, and would lose its place in the queue if it had to be sent again.
   if (read.turn || context_.parked_bytes + sections.size() <= context_.setup.limits.parked_bytes) {

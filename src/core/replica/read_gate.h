@@ -35,6 +35,8 @@ class ReadGate {
   bool Allows(const SectionHeader& section) const {
     return ledger_.lowest_clock(section.matrix) >= ClockNeeded(section);
   }
+  // How much higher the clocks of an allowed read could be.
+  uint64_t SpareTicks(std::span<const Section> sections) const;
   void Park(ParkedRead read, ByteView sections);
   // Call when the ledger has changed.
   void Recheck();

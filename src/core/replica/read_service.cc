@@ -219,7 +219,9 @@ ReplyHeader ReadService::HeaderFor(const WorkerSession& session, uint64_t read,
           IsElastic(context_.job()) ? tip_.active_tasks() : context_.job().workers(),
           committed().totals().rows,
           context_.job().standing_turns() ? tip_.MostStepsFor(session.task)
-                                          : tip_.MeanStepsFor(session.task)};
+                                          : tip_.MeanStepsFor(session.task),
+          tip_.totals().rows,
+          read == 0 ? 0 : gate_.SpareTicks(sections_)};
 }
 
 void ReadService::SendReply(const WorkerSession& session, const ReplyHeader& header,

@@ -76,6 +76,12 @@ const std::string* MasterLink::Granted(uint64_t sequence) const {
   return grant == grants_.end() ? nullptr : &grant->second.split;
 }
 
+double MasterLink::HeldShare() const {
+  if (known_splits_ <= reading_split_ || grants_.empty()) return 0;
+  return static_cast<double>(known_splits_ - reading_split_) /
+         static_cast<double>(grants_.begin()->second.origin.splits_in_epoch);
+}
+
 void MasterLink::DescribeSplits(pb::WorkerReport& report) const {
   report.set_saved_split(saved_split_);
   report.set_reading_split(reading_split_);

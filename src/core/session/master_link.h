@@ -26,6 +26,7 @@ class MasterLink {
   void SetReadingSplit(uint64_t sequence);
   const std::string* Granted(uint64_t sequence) const;
   SplitOrigin OriginOf(uint64_t sequence) const { return grants_.at(sequence).origin; }
+  double HeldShare() const;
   bool BeyondLastSplit(uint64_t sequence) const { return sequence >= split_count_; }
   bool LacksGrant() const {
     return reading_split_ >= known_splits_ && known_splits_ < split_count_;

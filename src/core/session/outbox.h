@@ -27,6 +27,7 @@ struct OpenRead {
   bool turn = false;
   bool of_library = false;  // It takes none of the caller's places.
   std::optional<Time> asked_at = {};
+  mutable bool passed = false;  // The caller went on without its answer, and has not asked since.
 };
 
 struct SessionOutbox {

@@ -34,6 +34,11 @@ class Read {
   void AppendRequest(ShardId shard, ReadId id, Bytes& frame) const;
   // False if `values` are not of the size that was asked for.
   bool Accept(const ReplyHeader& header, Bytes values);
+  // What Accept was given for a shard that was asked, and is no longer awaited.
+  const ReplyHeader& HeaderFrom(ShardId shard) const { return shards_[shard].header; }
+  ByteView ValuesFrom(ShardId shard) const { return shards_[shard].reply.view(); }
+  // The same read, with no replies.
+  Read Unanswered() const { return *Create(*job_, parts_, home_); }
 
   // Once answered: the values of parts[part], in the order in which its keys were given.
   absl::Status Get(size_t part, std::span<float> values) const;
@@ -50,12 +55,15 @@ class Read {
   uint64_t job_rows() const { return job_rows_; }
   StepNumber mean_steps() const { return mean_steps_; }
   uint32_t workers() const { return workers_; }
+  // The rows that had reached some shard, and that the one furthest behind had yet to commit.
+  uint64_t lagging_rows() const { return arrived_rows_ - std::min(arrived_rows_, fewest_rows_); }
 
  private:
   struct Share {
     bool awaited = false;
     bool has_embeddings = false;  // Then the reply may be shorter.
     size_t reply_bytes = 0;
+    ReplyHeader header;
     Bytes reply;
   };
 
@@ -80,6 +88,8 @@ class Read {
   uint32_t parked_reads_ = 0;
   uint64_t parked_micros_ = 0;
   uint64_t job_rows_ = 0;
+  uint64_t arrived_rows_ = 0;
+  uint64_t fewest_rows_ = UINT64_MAX;
   uint64_t turn_rows_ = 0;
   StepNumber mean_steps_ = 0;
   uint32_t workers_ = 1;

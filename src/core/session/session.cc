@@ -12,6 +12,7 @@
 #include "core/session/master_link.h"
 #include "core/session/resume.h"
 #include "core/session/shard_links.h"
+#include "core/session/stand_ins.h"
 
 namespace nightjar {
 namespace {
@@ -197,10 +198,18 @@ class SessionImpl final : public Session {
     return true;
   }
 
-  bool Answered(ReadId id) const override {
-    const bool answered = HasAnswer(id);
-    answer_sought_ |= !answered && id <= outbox_.released_read;
-    return answered;
+  bool Answered(ReadId id) const override { return NoteAsked(id, HasAnswer(id)); }
+
+  bool Served(Time now, std::span<const ReadId> ids) const override {
+    return NoteAsked(ids.back(), stand_ins_.Suffice(now, ReadsOf(ids)));
+  }
+
+  Read CopyRead(Time now, std::span<const ReadId> ids) override {
+    for (auto& [id, open] : outbox_.reads) open.passed = true;
+    answered_at_ = now;
+    Read read = stand_ins_.Complete(ReadsOf(ids));
+    read.NoteMissingRows();
+    return read;
   }
 
   Read TakeRead(ReadId id) override {
@@ -226,6 +235,7 @@ class SessionImpl final : public Session {
   SplitOrigin OriginOf(uint64_t sequence) const override {
     return dry_run_ ? SplitOrigin() : master_.OriginOf(sequence);
   }
+  double HeldShare() const override { return master_.HeldShare(); }
   bool BeyondLastSplit(uint64_t sequence) const override {
     if (dry_run_) return sequence > dry_run_->sequence;
     return resume_.retired || master_.BeyondLastSplit(sequence);
@@ -272,6 +282,16 @@ class SessionImpl final : public Session {
   }
 
   bool HasAnswer(ReadId id) const { return outbox_.reads.at(id).read.answered(); }
+  bool NoteAsked(ReadId id, bool answered) const {
+    outbox_.reads.at(id).passed = false;
+    answer_sought_ |= !answered && id <= outbox_.released_read;
+    return answered;
+  }
+  std::vector<const Read*> ReadsOf(std::span<const ReadId> ids) const {
+    std::vector<const Read*> reads;
+    for (const ReadId id : ids) reads.push_back(&outbox_.reads.at(id).read);
+    return reads;
+  }
   bool HasInput() const { return !setup_.job.custom_worker() || setup_.job.reads_files(); }
   ShardId HomeShard() const { return setup_.task % ShardMap(setup_.job).shards(); }
 
@@ -302,7 +322,7 @@ class SessionImpl final : public Session {
   // The oldest read that the caller may be waiting for, or null.
   const Read* PendingRead() const {
     for (const auto& [id, open] : outbox_.reads) {
-      if (id <= outbox_.released_read && !open.read.answered()) return &open.read;
+      if (id <= outbox_.released_read && !open.passed && !open.read.answered()) return &open.read;
     }
     return nullptr;
   }
@@ -403,12 +423,13 @@ class SessionImpl final : public Session {
     const Duration held = open.turn ? taken : 1us * static_cast<int64_t>(open.read.parked_micros());
     held_back_ += held;
     if (!open.turn) RecordStage(StepStage::kNetwork, taken - held, stage_times_);
-    answered_at_ = now;
+    if (!open.passed) answered_at_ = now;
   }
 
   // A step's time runs from the commit before it, so it includes every wait.
   void TimeSteps(Time now) {
     for (; untimed_steps_ > 0; --untimed_steps_) {
+      stand_ins_.OnStep(now);
       if (const std::optional<Time> answered = std::exchange(answered_at_, std::nullopt)) {
         RecordStage(StepStage::kTurn, std::exchange(held_back_, {}), stage_times_);
         RecordStage(StepStage::kCompute, now - *answered, stage_times_);
@@ -479,6 +500,7 @@ class SessionImpl final : public Session {
     TimeSoleWait(now, *header);
     const bool was_open = IsUnanswered(header->read);
     if (!link->OnReply(now, *header, reader.rest())) return false;
+    stand_ins_.OnReply(now, *header);
     if (was_open) TimeRead(now, header->read);
     DropSavedSteps();
     return true;
@@ -595,6 +617,7 @@ class SessionImpl final : public Session {
     report.set_waiting(blocked_);
     report.mutable_step_times()->Add(step_times_.begin(), step_times_.end());
     *report.mutable_stage_times() = stage_times_;
+    stand_ins_.Report(report);
     report.set_longest_wait_ms(ToMilliseconds(longest_wait_));
     for (const ShardLink& link : links_.all()) {
       if (auto wait = link.Wait(now)) *report.add_shard_waits() = *std::move(wait);
@@ -619,6 +642,7 @@ class SessionImpl final : public Session {
   SessionOutbox outbox_;
   MasterLink master_;
   ShardLinks links_;
+  StandIns stand_ins_{setup_.job};
 
   std::map<ShardId, pb::Welcome> welcomes_;  // Until every shard has sent one.
   bool joined_ = false;

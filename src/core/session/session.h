@@ -102,6 +102,10 @@ class Session : public Node {
   virtual bool Answered(ReadId id) const = 0;
   // Needs Answered. The result must not outlive the session.
   virtual Read TakeRead(ReadId id) = 0;
+  // These two are like Answered and TakeRead for the last of `ids`, which are reads of the same key
+  // sets, oldest first. Replies to the others may stand in: see stand_ins.h. All stay open.
+  virtual bool Served(Time now, std::span<const ReadId> ids) const = 0;
+  virtual Read CopyRead(Time now, std::span<const ReadId> ids) = 0;
   virtual void AbandonRead(ReadId id) = 0;
 
   // Tells the master how far the input is read, so that it grants splits beyond that.
@@ -115,6 +119,8 @@ class Session : public Node {
   // Null until granted, and again once saved steps have passed it.
   virtual const std::string* Granted(uint64_t sequence) const = 0;
   virtual SplitOrigin OriginOf(uint64_t sequence) const = 0;  // Only while it is Granted.
+  // The share of one epoch's splits that this task was granted and has not finished reading.
+  virtual double HeldShare() const = 0;
   // The master has said that this task gets no split with this number.
   virtual bool BeyondLastSplit(uint64_t sequence) const = 0;
   bool Decided(uint64_t sequence) const {

@@ -4,6 +4,14 @@
 #include "learn/client/task_state.h"
 
 namespace nightjar {
+namespace {
+
+Pace PaceOf(const Read& read) {
+  return {read.parked_reads(), read.parked_micros() * 1us, read.job_rows(), read.mean_steps(),
+          read.workers(),      read.lagging_rows()};
+}
+
+}  // namespace
 
 Pulled::Pulled(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Pulled::Pulled(Pulled&&) noexcept = default;
@@ -31,10 +39,23 @@ void Pulled::Wait() {
   if (unsent) worker.Flush();
   worker.Await([id](const Session& session) { return session.Answered(id); });
   worker.Use([&](Session& session) {
-    const Read& read = state_->read.emplace(session.TakeRead(id));
-    *state_->pace = {read.parked_reads(), read.parked_micros() * 1us, read.job_rows(),
-                     read.mean_steps(), read.workers()};
+    *state_->pace = PaceOf(state_->read.emplace(session.TakeRead(id)));
   });
+}
+
+Pulled Pulled::Latest(std::span<const Pulled> pulls) {
+  std::vector<ReadId> ids;
+  for (const Pulled& pull : pulls) ids.push_back(pull.state_->id);
+  auto latest = std::make_unique<State>();
+  latest->worker = pulls.back().state_->worker;
+  Worker& worker = *latest->worker;
+  if (worker.Use([&](Session& session) { return session.SendReads(ids.back()); })) worker.Flush();
+  worker.Await([&](const Session& session) { return session.Served(Time::clock::now(), ids); });
+  worker.Use([&](Session& session) {
+    *pulls.back().state_->pace =
+        PaceOf(latest->read.emplace(session.CopyRead(Time::clock::now(), ids)));
+  });
+  return Pulled(std::move(latest));
 }
 
 void Pulled::Get(size_t index, std::span<float> values) {

@@ -274,6 +274,7 @@ void Task::KeepNumbers() { state_->input = WithRawNumbers(state_->worker->job().
 Pace Task::pace() const {
   return state_->worker->Use([this](Session& session) {
     Pace pace = *state_->pace;
+    pace.held_share = session.HeldShare();
     // Callers commit empty steps up to the mean, and a half-saved step cannot be one of those.
     const StepNumber step = session.next_step();
     if (session.Redo(step) != nullptr) pace.mean_steps = std::min(pace.mean_steps, step);

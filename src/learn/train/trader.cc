@@ -20,6 +20,11 @@ Time AwaitReply(Pulled& pulled) {
   return Time::clock::now();
 }
 
+Pulled AwaitLatest(std::span<const Pulled> pulls) {
+  const Spending waiting(Activity::kAwaitingRead);
+  return Pulled::Latest(pulls);
+}
+
 // Of a key and its values in full precision.
 size_t BytesOfKey(const KeyedValues& part) {
   const size_t values = std::visit([](auto all) { return all.size_bytes(); }, part.values);
@@ -68,13 +73,12 @@ void Trader::TradeStep(Lot& lot) {
 }
 
 // The slow lane's pull and push take long, so no turn is held during them.
-SpanPacer::Span Trader::TradeSpan(Lot& lot) {
+SpanPacer::Span Trader::TradeSpan(Lot& lot, Lot* next) {
   span_ = {.rows = lot.summary.rows};
   span_began_ = Time::clock::now();
-  const bool was_pulled = lot.slow_pulled.valid();
-  if (was_pulled) lot.slow_pulled.get();
+  AwaitSlowLane(lot);
   const Spending computing(Activity::kComputing);
-  if (!was_pulled) Pull(*lot.batch, lot.slow);
+  PullAhead(next);
   const uint32_t rows = lot.summary.rows;
   const auto resumed = static_cast<uint32_t>(std::exchange(resumed_rows_, 0));
   for (uint32_t done = resumed, count = 0;; done += count) {
@@ -86,8 +90,9 @@ SpanPacer::Span Trader::TradeSpan(Lot& lot) {
       task_.Fail("a span has other rows than when it was first read: the input has changed");
     }
     if (count == 0) break;
-    TradeFastStep(lot, done, count);
+    TradeFastStep(lot, done, count, next);
   }
+  lot.fast_pulls.clear();
   RelearnForSlowLane(lot, resumed);
   lot.batch->EndSpan();
   Push(*lot.batch, lot.slow, 0);
@@ -96,6 +101,37 @@ SpanPacer::Span Trader::TradeSpan(Lot& lot) {
   KeepForLevel(lot);
   Commit({.cursor = lot.summary.cursor, .skipped = lot.summary.skipped});
   return span_;
+}
+
+void Trader::AwaitSlowLane(Lot& lot) {
+  const Time began = Time::clock::now();
+  if (lot.slow_pulled.valid()) {
+    lot.slow_pulled.get();
+    waited_ += Time::clock::now() - began;
+  } else {
+    const Spending computing(Activity::kComputing);
+    waited_ += Pull(*lot.batch, lot.slow) - began;
+  }
+}
+
+// Returns whether `next` is filled, and its slow lane is on its way.
+bool Trader::PullAhead(Lot* next) {
+  if (next == nullptr) return false;
+  if (next->slow_pulled.valid()) return true;
+  if (next->filled.wait_for(0s) != std::future_status::ready || !next->filled.get()) return false;
+  next->slow_pulled = std::async(std::launch::async, [this, next] {
+    const Spending computing(Activity::kComputing);
+    Pull(*next->batch, next->slow);
+  });
+  return true;
+}
+
+void Trader::StartFastPull(Lot& lot, uint32_t ahead) {
+  // With those of the next span and the slow lane, they stay within kMaxOpenReads.
+  constexpr size_t kMostFastPulls = 6;
+  if (!job_.standing_turns()) lot.fast_pulls.clear();
+  if (lot.fast_pulls.size() == kMostFastPulls) lot.fast_pulls.erase(lot.fast_pulls.begin());
+  lot.fast_pulls.push_back(StartPull(*lot.batch, lot.fast, ahead));
 }
 
 // The first weights of a span come behind its slow pull, and the slow push of the span before.
@@ -107,11 +143,11 @@ double Trader::LearnRows(Lot& lot, uint32_t first_row, uint32_t rows) {
   return loss;
 }
 
-void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows) {
+void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows, Lot* next) {
   const Time began = Time::clock::now();
   AwaitTurn();
-  const Time received = next_pull_ ? lot.fast.Receive(*std::exchange(next_pull_, std::nullopt))
-                                   : Pull(*lot.batch, lot.fast);
+  if (!std::exchange(has_pulled_, false)) StartFastPull(lot, /*ahead=*/0);
+  const Time received = lot.fast.Receive(AwaitLatest(lot.fast_pulls));
   const double loss = LearnRows(lot, first_row, rows);
   Push(*lot.batch, lot.fast, loss);
   const Time pushed = Time::clock::now();
@@ -125,15 +161,20 @@ void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows) {
   task_.CountLabels(sums);
   const Cursor span = lot.summary.cursor;
   task_.MarkFastStep(span.end);
-  if (job_.standing_turns() && first_row + rows < lot.summary.rows && !MustSkip()) {
-    next_pull_ = StartPull(*lot.batch, lot.fast, /*ahead=*/1);
+  const uint32_t left = lot.summary.rows - first_row - rows;
+  if (job_.standing_turns() && left > 0 && !MustSkip()) {
+    StartFastPull(lot, /*ahead=*/1);
+    has_pulled_ = true;
   }
+  // The next span has other frequent ids, so its first steps need stand-ins of their own.
+  if (PullAhead(next) && pacer_.StepOf(left) == left) StartFastPull(*next, /*ahead=*/1);
   Commit({.cursor = {span.begin, span.begin}, .rows = rows, .loss = loss});
 
   const Time done = Time::clock::now();
-  pacer_.Observe({rows, done - std::exchange(last_fast_step_, done),
-                  (received - began) + (done - pushed), done - received},
-                 task_.pace());
+  pacer_.Observe(
+      {rows, done - std::exchange(last_fast_step_, done),
+       std::exchange(waited_, {}) + (received - began) + (done - pushed), done - received},
+      task_.pace());
 }
 
 // An earlier attempt gave the fast lane the span's first rows, and their slow gradients died with
@@ -278,7 +319,7 @@ void Trader::TickAll() {
 // Skipped steps tick what an empty batch does, which is how a later attempt would redo them.
 void Trader::Skip(uint32_t steps) {
   for (; steps > 0; --steps) {
-    next_pull_.reset();  // Its clock is this step's.
+    has_pulled_ = false;  // That pull's clock is this step's.
     TickAll();
     task_.Commit({.cursor = {task_.position(), task_.position()}});
   }

@@ -31,9 +31,12 @@ struct Lot {
   Bytes sample;
   Exchange fast;  // Everything, unless the lot is a span.
   Exchange slow;
-  std::future<void> slow_pulled;  // Valid if the slow lane is pulled during the span before.
   Time received;
   Time pushed;
+  // The rest is for a job with standing turns, in which a span is filled and pulled ahead.
+  std::shared_future<bool> filled;  // False if the input had ended.
+  std::future<void> slow_pulled;
+  std::vector<Pulled> fast_pulls;  // The last few, oldest first. Their replies may stand in.
 };
 
 class Trader {
@@ -44,10 +47,10 @@ class Trader {
   // Brings a new attempt level with the other tasks. `empty` has no rows.
   void Rejoin(Lot& empty);
   void TradeStep(Lot& lot);
-  // See core/protocol/span.h. It also shows each fast step to the pacer.
-  SpanPacer::Span TradeSpan(Lot& lot);
-  // Returns when the reply came. Another thread may call it while a lot is traded.
-  Time Pull(const Batch& batch, const Exchange& exchange);
+  // See core/protocol/span.h. It also shows each fast step to the pacer. If `next` is given, its
+  // pulls begin once it is filled. That makes rare ids a span older, which only a job with rows to
+  // spare can afford.
+  SpanPacer::Span TradeSpan(Lot& lot, Lot* next = nullptr);
   // For weights that no longer change, of any size: it takes as many pulls as they need.
   void PullInPieces(const Exchange& exchange, const PullOptions& options);
   // In a job with spans, the feed leaves these to the trader.
@@ -56,12 +59,17 @@ class Trader {
  private:
   void AwaitTurn();
   Pulled StartPull(const Batch& batch, const Exchange& exchange, uint32_t ahead);
+  // Returns when the reply came. Another thread may call it while a lot is traded.
+  Time Pull(const Batch& batch, const Exchange& exchange);
+  void StartFastPull(Lot& lot, uint32_t ahead);
+  bool PullAhead(Lot* next);
+  void AwaitSlowLane(Lot& lot);
   void Push(Batch& batch, const Exchange& exchange, double loss);
   void PushParts(Batch& batch, const Exchange& exchange);
   void FailIfOverflowed(const Exchange& exchange, double loss) const;
   void KeepForLevel(const Lot& lot);
   void Commit(const StepSummary& summary);
-  void TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows);
+  void TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows, Lot* next);
   double LearnRows(Lot& lot, uint32_t first_row, uint32_t rows);
   void RelearnForSlowLane(Lot& lot, uint32_t rows);
 
@@ -75,7 +83,8 @@ class Trader {
   Pacer& pacer_;
   uint64_t resumed_rows_ = task_.resumed_span_rows();  // Until the first span takes them.
   Time last_fast_step_ = Time::clock::now();
-  std::optional<Pulled> next_pull_;  // With standing turns, it travels with the step before.
+  Duration waited_{};        // For the servers, since then.
+  bool has_pulled_ = false;  // The open step's pull travelled with the step before.
   Rows step_targets_;
   SpanPacer::Span span_;            // The one that is being traded.
   std::optional<Time> span_began_;  // Until its first fast step has weights.

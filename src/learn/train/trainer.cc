@@ -13,6 +13,7 @@
 #include "io/net/lanes.h"
 #include "io/os/process.h"
 #include "job/series.h"
+#include "job/shape.h"
 #include "learn/calibration/cells.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/calibration/probe.h"
@@ -34,10 +35,11 @@ pb::JobSpec SpecOf(Task& task) {
   return job;
 }
 
-std::future<void> RunInLane(Lanes& lanes, uint32_t lane, std::function<void()> work) {
-  auto task = std::make_shared<std::packaged_task<void()>>(std::move(work));
-  std::future<void> done = task->get_future();
-  lanes.Run(lane, [task] { (*task)(); });
+template <typename Work>
+auto RunInLane(Lanes& lanes, Work work) {
+  auto task = std::make_shared<std::packaged_task<std::invoke_result_t<Work>()>>(std::move(work));
+  auto done = task->get_future();
+  lanes.Run(0, [task] { (*task)(); });
   return done;
 }
 
@@ -54,14 +56,12 @@ class Trainer {
       : task_(task),
         make_batch_(make_batch),
         pacer_(task.job().step_rows, task.job().workers, job_.has_module()) {
-    for (Lot* lot : {&now_, &next_}) {
-      lot->batch = make_batch(job_);
-      lot->batch->UseCrew(crew_);
+    for (Lot& lot : lots_) {
+      lot.batch = make_batch(job_);
+      lot.batch->UseCrew(crew_);
     }
   }
 
-  // One thread parses the next lot while another trades this one with the servers. Nothing else
-  // comes between a read and its push, which keeps the weights fresh however large a step is.
   void Train() {
     // The others may be waiting for this task, and need not wait while it opens its input.
     if (task_.step() > 0 && !task_.redo(task_.step())) {
@@ -70,40 +70,7 @@ class Trainer {
       trader_.Rejoin(now_);
     }
     Feed feed(task_);
-    constexpr uint32_t kTrading = 0;
-    constexpr uint32_t kPullingAhead = 1;
-    Lanes lanes;
-    const auto fill = [&](Lot& lot, size_t rows, Duration deadline) {
-      if (!Fill(feed, lot, rows, deadline)) return false;
-      // Pulling ahead makes rare ids a span older, which only a job with rows to spare can afford.
-      if (!has_spans_ || !job_.standing_turns()) return true;
-      // The lots swap places meanwhile, so the pull has its own copy of the exchange.
-      lot.slow_pulled =
-          RunInLane(lanes, kPullingAhead, [this, batch = lot.batch.get(), slow = lot.slow] {
-            const Spending computing(Activity::kComputing);
-            trader_.Pull(*batch, slow);
-          });
-      return true;
-    };
-    bool more = fill(now_, LotRows(), pacer_.deadline());
-    for (Time last = Time::clock::now(); more; std::swap(now_, next_)) {
-      sampler_.SetTasks(task_.pace().workers);
-      const size_t rows = LotRows();
-      const Duration deadline = pacer_.deadline();
-      std::future<void> traded = RunInLane(lanes, kTrading, [this] {
-        has_spans_ ? span_pacer_.Observe(trader_.TradeSpan(now_)) : trader_.TradeStep(now_);
-      });
-      more = fill(next_, rows, deadline);
-      const Time filled = Time::clock::now();
-      traded.get();
-      if (has_spans_) continue;
-      const Time done = Time::clock::now();
-      // Computing that outlasts the parsing is this task's own time, not the servers'.
-      const Duration computed = std::max(filled, now_.pushed) - std::max(filled, now_.received);
-      pacer_.Observe({next_.summary.rows, done - std::exchange(last, done),
-                      done - filled - computed, done - now_.received},
-                     task_.pace());
-    }
+    ReadsAhead(job_) ? TrainAhead(feed) : TrainInPairs(feed);
     if (has_spans_) trader_.RedoEmptySteps();
   }
 
@@ -159,6 +126,50 @@ class Trainer {
   }
 
  private:
+  // One thread parses the next lot while another trades this one with the servers. Nothing else
+  // comes between a read and its push, which keeps the weights fresh however large a step is.
+  void TrainInPairs(Feed& feed) {
+    Lot& next = lots_[1];
+    Lanes trading;
+    bool more = Fill(feed, now_, LotRows(), pacer_.deadline());
+    for (Time last = Time::clock::now(); more; std::swap(now_, next)) {
+      sampler_.SetTasks(task_.pace().workers);
+      const size_t rows = LotRows();
+      const Duration deadline = pacer_.deadline();
+      std::future<void> traded = RunInLane(trading, [this] {
+        has_spans_ ? span_pacer_.Observe(trader_.TradeSpan(now_)) : trader_.TradeStep(now_);
+      });
+      more = Fill(feed, next, rows, deadline);
+      const Time filled = Time::clock::now();
+      traded.get();
+      if (has_spans_) continue;
+      const Time done = Time::clock::now();
+      // Computing that outlasts the parsing is this task's own time, not the servers'.
+      const Duration computed = std::max(filled, now_.pushed) - std::max(filled, now_.received);
+      pacer_.Observe({next.summary.rows, done - std::exchange(last, done), done - filled - computed,
+                      done - now_.received},
+                     task_.pace());
+    }
+  }
+
+  // While one span is traded, the next is pulled and a third is filled. Each of the three may then
+  // take as long as a span lasts.
+  void TrainAhead(Feed& feed) {
+    Lanes filling;
+    const auto start_filling = [&](Lot& lot) {
+      lot.filled = RunInLane(filling, [this, &feed, &lot, rows = LotRows(),
+                                       deadline = pacer_.deadline(), tasks = task_.pace().workers] {
+        sampler_.SetTasks(tasks);
+        return Fill(feed, lot, rows, deadline);
+      });
+    };
+    std::ranges::for_each(lots_, start_filling);
+    for (size_t now = 0; lots_[now].filled.get(); now = (now + 1) % lots_.size()) {
+      span_pacer_.Observe(trader_.TradeSpan(lots_[now], &lots_[(now + 1) % lots_.size()]));
+      start_filling(lots_[now]);
+    }
+  }
+
   const Exchange& PullFor(const Rows& rows) {
     now_.batch->Clear();
     now_.batch->Add(rows);
@@ -285,8 +296,8 @@ class Trainer {
   CellCounter cells_{job_};
   std::vector<float> scores_;
   Rows rows_;
-  Lot now_;
-  Lot next_;
+  std::vector<Lot> lots_ = std::vector<Lot>(LotsOfWorker(job_));
+  Lot& now_ = lots_[0];  // Also for scoring.
 };
 
 }  // namespace

@@ -77,6 +77,7 @@ bool Workload::Advance(Time now) {
       (scenario_.job.has_spans() ? feed_->position() : session_->position()).split;
   if (session_->retired() || HasEnded()) {
     for (const OpenRead& read : reads_) session_->AbandonRead(read.id);
+    DropEarlierReads();
     if (turn_) session_->AbandonRead(*turn_);
     audit_.Finished(task_);
     session_->Finish();
@@ -86,7 +87,7 @@ bool Workload::Advance(Time now) {
   session_->SetReadingSplit(split);
   if (redo == nullptr && !HasTurn(step)) return false;
   StartReads(step);
-  if (!FinishReads(step)) return false;
+  if (!FinishReads(now, step)) return false;
   if (!busy_until_) {
     const bool idle = session_->Granted(split) == nullptr || feed_->MustSeek(*session_);
     const Duration time = idle && spans_.empty() ? kEmptyStepTime : StepTime();
@@ -125,43 +126,80 @@ bool Workload::HasTurn(StepNumber step) {
 }
 
 void Workload::StartReads(StepNumber through_step) {
-  // The row of the next task to be numbered shows whether it later starts below this read.
-  const uint64_t rows =
-      scenario_.TallyKey(std::min(audit_.numbered_tasks() + 1, scenario_.most_tasks()), 0);
   for (; next_read_ <= through_step && !blind_; ++next_read_) {
-    OpenRead read{.for_step = next_read_};
-    std::vector<ReadPart> parts;
-    for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
-      std::vector<Key>& keys = read.keys.emplace_back();
-      keys.resize(random_.Below(std::min<uint64_t>(2 * rows, kMostKeysInARead) + 1));
-      for (Key& key : keys) key = random_.Below(rows);
-      parts.push_back({*RouteKeys(scenario_.job, matrix, keys),
-                       scenario_.ClockAt(matrix, missed_ + next_read_), Encoding::kInt64});
+    if (!last_read_ || !RepeatsKeys(next_read_)) last_read_ = PlanRead();
+    OpenRead read = *last_read_;
+    read.for_step = next_read_;
+    for (size_t part = 0; part < read.keys.size(); ++part) {
+      read.parts[part].clock = scenario_.ClockAt(kFirstTally + part, missed_ + next_read_);
     }
-    if (next_read_ % 2 == 0) {
-      parts.push_back({*RouteKeys(scenario_.job, kFloatMatrix, FloatKeys(scenario_, next_read_))});
-    }
-    if (scenario_.has_embeddings()) {
-      std::vector<Key> ids(random_.Below(kMostKeysInARead));
-      for (Key& id : ids) id = scenario_.IdOf(random_.Next());
-      // They are pushed to as well, but only records count.
-      read.ids =
-          *RouteKeys(scenario_.job, scenario_.embeddings(), ids, std::vector<uint32_t>(ids.size()));
-      parts.push_back({read.ids, missed_ + next_read_, Encoding::kBfloat16});
-    }
-    read.id = session_->StartRead(std::move(parts)).value();
+    if (read.ids) read.parts.back().clock = missed_ + next_read_;
+    read.id = session_->StartRead(read.parts).value();
     reads_.push_back(std::move(read));
   }
 }
 
-bool Workload::FinishReads(StepNumber through_step) {
+// It leaves the clocks to the caller.
+Workload::OpenRead Workload::PlanRead() {
+  // The row of the next task to be numbered shows whether it later starts below this read.
+  const uint64_t rows =
+      scenario_.TallyKey(std::min(audit_.numbered_tasks() + 1, scenario_.most_tasks()), 0);
+  OpenRead read{};
+  for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
+    std::vector<Key>& keys = read.keys.emplace_back();
+    keys.resize(random_.Below(std::min<uint64_t>(2 * rows, kMostKeysInARead) + 1));
+    for (Key& key : keys) key = random_.Below(rows);
+    read.parts.push_back({*RouteKeys(scenario_.job, matrix, keys), 0, Encoding::kInt64});
+  }
+  if (next_read_ % 2 == 0) {
+    read.parts.push_back(
+        {*RouteKeys(scenario_.job, kFloatMatrix, FloatKeys(scenario_, next_read_))});
+  }
+  if (scenario_.has_embeddings()) {
+    std::vector<Key> ids(random_.Below(kMostKeysInARead));
+    for (Key& id : ids) id = scenario_.IdOf(random_.Next());
+    // They are pushed to as well, but only records count.
+    read.ids =
+        *RouteKeys(scenario_.job, scenario_.embeddings(), ids, std::vector<uint32_t>(ids.size()));
+    read.parts.push_back({read.ids, 0, Encoding::kBfloat16});
+  }
+  return read;
+}
+
+// As the fast lane does, where the job has room for replies that stand in.
+bool Workload::RepeatsKeys(StepNumber step) const {
+  constexpr StepNumber kStepsWithSameKeys = 9;
+  const pb::JobShape& job = scenario_.job;
+  return job.standing_turns() && job.rows_in_flight() > 2 * job.window_rows() &&
+         step % kStepsWithSameKeys != 0;
+}
+
+void Workload::DropEarlierReads() {
+  for (const ReadId id : std::exchange(earlier_reads_, {})) session_->AbandonRead(id);
+}
+
+std::optional<Read> Workload::TakeRead(Time now, const OpenRead& open) {
+  std::vector<ReadId> ids = earlier_reads_;
+  ids.push_back(open.id);
+  if (!session_->Served(now, ids)) return std::nullopt;
+  const bool goes_on = RepeatsKeys(open.for_step + 1);
+  if (ids.size() == 1 && !goes_on) return session_->TakeRead(open.id);
+  audit_.probes.Hit(Probe::kReplyStoodIn, !session_->Answered(open.id));
+  Read read = session_->CopyRead(now, ids);
+  earlier_reads_ = std::move(ids);
+  if (!goes_on) DropEarlierReads();
+  return read;
+}
+
+bool Workload::FinishReads(Time now, StepNumber through_step) {
   for (; !reads_.empty() && reads_.front().for_step <= through_step; reads_.pop_front()) {
     const OpenRead& open = reads_.front();
-    if (!session_->Answered(open.id)) {
+    const std::optional<Read> taken = TakeRead(now, open);
+    if (!taken) {
       session_->SendReads(open.id);
       return false;
     }
-    const Read read = session_->TakeRead(open.id);
+    const Read& read = *taken;
     pulled_ids_ = open.ids;
     audit_.probes.Hit(Probe::kReadParked, read.parked_micros() > 0);
     for (size_t part = 0; part < open.keys.size(); ++part) {

@@ -35,6 +35,7 @@ class Workload : public Node {
     StepNumber for_step;
     std::vector<std::vector<Key>> keys;  // For each tally matrix.
     std::shared_ptr<const RoutedKeys> ids;
+    std::vector<ReadPart> parts;
   };
 
   // What a step or a span covers.
@@ -52,7 +53,11 @@ class Workload : public Node {
   bool HasEnded() const;
   bool HasTurn(StepNumber step);
   void StartReads(StepNumber through_step);
-  bool FinishReads(StepNumber through_step);
+  OpenRead PlanRead();
+  bool RepeatsKeys(StepNumber step) const;
+  bool FinishReads(Time now, StepNumber through_step);
+  std::optional<Read> TakeRead(Time now, const OpenRead& open);
+  void DropEarlierReads();
   std::optional<PlannedStep> PlanStep(Time now);
   std::optional<PlannedStep> PlanStepOfSpan(Time now);
   std::optional<Input> TakeInput(Time now);
@@ -85,6 +90,8 @@ class Workload : public Node {
   std::optional<ReadId> turn_;
   std::map<ShardId, ReadId> sample_reads_;
   std::deque<OpenRead> reads_;
+  std::optional<OpenRead> last_read_;
+  std::vector<ReadId> earlier_reads_;  // Of the same keys as the next. Their replies may stand in.
   std::shared_ptr<const RoutedKeys> pulled_ids_;
   std::optional<FeedState> feed_;  // Once joined.
   Records piece_;                  // Of the open split.

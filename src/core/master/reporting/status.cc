@@ -117,6 +117,7 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
     shown.set_detail(setter->evidence);
   }
   *status.mutable_stage_times() = cluster.observed.stage_times;
+  status.set_late_rows(cluster.observed.MeanLateRows());
   status.mutable_step_times()->Add(cluster.observed.step_times.begin(),
                                    cluster.observed.step_times.end());
   for (pb::ProcessStatus& task : *status.mutable_tasks()) {

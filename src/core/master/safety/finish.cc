@@ -228,6 +228,7 @@ void Finish::Publish() {
   results.set_settlement(saved.settlement());
   *results.mutable_status() = DescribeJob(saved);
   *results.mutable_status()->mutable_stage_times() = cluster_.observed.stage_times;
+  results.mutable_status()->set_late_rows(cluster_.observed.MeanLateRows());
   host_.Publish(results, [this](const absl::Status& status) { state_.FinishPublishing(status); });
 }
 

@@ -173,12 +173,15 @@ struct Observations {
 
   ProcessView& view(Slot slot);
   void AddTask(Moment advanced);
+  uint64_t MeanLateRows() const { return fast_steps > 0 ? late_rows / fast_steps : 0; }
 
   ListeningClock clock;
   double seconds = 0;          // Since the job was submitted.
   double rows_counted_at = 0;  // When, likewise, a report last raised the rows trained.
   std::array<uint64_t, kStepTimeBuckets> step_times{};
   TimesByStage stage_times;
+  uint64_t fast_steps = 0;  // These two are as in WorkerReport, summed over all attempts.
+  uint64_t late_rows = 0;
   Moment last_call_answered{};  // When the master made the latest roll call that has come back.
   Moment last_machine_loss{};
   // When an attempt or the master was last replaced, or a worker's successor joined.

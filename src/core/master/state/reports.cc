@@ -525,6 +525,8 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
   if (const pb::WorkerReport& before = observed_.workers[id].report;
       before.attempt() == report.attempt()) {
     AddStageTimes(before.stage_times(), report.stage_times(), observed_.stage_times);
+    observed_.fast_steps += report.fast_steps() - before.fast_steps();
+    observed_.late_rows += report.late_rows() - before.late_rows();
   }
   AddSoleWaits(observed_.workers[id].report, report, observed_.shards);
   state_.CountTime(Slot::Worker(id), observed_.workers[id].report.seconds_spent(),
