@@ -110,7 +110,8 @@ class Period:
                 old, new = (one.status["stage_times"][stage] for one in (self.before, self.after))
                 seconds = new["mean"] * new["count"] - old["mean"] * old["count"]
                 means.append(f"{stage} {1000 * seconds / count:.0f}")
-        return "mean ms: " + ", ".join(means)
+        late = self.after.status.get("late_rows", 0) / 1e6
+        return f"mean ms: {', '.join(means)}; gradients {late:.2f}M rows late since the start"
 
     def _workers(self) -> str:
         names = sorted(self.after.status["time_spent"]["workers"])

@@ -2,10 +2,13 @@
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import subprocess
 import tempfile
+import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -15,6 +18,7 @@ from network import Network, ip
 
 PROGRAMS = BUILD / "bench/pace"
 JOIN_GROUP = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"']
+SHOW_TICKS = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/stat && exec "$@"']
 
 
 @contextlib.contextmanager
@@ -43,6 +47,7 @@ class RelayedCluster:
         self.hub = self.addresses[-1]
         self.store = f"etcd://{self.hub}:2379"
         self._groups = groups
+        self._shows_steal = not args.hide_steal
         self._speeds = [1.0] * self.machines
         network = Network(lab, self.machines)
         self._prefixes = [*network.prefixes, []]
@@ -72,6 +77,9 @@ class RelayedCluster:
         wait_until(lambda: (storage / "nginx.pid").exists() or not web.running(), "nginx")
         assert web.running(), web.output
         self.lab.agent(self.store, "hub", roles="master", host=self.hub)
+        tick_files = [self.lab.folder / f"stat-{index}" for index in range(self.machines)]
+        descriptors = [os.open(file, os.O_WRONLY | os.O_CREAT) for file in tick_files]
+        threading.Thread(target=self._write_ticks, args=[descriptors], daemon=True).start()
         for index, group in enumerate(self._groups):
             options = flags(
                 store=self.store,
@@ -82,8 +90,19 @@ class RelayedCluster:
                 memory="32GiB",
             )
             agent = [PROGRAMS / "pace_nightjar", "agent", *options]
-            self.lab.start(*self._prefixes[index], *JOIN_GROUP, group, *agent)
+            ticks = [*SHOW_TICKS, tick_files[index]]
+            self.lab.start(*self._prefixes[index], *JOIN_GROUP, group, *ticks, *agent)
         return f"http://{self.hub}:8000"
+
+    def _write_ticks(self, descriptors: list[int]) -> None:
+        """Each machine's /proc/stat. A frozen control group shows no steal of its own."""
+        worked = [0] * self.machines
+        for ticks in itertools.count(100, 100):
+            for index, descriptor in enumerate(descriptors):
+                worked[index] += round(100 * (self._speeds[index] if self._shows_steal else 1))
+                line = f"cpu {worked[index]} 0 0 0 0 0 0 {ticks - worked[index]}\n"
+                os.pwrite(descriptor, line.encode(), 0)
+            time.sleep(0.125)
 
     def set_speeds(self, speeds: dict[int, float]) -> None:
         """By machine, the share of the time in which it runs. The others always run."""

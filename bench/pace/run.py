@@ -129,6 +129,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
         f"drawn anew, and 1 slows none (twice {USUAL_SPEEDS})",
     )
     parser.add_argument("--folder", type=Path, default=Path("/dev/shm"), help="must be in memory")
+    parser.add_argument("--hide-steal", action="store_true", help="so that no worker yields")
     add("--seconds", 20.0, "measured in each period")
     add("--seed", 1, "picks the slowed machines")
     add("--machines", 18, "each with one worker")

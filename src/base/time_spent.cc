@@ -9,8 +9,8 @@ namespace {
 
 constexpr std::array kActivityNames = {
     "input",     "parsing",       "numbering", "awaiting_turn", "awaiting_read",
-    "computing", "awaiting_save", "network",   "serving",       "reading",
-    "merging",   "applying",      "disk"};
+    "computing", "awaiting_save", "yielding",  "network",       "serving",
+    "reading",   "merging",       "applying",  "disk"};
 static_assert(kActivityNames.size() == static_cast<size_t>(Activity::kDisk) + 1);
 
 std::atomic<Time> counting_since;

@@ -19,6 +19,7 @@ enum class Activity : uint8_t {
   kAwaitingRead,
   kComputing,
   kAwaitingSave,
+  kYielding,
   kNetwork,
   kServing,
   kReading,

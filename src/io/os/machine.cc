@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <ctime>
 #include <fstream>
 #include <random>
@@ -99,6 +100,17 @@ void MeasureSpeed(const fs::path& folder, pb::AgentReport& machine) {
     machine.set_cpu_speed(std::max(machine.cpu_speed(), TimeProcessor(table)));
     machine.set_disk_speed(std::max(machine.disk_speed(), TimeDisk(folder, table)));
   }
+}
+
+ProcessorTicks ReadProcessorTicks(const fs::path& root) {
+  std::ifstream file(root / "proc/stat");
+  std::string name;
+  std::array<uint64_t, 8> ticks{};
+  file >> name;
+  for (uint64_t& count : ticks) file >> count;
+  if (!file) return {};
+  const auto [user, nice, system, idle, awaiting_io, interrupts, soft_interrupts, stolen] = ticks;
+  return {user + nice + system + interrupts + soft_interrupts, stolen};
 }
 
 double OwnCpuSeconds() {

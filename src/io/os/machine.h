@@ -20,6 +20,14 @@ double CpuQuota(const std::filesystem::path& root);
 // Times the processor, and the disk under `folder`, for a few hundredths of a second each.
 void MeasureSpeed(const std::filesystem::path& folder, pb::AgentReport& machine);
 
+// Clock ticks of all of this machine's processors, since it booted.
+struct ProcessorTicks {
+  uint64_t worked = 0;
+  uint64_t stolen = 0;  // A thread wanted to run, and the machine's host ran another machine.
+};
+// Zeros if they cannot be read. `root` holds proc.
+ProcessorTicks ReadProcessorTicks(const std::filesystem::path& root = "/");
+
 // Of this process and the children that it has waited for.
 double OwnCpuSeconds();
 

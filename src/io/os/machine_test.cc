@@ -27,6 +27,19 @@ std::tuple<uint32_t, uint64_t, double> LimitsUnder(
   return {machine.cores(), machine.memory_bytes(), quota};
 }
 
+TEST(ProcessorTicks, IdleTimeIsNeitherWorkedNorStolen) {
+  std::string root = testing::TempDir() + "ticks-XXXXXX";
+  ASSERT_NE(mkdtemp(root.data()), nullptr);
+  EXPECT_EQ(ReadProcessorTicks(root).worked, 0);
+  std::filesystem::create_directory(root + "/proc");
+  std::ofstream(root + "/proc/stat")
+      << "cpu  1 2 4 8 16 32 64 128 256 0\ncpu0 1 1 1 1 1 1 1 1 1 0\n";
+  const ProcessorTicks ticks = ReadProcessorTicks(root);
+  std::filesystem::remove_all(root);
+  EXPECT_EQ(ticks.worked, 1 + 2 + 4 + 32 + 64);
+  EXPECT_EQ(ticks.stolen, 128);
+}
+
 TEST(GroupLimits, VersionTwoTakesTheLowestAmongParents) {
   EXPECT_EQ(LimitsUnder({{"proc/self/cgroup", "0::/batch/job\n"},
                          {"sys/fs/cgroup/batch/job/cpu.max", "250000 100000\n"},

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/time_spent.h"
 #include "core/protocol/span.h"
 #include "core/table/rate_schedule.h"
@@ -74,6 +76,7 @@ void Trader::TradeStep(Lot& lot) {
 
 // The slow lane's pull and push take long, so no turn is held during them.
 SpanPacer::Span Trader::TradeSpan(Lot& lot, Lot* next) {
+  if (next != nullptr) Yield(lot);
   span_ = {.rows = lot.summary.rows};
   span_began_ = Time::clock::now();
   AwaitSlowLane(lot);
@@ -103,6 +106,28 @@ SpanPacer::Span Trader::TradeSpan(Lot& lot, Lot* next) {
   return span_;
 }
 
+bool Trader::MustYield() {
+  yielding_.Observe(Time::clock::now(), ReadProcessorTicks());
+  return yielding_.IsDue(task_.pace()) && !task_.redo(task_.step());
+}
+
+// The task's clock follows the others' meanwhile, so nobody waits for it at the bound.
+void Trader::Yield(Lot& lot) {
+  const Time began = Time::clock::now();
+  for (Duration nap = 5ms; Time::clock::now() - began < Yielding::kLongestPause && MustYield();
+       nap = std::min<Duration>(2 * nap, 200ms)) {
+    if (!std::exchange(has_yielded_, true)) {
+      spdlog::info("this machine loses time to its neighbours, so the task yields to its server");
+    }
+    Skip(Behind());
+    const Spending yielding(Activity::kYielding);
+    std::this_thread::sleep_for(nap);
+    lot.fast_pulls.clear();
+    Pull(*lot.batch, lot.fast);  // For news of every shard.
+  }
+  waited_ += Time::clock::now() - began;
+}
+
 void Trader::AwaitSlowLane(Lot& lot) {
   const Time began = Time::clock::now();
   if (lot.slow_pulled.valid()) {
@@ -119,6 +144,7 @@ bool Trader::PullAhead(Lot* next) {
   if (next == nullptr) return false;
   if (next->slow_pulled.valid()) return true;
   if (next->filled.wait_for(0s) != std::future_status::ready || !next->filled.get()) return false;
+  if (MustYield()) return false;
   next->slow_pulled = std::async(std::launch::async, [this, next] {
     const Spending computing(Activity::kComputing);
     Pull(*next->batch, next->slow);

@@ -7,6 +7,7 @@
 #include "learn/models/batch.h"
 #include "learn/models/targets.h"
 #include "learn/train/pacer.h"
+#include "learn/train/yielding.h"
 
 namespace nightjar {
 
@@ -63,6 +64,8 @@ class Trader {
   Time Pull(const Batch& batch, const Exchange& exchange);
   void StartFastPull(Lot& lot, uint32_t ahead);
   bool PullAhead(Lot* next);
+  bool MustYield();
+  void Yield(Lot& lot);
   void AwaitSlowLane(Lot& lot);
   void Push(Batch& batch, const Exchange& exchange, double loss);
   void PushParts(Batch& batch, const Exchange& exchange);
@@ -81,6 +84,7 @@ class Trader {
   Task& task_;
   const pb::JobSpec& job_;
   Pacer& pacer_;
+  Yielding yielding_{job_};
   uint64_t resumed_rows_ = task_.resumed_span_rows();  // Until the first span takes them.
   Time last_fast_step_ = Time::clock::now();
   Duration waited_{};        // For the servers, since then.
@@ -88,7 +92,8 @@ class Trader {
   Rows step_targets_;
   SpanPacer::Span span_;            // The one that is being traded.
   std::optional<Time> span_began_;  // Until its first fast step has weights.
-  bool has_lagged_ = false;         // Only the first time is logged.
+  bool has_lagged_ = false;         // Of these two, only the first time is logged.
+  bool has_yielded_ = false;
 };
 
 }  // namespace nightjar
