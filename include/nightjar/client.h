@@ -118,7 +118,7 @@ struct Pace {
   // Of the tasks that have not retired, less the steps that they took before this one joined.
   StepNumber mean_steps = 0;
   uint32_t workers = 0;  // How many the job has now.
-  // The rows that had reached some server, and that the one furthest behind had yet to commit.
+  // For the built-in trainers: by how many rows the servers on this machine lag the others.
   uint64_t lagging_rows = 0;
   double held_share = 0;  // Of one epoch's splits: those that this task has still to read.
 };

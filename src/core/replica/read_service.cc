@@ -65,7 +65,7 @@ ReadService::ReadService(ServerContext& context, const ReplicaStorage& storage, 
       quiet_(quiet),
       gate_(context, committed()),
       replies_(context),
-      turns_(context, tip, committed()) {}
+      turns_(context, storage.shard(), tip, committed()) {}
 
 absl::Status ReadService::OnRead(WorkerSession& session, ByteView bytes, bool turn) {
   ByteReader reader(bytes);

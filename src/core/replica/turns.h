@@ -14,37 +14,40 @@
 
 #include "core/replica/context.h"
 #include "core/replica/ledger.h"
-#include "core/table/matrix_spec.h"
+#include "core/table/late_rows.h"
 
 namespace nightjar {
 
 class Turns {
  public:
-  Turns(const ServerContext& context, const Ledger& tip, const Ledger& committed)
-      : context_(context), tip_(tip), committed_(committed) {}
+  Turns(const ServerContext& context, ShardId shard, const Ledger& tip, const Ledger& committed)
+      : context_(context),
+        tip_(tip),
+        committed_(committed),
+        limit_(MostLateRows(context.job(), shard)) {}
 
   // Whether the committed weights lack too many rows to be read. Every shard checks this.
   bool WeightsLag() const {
     const pb::JobShape& job = context_.job();
     const uint64_t standing = job.standing_turns() ? uint64_t{job.workers()} * job.step_rows() : 0;
-    return limit() > 0 && uncommitted() > limit() - std::min(limit(), standing);
+    return limit_ > 0 && uncommitted() > limit_ - std::min(limit_, standing);
   }
   // Whether this shard has yet to commit a whole window that the keeper had when it gave a turn. A
   // network's rate allows for no such extra delay. NeedCommit then holds, so the wait will end.
   bool TrailsKeeper(uint64_t turn_rows) const {
-    return has_network_ && limit() > 0 &&
+    return has_network_ && limit_ > 0 &&
            std::min(turn_rows, tip_.totals().rows) >=
                committed_.totals().rows + context_.job().window_rows();
   }
   // Whether another turn may be given. The first always may, however large a step is.
   bool HasRoom() const {
     const uint64_t taken = uncommitted() + holders_.size() * context_.job().step_rows();
-    return taken == 0 || taken + context_.job().step_rows() <= limit();
+    return taken == 0 || taken + context_.job().step_rows() <= limit_;
   }
   // Whether to stop gathering steps into the open entry. Their rows use up turns until it commits.
   bool NeedCommit() const {
     const bool only_commits_free_one = holders_.empty() && !HasRoom();
-    return limit() > 0 &&
+    return limit_ > 0 &&
            (uncommitted() >= context_.job().window_rows() || only_commits_free_one || WeightsLag());
   }
 
@@ -67,12 +70,12 @@ class Turns {
   }
 
  private:
-  uint64_t limit() const { return context_.job().rows_in_flight(); }
   uint64_t uncommitted() const { return tip_.totals().rows - committed_.totals().rows; }
 
   const ServerContext& context_;
   const Ledger& tip_;
   const Ledger& committed_;
+  const uint64_t limit_;
   const bool has_network_ = std::ranges::any_of(context_.job().matrices(), UsesAdam);
   std::map<uint64_t, TaskIndex> holders_;  // By session.
   Time given_at_;

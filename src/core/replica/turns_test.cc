@@ -86,6 +86,27 @@ TEST_F(TurnTest, StandingTurnsLeaveTheRestOfTheLimitToUncommittedRows) {
   EXPECT_TRUE(Answered(reader, waiting));
 }
 
+TEST_F(TurnTest, AReplyTellsForWhichClocksItMayStandIn) {
+  job_.set_staleness(2);
+  RestartServers();
+  Puppet& reader = Join(0);
+  const auto spare_ticks = [&] {
+    const uint64_t id = ReadAfter(reader, 0);
+    const auto reply =
+        std::ranges::find(reader.replies, id, [](auto& one) { return one.header.read; });
+    return reply == reader.replies.end() ? -1 : static_cast<int>(reply->header.spare_ticks);
+  };
+  EXPECT_EQ(spare_ticks(), 2);
+  std::vector<Puppet*> workers{&reader};
+  for (TaskIndex task = 1; task < job_.workers(); ++task) workers.push_back(&Join(task));
+  processes_[2]->Pause();
+  for (TaskIndex task = 0; task < job_.workers(); ++task) Push(*workers[task], {task, 1, 0}, 5);
+  EXPECT_EQ(spare_ticks(), 2);  // Those steps are not committed.
+  processes_[2]->Resume();
+  Settle();
+  EXPECT_EQ(spare_ticks(), 3);
+}
+
 TEST_F(TurnTest, ANetworkIsReadOnlyOnceItHasTheWindowsThatTheKeeperHad) {
   job_.mutable_matrices(1)->set_rule(pb::MatrixSpec::WINDOW_ADAM);
   RestartServers();

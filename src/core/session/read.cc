@@ -86,8 +86,6 @@ bool Read::Accept(const ReplyHeader& header, Bytes values) {
   parked_reads_ = std::max(parked_reads_, header.parked_reads);
   parked_micros_ = std::max<uint64_t>(parked_micros_, header.parked_micros);
   job_rows_ = std::max(job_rows_, header.job_rows);
-  arrived_rows_ = std::max(arrived_rows_, header.arrived_rows);
-  fewest_rows_ = std::min(fewest_rows_, header.job_rows);
   mean_steps_ = std::max(mean_steps_, header.mean_steps);
   workers_ = std::max(workers_, header.workers);
   return true;

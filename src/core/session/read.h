@@ -34,7 +34,7 @@ class Read {
   void AppendRequest(ShardId shard, ReadId id, Bytes& frame) const;
   // False if `values` are not of the size that was asked for.
   bool Accept(const ReplyHeader& header, Bytes values);
-  // What Accept was given for a shard that was asked, and is no longer awaited.
+  // What Accept was given for a shard that is not awaited. Empty if it was not asked.
   const ReplyHeader& HeaderFrom(ShardId shard) const { return shards_[shard].header; }
   ByteView ValuesFrom(ShardId shard) const { return shards_[shard].reply.view(); }
   // The same read, with no replies.
@@ -55,8 +55,6 @@ class Read {
   uint64_t job_rows() const { return job_rows_; }
   StepNumber mean_steps() const { return mean_steps_; }
   uint32_t workers() const { return workers_; }
-  // The rows that had reached some shard, and that the one furthest behind had yet to commit.
-  uint64_t lagging_rows() const { return arrived_rows_ - std::min(arrived_rows_, fewest_rows_); }
 
  private:
   struct Share {
@@ -88,8 +86,6 @@ class Read {
   uint32_t parked_reads_ = 0;
   uint64_t parked_micros_ = 0;
   uint64_t job_rows_ = 0;
-  uint64_t arrived_rows_ = 0;
-  uint64_t fewest_rows_ = UINT64_MAX;
   uint64_t turn_rows_ = 0;
   StepNumber mean_steps_ = 0;
   uint32_t workers_ = 1;

@@ -220,6 +220,20 @@ class SessionImpl final : public Session {
     return read;
   }
 
+  uint64_t RowsLaggingHere(const Read& read) const override {
+    if (!setup_.job.standing_turns()) return 0;
+    uint64_t arrived = 0;
+    uint64_t committed = UINT64_MAX;
+    for (ShardId shard = 0; shard < links_.all().size(); ++shard) {
+      const ReplyHeader& reply = read.HeaderFrom(shard);
+      arrived = std::max(arrived, reply.arrived_rows);
+      if (reply.read != 0 && links_.HasReplicaOn(shard, setup_.host)) {
+        committed = std::min(committed, reply.job_rows);
+      }
+    }
+    return arrived - std::min(arrived, committed);
+  }
+
   void AbandonRead(ReadId id) override {
     links_.ForgetRead(id);
     outbox_.reads.erase(id);

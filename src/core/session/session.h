@@ -23,6 +23,7 @@ struct SessionSetup {
   // The processor time that the program has used, apart from the thread that polls the session.
   std::function<Duration()> computed = [] { return Duration(); };
   std::map<std::string, uint64_t> program = {};  // As in WorkerReport.
+  std::string host = {};  // As in the addresses of the servers on this machine.
 };
 
 // A step that some shard has saved and another lacks.
@@ -106,6 +107,9 @@ class Session : public Node {
   // sets, oldest first. Replies to the others may stand in: see stand_ins.h. All stay open.
   virtual bool Served(Time now, std::span<const ReadId> ids) const = 0;
   virtual Read CopyRead(Time now, std::span<const ReadId> ids) = 0;
+  // By an answered read: the most rows that had reached some shard, and that a shard with a replica
+  // on this machine had yet to commit. 0 without standing turns.
+  virtual uint64_t RowsLaggingHere(const Read& read) const = 0;
   virtual void AbandonRead(ReadId id) = 0;
 
   // Tells the master how far the input is read, so that it grants splits beyond that.

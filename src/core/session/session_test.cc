@@ -111,8 +111,9 @@ class SessionTest : public ::testing::Test, public Network {
 
   const pb::JobShape job_;
   StorageProgress storage_;
-  const std::unique_ptr<Session> session_ =
-      Session::Create({job_, 0, 2, 1, [this] { return storage_; }}, *this);
+  const std::unique_ptr<Session> session_ = Session::Create(
+      {.job = job_, .attempt = 2, .seed = 1, .storage = [this] { return storage_; }, .host = "s1"},
+      *this);
   StepBuilder step_{job_};
   Time now_;
   Time next_roll_call_;
@@ -520,6 +521,38 @@ TEST_F(SessionTest, FallsSilentOnceSuperseded) {
   Refuse(pb::Refusal::SUPERSEDED);
   EXPECT_THAT(Sent(10s), IsEmpty());
   EXPECT_THAT(session_->end()->reason, HasSubstr("superseded"));
+}
+
+class StandingSessionTest : public SessionTest {
+ protected:
+  StandingSessionTest() : SessionTest(StandingJob()) {}
+  static pb::JobShape StandingJob() {
+    pb::JobShape job = TestJob(2);
+    job.set_standing_turns(true);
+    return job;
+  }
+};
+
+TEST_F(StandingSessionTest, OnlyAShardWithAReplicaOnThisMachineLagsHere) {
+  Join();
+  Read read =
+      Read::Create(job_, {{RouteKeys(job_, kDense, std::vector<Key>{0, 1}).value()}}, 0).value();
+  for (const ShardId shard : {0, 1}) {
+    const ReplyHeader reply{
+        .shard = shard, .read = 1, .job_rows = 10 + 60 * shard, .arrived_rows = 100 - 20 * shard};
+    ASSERT_TRUE(read.Accept(reply, Bytes(std::string(8, 0))));
+  }
+  const auto put_replica_here = [this](ShardId shard) {
+    pb::Control message;
+    Place(*message.mutable_placement(), shard, shard.value(), 2, absl::StrCat("s", shard));
+    message.mutable_placement()->mutable_shards(0)->add_in_sync()->set_server(1);
+    Tell("master", message);
+  };
+  EXPECT_EQ(session_->RowsLaggingHere(read), 0);
+  put_replica_here(1);
+  EXPECT_EQ(session_->RowsLaggingHere(read), 30);
+  put_replica_here(0);
+  EXPECT_EQ(session_->RowsLaggingHere(read), 90);
 }
 
 class SpreadSessionTest : public SessionTest {

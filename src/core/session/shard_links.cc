@@ -29,6 +29,14 @@ ShardLink* ShardLinks::Find(ShardId shard, ConnectionId connection) {
                                                                            : nullptr;
 }
 
+bool ShardLinks::HasReplicaOn(ShardId shard, std::string_view host) const {
+  return std::ranges::any_of(links_[shard].config().in_sync(), [&](const pb::Member& member) {
+    if (member.server() >= servers_.size()) return false;
+    const std::string_view address = servers_[member.server()].address;
+    return address.substr(0, address.rfind(':')) == host;
+  });
+}
+
 void ShardLinks::OnPlacement(Time now, const pb::Placement& placement) {
   for (const pb::ServerAddress& news : placement.servers()) {
     if (news.member().server() >= servers_.size()) continue;

@@ -13,6 +13,8 @@ class ShardLinks {
   const std::vector<ShardLink>& all() const { return links_; }
   // Null unless `shard` is being spoken to over `connection`.
   ShardLink* Find(ShardId shard, ConnectionId connection);
+  // Only replicas that are in sync count.
+  bool HasReplicaOn(ShardId shard, std::string_view host) const;
 
   void OnPlacement(Time now, const pb::Placement& placement);
   // Closes the connection, and has its link try again.

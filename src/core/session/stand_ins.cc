@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/table/late_rows.h"
+
 namespace nightjar {
 namespace {
 
@@ -26,6 +28,12 @@ const Read* SourceFor(ShardId shard, StandIns::Reads reads) {
 }
 
 }  // namespace
+
+StandIns::StandIns(const pb::JobShape& job) : job_(job) {
+  for (ShardId shard = 0; shard < ShardMap(job).shards(); ++shard) {
+    most_late_rows_.push_back(static_cast<double>(MostLateRows(job, shard)));
+  }
+}
 
 void StandIns::OnReply(Time now, const ReplyHeader& header) {
   if (header.arrived_rows <= heard_rows_) return;
@@ -60,16 +68,16 @@ double StandIns::MeanRows(Reads reads) const {
 
 bool StandIns::Suffice(Time now, Reads reads) const {
   if (reads.back()->answered()) return true;
-  const auto limit = static_cast<double>(job_.rows_in_flight());
   const double rows_at_push = JobRows(now) + static_cast<double>(job_.workers()) * job_.step_rows();
   for (ShardId shard = 0; shard < ShardMap(job_).shards(); ++shard) {
     const Read* source = SourceFor(shard, reads);
     if (source == reads.back()) continue;
     if (source == nullptr) return false;
-    if (rows_at_push - static_cast<double>(source->HeaderFrom(shard).job_rows) > limit)
-      return false;
+    const double late = rows_at_push - static_cast<double>(source->HeaderFrom(shard).job_rows);
+    if (late > most_late_rows_[shard]) return false;
   }
-  return rows_at_push - MeanRows(reads) <= kMeanShareOfLimit * limit;
+  return rows_at_push - MeanRows(reads) <=
+         kMeanShareOfLimit * static_cast<double>(job_.rows_in_flight());
 }
 
 Read StandIns::Complete(Reads reads) {

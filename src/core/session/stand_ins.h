@@ -5,8 +5,8 @@
 // the same values. So the staleness bound holds as for any read: spec/reuse.pml is the model.
 //
 // No promise depends on the other two conditions, which keep the loss. By the end of the step, a
-// stand-in may lack the job's rows in flight at most, and all replies 0.6 of that on average. See
-// journal/stand-ins.md.
+// stand-in may lack its shard's MostLateRows, and all replies 0.6 of the rows in flight on average.
+// See journal/stand-ins.md.
 #pragma once
 
 #include "core/protocol/master.pb.h"
@@ -20,7 +20,7 @@ class StandIns {
   using Reads = std::span<const Read* const>;
 
   // `job` must outlive it.
-  explicit StandIns(const pb::JobShape& job) : job_(job) {}
+  explicit StandIns(const pb::JobShape& job);
 
   void OnReply(Time now, const ReplyHeader& header);
   // Whether the last read is answered, or stand-ins can take the place of its missing replies.
@@ -38,6 +38,7 @@ class StandIns {
   double MeanRows(Reads reads) const;
 
   const pb::JobShape& job_;
+  std::vector<double> most_late_rows_;  // By shard.
   uint64_t heard_rows_ = 0;
   std::optional<Time> heard_at_;
   double recent_rows_ = 0;  // These two fade with time, and their ratio is the speed.

@@ -12,15 +12,22 @@ using ::testing::ElementsAre;
 constexpr ShardId kShards = 4;
 constexpr uint64_t kRowsNow = 5000;
 
-// Two tasks have steps of 50 rows, and 1,000 rows may be in flight. Each shard has one weight,
-// which is the number of rows that it reflects. Shard 0 is the late one.
+pb::JobShape JobWithRowsInFlight() {
+  pb::JobShape job = TestJob(kShards);
+  job.set_step_rows(50);
+  job.set_rows_in_flight(1000);
+  job.set_standing_turns(true);
+  pb::MatrixSpec& network = *job.add_matrices();  // All of it is on shard 0.
+  network.set_rule(pb::MatrixSpec::WINDOW_ADAM);
+  network.set_rows(1);
+  network.set_width(1);
+  return job;
+}
+
+// Two tasks have steps of 50 rows. Each shard has one weight, which is the number of rows that it
+// reflects.
 class StandInsTest : public ::testing::Test {
  protected:
-  StandInsTest() {
-    job_.set_step_rows(50);
-    job_.set_rows_in_flight(1000);
-  }
-
   Read ReadAt(TaskClock clock) { return Read::Create(job_, {{keys_, clock}}, 0).value(); }
 
   void Answer(Read& read, ShardId shard, uint64_t lacking, uint64_t spare_ticks = 9) {
@@ -40,7 +47,7 @@ class StandInsTest : public ::testing::Test {
     return stand_ins_.Suffice(now_, std::array{&earlier, &wanted});
   }
 
-  pb::JobShape job_ = TestJob(kShards);
+  const pb::JobShape job_ = JobWithRowsInFlight();
   const std::shared_ptr<const RoutedKeys> keys_ =
       RouteKeys(job_, kDense, std::vector<Key>{0, 1, 2, 3}).value();
   StandIns stand_ins_{job_};
@@ -79,13 +86,19 @@ TEST_F(StandInsTest, AReplyServesOnlyTheClocksThatTheBoundWouldHaveLetThrough) {
   EXPECT_FALSE(Suffice(earlier_, ReadAt(14)));
 }
 
-TEST_F(StandInsTest, NoStandInLacksMoreThanTheRowsInFlight) {
+TEST_F(StandInsTest, NoStandInForTheNetworkLacksMoreThanTheRowsInFlight) {
   AnswerOthers(wanted_);
   Answer(earlier_, 0, 900);
   EXPECT_TRUE(Suffice(earlier_, wanted_));
   Read older = ReadAt(9);
   Answer(older, 0, 901);
   EXPECT_FALSE(Suffice(older, wanted_));
+}
+
+TEST_F(StandInsTest, AShardWithoutTheNetworkMayLagFurther) {
+  for (const ShardId shard : {0, 2, 3}) Answer(wanted_, shard, 0);
+  Answer(earlier_, 1, 1900);
+  EXPECT_TRUE(Suffice(earlier_, wanted_));
 }
 
 TEST_F(StandInsTest, StandInsThatAreLateOnAverageWaitForFresherReplies) {

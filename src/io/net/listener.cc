@@ -16,7 +16,17 @@ std::string ListenHost(const pb::ListenSpec& spec) {
   return spec.host().empty() ? "127.0.0.1" : spec.host();
 }
 
+std::string HostToDial(const pb::ListenSpec& spec, bool is_wildcard) {
+  std::string name = spec.advertised_host();
+  if (name.empty()) name = is_wildcard ? asio::ip::host_name() : ListenHost(spec);
+  return name.find(':') == std::string::npos ? name : "[" + name + "]";
+}
+
 }  // namespace
+
+std::string AdvertisedHost(const pb::ListenSpec& spec) {
+  return HostToDial(spec, spec.host() == "0.0.0.0" || spec.host() == "::");
+}
 
 absl::StatusOr<std::string> Listener::Open(const pb::ListenSpec& spec) {
   const std::string host = ListenHost(spec);
@@ -55,11 +65,8 @@ std::string Listener::Adopt(const pb::ListenSpec& spec, Descriptor socket) {
 }
 
 std::string Listener::Address(const pb::ListenSpec& spec) const {
-  const asio::ip::address ip = acceptor_.local_endpoint().address();
-  std::string name = spec.advertised_host();
-  if (name.empty()) name = ip.is_unspecified() ? asio::ip::host_name() : ListenHost(spec);
-  if (name.find(':') != std::string::npos) name = "[" + name + "]";
-  return absl::StrCat(name, ":", acceptor_.local_endpoint().port());
+  const tcp::endpoint local = acceptor_.local_endpoint();
+  return absl::StrCat(HostToDial(spec, local.address().is_unspecified()), ":", local.port());
 }
 
 asio::error_code Listener::Bind(const tcp::endpoint& endpoint) {

@@ -9,6 +9,9 @@
 
 namespace nightjar {
 
+// The host in the addresses of the listeners that are opened for `spec`.
+std::string AdvertisedHost(const pb::ListenSpec& spec);
+
 class Listener {
  public:
   // Takes over the descriptor.

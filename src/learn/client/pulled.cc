@@ -6,9 +6,9 @@
 namespace nightjar {
 namespace {
 
-Pace PaceOf(const Read& read) {
-  return {read.parked_reads(), read.parked_micros() * 1us, read.job_rows(), read.mean_steps(),
-          read.workers(),      read.lagging_rows()};
+Pace PaceOf(const Session& session, const Read& read) {
+  return {read.parked_reads(), read.parked_micros() * 1us,   read.job_rows(), read.mean_steps(),
+          read.workers(),      session.RowsLaggingHere(read)};
 }
 
 }  // namespace
@@ -39,7 +39,7 @@ void Pulled::Wait() {
   if (unsent) worker.Flush();
   worker.Await([id](const Session& session) { return session.Answered(id); });
   worker.Use([&](Session& session) {
-    *state_->pace = PaceOf(state_->read.emplace(session.TakeRead(id)));
+    *state_->pace = PaceOf(session, state_->read.emplace(session.TakeRead(id)));
   });
 }
 
@@ -53,7 +53,7 @@ Pulled Pulled::Latest(std::span<const Pulled> pulls) {
   worker.Await([&](const Session& session) { return session.Served(Time::clock::now(), ids); });
   worker.Use([&](Session& session) {
     *pulls.back().state_->pace =
-        PaceOf(latest->read.emplace(session.CopyRead(Time::clock::now(), ids)));
+        PaceOf(session, latest->read.emplace(session.CopyRead(Time::clock::now(), ids)));
   });
   return Pulled(std::move(latest));
 }

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "data/input/parquet/arrow_client.h"
+#include "io/net/listener.h"
 #include "io/os/logins.h"
 #include "io/os/processor_time.h"
 #include "job/carried.h"
@@ -29,10 +30,16 @@ StorageProgress StorageProgressOfWorker() {
   return progress;
 }
 
-SessionSetup SetupOf(const pb::Launch& launch, ProgramDigests program) {
-  return {launch.job(),           launch.process().id(),   launch.process().attempt(),
-          std::random_device()(), StorageProgressOfWorker, ComputedByOtherThreads,
-          std::move(program)};
+SessionSetup SetupOf(const pb::Assignment& assignment, ProgramDigests program) {
+  const pb::Launch& launch = assignment.launch();
+  return {launch.job(),
+          launch.process().id(),
+          launch.process().attempt(),
+          std::random_device()(),
+          StorageProgressOfWorker,
+          ComputedByOtherThreads,
+          std::move(program),
+          AdvertisedHost(assignment.listen())};
 }
 
 Time Now() { return std::chrono::steady_clock::now(); }
@@ -43,7 +50,7 @@ Worker::Worker(std::unique_ptr<AgentChannel> agent, std::function<void()> while_
                ProgramDigests program)
     : agent_(std::move(agent)),
       job_(JobOf(agent_->assignment().launch())),
-      setup_(SetupOf(agent_->assignment().launch(), std::move(program))),
+      setup_(SetupOf(agent_->assignment(), std::move(program))),
       while_waiting_(std::move(while_waiting)),
       loop_(EventLoop::Create(agent_->assignment().secret())),
       session_(Session::Create(setup_, *loop_)) {

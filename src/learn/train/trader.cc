@@ -16,6 +16,11 @@
 namespace nightjar {
 namespace {
 
+// The fast pulls that are kept for their stand-ins. The slow lane has up to two pulls beside them.
+constexpr size_t kPullsOfSpan = 10;
+constexpr size_t kPullsOfNextSpan = 3;
+static_assert(kPullsOfSpan + kPullsOfNextSpan + 2 <= kMaxOpenReads);
+
 Time AwaitReply(Pulled& pulled) {
   const Spending waiting(Activity::kAwaitingRead);
   pulled.Wait();
@@ -149,14 +154,15 @@ bool Trader::PullAhead(Lot* next) {
     const Spending computing(Activity::kComputing);
     Pull(*next->batch, next->slow);
   });
+  // That span has other frequent ids, so its first steps need stand-ins of their own. This one is
+  // for the shards that are latest, and fresher ones follow with the last two steps before it.
+  StartFastPull(*next, /*ahead=*/0, kPullsOfNextSpan);
   return true;
 }
 
-void Trader::StartFastPull(Lot& lot, uint32_t ahead) {
-  // With those of the next span and the slow lane, they stay within kMaxOpenReads.
-  constexpr size_t kMostFastPulls = 6;
+void Trader::StartFastPull(Lot& lot, uint32_t ahead, size_t most_open) {
   if (!job_.standing_turns()) lot.fast_pulls.clear();
-  if (lot.fast_pulls.size() == kMostFastPulls) lot.fast_pulls.erase(lot.fast_pulls.begin());
+  if (lot.fast_pulls.size() == most_open) lot.fast_pulls.erase(lot.fast_pulls.begin());
   lot.fast_pulls.push_back(StartPull(*lot.batch, lot.fast, ahead));
 }
 
@@ -172,7 +178,7 @@ double Trader::LearnRows(Lot& lot, uint32_t first_row, uint32_t rows) {
 void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows, Lot* next) {
   const Time began = Time::clock::now();
   AwaitTurn();
-  if (!std::exchange(has_pulled_, false)) StartFastPull(lot, /*ahead=*/0);
+  if (!std::exchange(has_pulled_, false)) StartFastPull(lot, /*ahead=*/0, kPullsOfSpan);
   const Time received = lot.fast.Receive(AwaitLatest(lot.fast_pulls));
   const double loss = LearnRows(lot, first_row, rows);
   Push(*lot.batch, lot.fast, loss);
@@ -189,11 +195,11 @@ void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows, Lot* nex
   task_.MarkFastStep(span.end);
   const uint32_t left = lot.summary.rows - first_row - rows;
   if (job_.standing_turns() && left > 0 && !MustSkip()) {
-    StartFastPull(lot, /*ahead=*/1);
+    StartFastPull(lot, /*ahead=*/1, kPullsOfSpan);
     has_pulled_ = true;
   }
-  // The next span has other frequent ids, so its first steps need stand-ins of their own.
-  if (PullAhead(next) && pacer_.StepOf(left) == left) StartFastPull(*next, /*ahead=*/1);
+  if (PullAhead(next) && pacer_.StepOf(left) == left)
+    StartFastPull(*next, /*ahead=*/1, kPullsOfNextSpan);
   Commit({.cursor = {span.begin, span.begin}, .rows = rows, .loss = loss});
 
   const Time done = Time::clock::now();

@@ -62,7 +62,7 @@ class Trader {
   Pulled StartPull(const Batch& batch, const Exchange& exchange, uint32_t ahead);
   // Returns when the reply came. Another thread may call it while a lot is traded.
   Time Pull(const Batch& batch, const Exchange& exchange);
-  void StartFastPull(Lot& lot, uint32_t ahead);
+  void StartFastPull(Lot& lot, uint32_t ahead, size_t most_open);
   bool PullAhead(Lot* next);
   bool MustYield();
   void Yield(Lot& lot);

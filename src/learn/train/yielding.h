@@ -21,8 +21,7 @@ class Yielding {
   explicit Yielding(const pb::JobSpec& job) : job_(job) {}
 
   void Observe(Time now, ProcessorTicks ticks);
-  // The shard that lags may be on another machine. Yielding then gains nothing, but costs nothing
-  // either, since that shard sets the job's pace.
+  // While the machine loses time, and a shard that has a replica on it lags.
   bool IsDue(const Pace& pace) const;
 
  private:

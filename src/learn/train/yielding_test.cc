@@ -47,7 +47,7 @@ TEST_F(YieldingTest, AMachineThatCountsNoTicksDoesNotYield) {
   EXPECT_FALSE(yielding_.IsDue(pace_));
 }
 
-TEST_F(YieldingTest, ASlowedWorkerGoesOnWhileEveryShardKeepsUp) {
+TEST_F(YieldingTest, ASlowedWorkerGoesOnWhileItsServerKeepsUp) {
   Pass(1s, 100, 100);
   pace_.lagging_rows = 750;
   EXPECT_FALSE(yielding_.IsDue(pace_));

@@ -43,7 +43,10 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
     job.set_rows_in_flight(random.Below(job.window_rows() + 1) * random.Between(0, 2));
     job.set_standing_turns(job.rows_in_flight() % 4 == 3);
     // With so much room, only the staleness bound limits the replies that stand in.
-    if (job.standing_turns() && job.seed() % 2 == 0) job.set_rows_in_flight(64 * job.window_rows());
+    if (job.staleness() > 1 && job.seed() % 2 == 0) {
+      job.set_standing_turns(true);
+      job.set_rows_in_flight(64 * job.window_rows());
+    }
   }
 
   AddMatrix(job, /*rows=*/0, /*width=*/1);
