@@ -11,7 +11,7 @@ void LossCheck::OnStored(pb::MasterState state, Time decided_after) {
   for (int id = 0; id < stored_.shards_size(); ++id) {
     const pb::ShardState& before = stored_.shards(id);
     const pb::ShardState& shard = state.shards(id);
-    NoteMembers(state, shard.config(), before.in_sync_disks_size());
+    NoteMembers(state, shard, before.in_sync_disks_size());
     const auto was_listed = [&](const pb::ReplicaDisk& disk) {
       return std::ranges::any_of(before.in_sync_disks(), [&](const pb::ReplicaDisk& old) {
         return old.server() == disk.server() && old.machine() == disk.machine();
@@ -50,8 +50,10 @@ void LossCheck::NoteEnded(const pb::MasterState& state, Time decided_after) {
   }
 }
 
-void LossCheck::NoteMembers(const pb::MasterState& state, const pb::ShardConfig& config,
-                            int disks) {
+void LossCheck::NoteMembers(const pb::MasterState& state, const pb::ShardState& shard, int disks) {
+  const pb::ShardConfig& config = shard.config();
+  // One save may list a joiner's disk, and also take another member out of the set.
+  const bool lacks_a_disk = config.in_sync_size() < std::max(disks, shard.in_sync_disks_size());
   for (const pb::Member& member : config.in_sync()) {
     const pb::AttemptState& attempt = state.servers(static_cast<int>(member.server())).attempt();
     if (attempt.number() != member.attempt() || !attempt.has_machine()) continue;
@@ -63,8 +65,8 @@ void LossCheck::NoteMembers(const pb::MasterState& state, const pb::ShardConfig&
     Holder& holder = holders_[{config.shard(), member.server(), attempt.machine()}];
     // A process that has caught up with a smaller set was alive at that time too.
     if (holder.process != process) holder = {.process = process, .outlived_peer = true};
-    holder.outlived_peer = config.in_sync_size() < disks &&
-                           (holder.outlived_peer || (process != nullptr && process->alive()));
+    holder.outlived_peer = (config.in_sync_size() < disks && holder.outlived_peer) ||
+                           (lacks_a_disk && process != nullptr && process->alive());
   }
 }
 

@@ -30,7 +30,7 @@ class LossCheck {
   using Disk = std::tuple<ShardId, ServerId, uint32_t>;
 
   void NoteEnded(const pb::MasterState& state, Time decided_after);
-  void NoteMembers(const pb::MasterState& state, const pb::ShardConfig& config, int disks);
+  void NoteMembers(const pb::MasterState& state, const pb::ShardState& shard, int disks);
   std::optional<Time> DestroyedAt(const pb::ReplicaDisk& disk) const;
 
   const std::deque<Machine>& machines_;
