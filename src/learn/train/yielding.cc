@@ -15,7 +15,7 @@ void Yielding::Observe(Time now, ProcessorTicks ticks) {
 }
 
 bool Yielding::IsDue(const Pace& pace) const {
-  return loses_time_ && 2 * pace.lagging_rows > job_.rows_in_flight() && !WouldFinishLate(pace);
+  return loses_time_ && 4 * pace.lagging_rows > job_.rows_in_flight() && !WouldFinishLate(pace);
 }
 
 // No other task can take over the splits and spans that this one holds.

@@ -27,7 +27,7 @@ class YieldingTest : public ::testing::Test {
   Yielding yielding_{job_};
   Time now_;
   ProcessorTicks ticks_{.worked = 1000, .stolen = 9000};  // What it lost before does not count.
-  Pace pace_{.workers = 10, .lagging_rows = 751};
+  Pace pace_{.workers = 10, .lagging_rows = 376};
 };
 
 TEST_F(YieldingTest, ItLastsWhileTheMachineLosesAThirdOfTheTimeThatItWants) {
@@ -49,7 +49,7 @@ TEST_F(YieldingTest, AMachineThatCountsNoTicksDoesNotYield) {
 
 TEST_F(YieldingTest, ASlowedWorkerGoesOnWhileItsServerKeepsUp) {
   Pass(1s, 100, 100);
-  pace_.lagging_rows = 750;
+  pace_.lagging_rows = 375;
   EXPECT_FALSE(yielding_.IsDue(pace_));
 }
 
