@@ -353,7 +353,10 @@ void BackupLink::SendKeepThrough(LogIndex common, const pb::TermHistory& history
 
 void BackupLink::Poll(bool held) {
   const Duration passed = context_.now - std::exchange(polled_at_, context_.now);
-  if (held) progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
+  if (held) {  // The backup waits for us, so it is not hung.
+    progressed_at_ = context_.now;
+    throttle_.OnHeld(context_.now);
+  }
   // A held joiner still takes in what it was sent. Without that time it would seem ever faster.
   const bool in_flight =
       snapshot_written_ < snapshot_sent_ || (phase_ == Phase::kStreaming && unsynced_bytes_ > 0);

@@ -26,6 +26,10 @@ class CatchUpThrottle {
   }
   // More of a frame has reached it over a slow link.
   void OnReceiving(Time now) { written_at_ = now; }
+  // The primary holds the copy back, so the joiner's silence does not show that it is hung.
+  void OnHeld(Time now) {
+    if (Active(now)) written_at_ = now;
+  }
   // The joiner has begun something that training cannot speed up, such as loading its disk.
   void Suspend() { written_at_.reset(); }
   void OnLogGrew(Time now, uint64_t bytes) {

@@ -8,6 +8,7 @@ namespace nightjar {
 namespace {
 // Leaves most of the promised 30 s for a sudden slowdown, with two steps already parsed.
 constexpr double kLongestPeriod = 4;  // Seconds.
+constexpr double kLatePeriod = 2 * kLongestPeriod;
 constexpr double kFewestRows = 1024;  // Fewer would make a step no quicker.
 constexpr double kSlowSpeed = 0.7;
 // At the start few rows are saved, so the average seems low, and a slow task would take whole
@@ -46,8 +47,13 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
   const std::chrono::duration<double> period(
       std::min(std::min<double>(step_rows_, timely) / average, kLongestPeriod));
   usual_period_ = std::chrono::duration_cast<Duration>(period);
-  quota_ = static_cast<size_t>(
-      std::ceil(std::min({fair, timely, kMostGrowth * static_cast<double>(quota_)})));
+  // The average follows a sudden slowdown only after several long steps, and meanwhile whole steps
+  // would outrun a joiner that training yields to. So one late step shortens the next at once.
+  const double seconds = std::chrono::duration<double>(step.period).count();
+  const double most = step.rows > 0 && seconds > kLatePeriod
+                          ? std::max(step.rows * kLongestPeriod / seconds, kFewestRows)
+                          : kMostGrowth * static_cast<double>(quota_);
+  quota_ = static_cast<size_t>(std::ceil(std::min({fair, timely, most})));
 }
 
 size_t Pacer::quota() const {

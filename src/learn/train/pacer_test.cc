@@ -46,6 +46,23 @@ TEST(Pacer, LargeStepsShrinkUntilEachTakesAFewSecondsOfASlowJob) {
   EXPECT_NEAR(pacer.quota(), 40'000, 400);
 }
 
+TEST(Pacer, OneLateStepShortensTheNextAtOnceAndNoLaterOne) {
+  constexpr uint32_t kLargeRows = 240'000;
+  Pacer pacer(kLargeRows, kWorkers);
+  Pace pace;
+  const auto take_step = [&](Duration period) {
+    const auto rows = static_cast<uint32_t>(pacer.quota());
+    pace.job_rows += uint64_t{rows} * kWorkers;
+    pacer.Observe({rows, period, period - 10ms}, pace);
+  };
+  for (int i = 0; i < 20; ++i) take_step(500ms);
+  ASSERT_EQ(pacer.quota(), kLargeRows);
+  take_step(12s);
+  EXPECT_EQ(pacer.quota(), kLargeRows / 3);
+  for (int i = 0; i < 2; ++i) take_step(500ms);
+  EXPECT_EQ(pacer.quota(), kLargeRows);
+}
+
 TEST(SpanPacer, ASpanTakesAFewSecondsToComputeAndToTravel) {
   for (const auto& [computed, travelled] : {std::pair(1s, 0s), std::pair(0s, 1s)}) {
     SpanPacer pacer;
