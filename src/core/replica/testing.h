@@ -112,6 +112,12 @@ class ServerTest : public testing::Test {
     setup.limits.disk_read_bytes = std::min(setup.limits.disk_read_bytes, window_bytes_);
     setup.limits.least_bytes_to_forward = 0;
     setup.limits.large_snapshot_bytes = large_snapshot_bytes_;
+    if (weights_have_threads_) {
+      setup.limits.least_bytes_to_queue = 0;
+      setup.run_beside = [this, id](ShardId, std::function<void()> task) {
+        if (!weights_stand_still_[id]) processes_[id]->Post(std::move(task));
+      };
+    }
     setup.initial_weights_are_stored = has_parent_;
     setup.initial_weights = [this, id](ShardId shard) -> absl::StatusOr<std::unique_ptr<Weights>> {
       if (shard == 0) ++parent_reads_;
@@ -226,6 +232,8 @@ class ServerTest : public testing::Test {
   void Settle() { world_.RunFor(1s); }
 
   std::map<std::pair<ServerId, ShardId>, SyncNote> sync_notes_;
+  bool weights_have_threads_ = false;  // In the servers that start from now on.
+  std::array<bool, 3> weights_stand_still_{};
   bool has_parent_ = false;
   bool parent_is_gone_ = false;
   int parent_reads_ = 0;  // Of shard 0.
