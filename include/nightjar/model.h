@@ -52,6 +52,8 @@ int nightjar_model_check(const nightjar_model* model);
 uint32_t nightjar_model_version(const nightjar_model* model);
 // The name of each column that the model reads, then NULL. Valid until the model is closed.
 const char* const* nightjar_model_columns(const nightjar_model* model);
+// Likewise the label of each output. No refresh changes their number or their order.
+const char* const* nightjar_model_outputs(const nightjar_model* model);
 
 // `columns` names a row's values, in any order. Those that the model does not read are passed over,
 // and one that it needs but is not named is an error. A LIBSVM model needs none.
@@ -67,7 +69,13 @@ void nightjar_scorer_destroy(nightjar_scorer* scorer);
 int64_t nightjar_score(nightjar_scorer* scorer, const nightjar_value* values, size_t rows,
                        float* predictions);
 
-// The same for a LIBSVM model. Row i has the entries from row_starts[i] up to row_starts[i + 1].
+// The same for all outputs, where nightjar_score gives only the first. `predictions` gets one row
+// after the other, each with a number for each name of nightjar_model_outputs.
+int64_t nightjar_score_outputs(nightjar_scorer* scorer, const nightjar_value* values, size_t rows,
+                               float* predictions);
+
+// As nightjar_score, for a LIBSVM model. Row i has the entries from row_starts[i] up to
+// row_starts[i + 1].
 int64_t nightjar_score_sparse(nightjar_scorer* scorer, const uint64_t* row_starts,
                               const uint64_t* indices, const float* values, size_t rows,
                               float* predictions);

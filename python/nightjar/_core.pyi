@@ -181,6 +181,9 @@ class Model:
     @property
     def columns(self) -> list[str]: ...
     @property
+    def outputs(self) -> list[str]:
+        """The label of each. With several, `predict` gives an array of (rows, outputs)."""
+    @property
     def version(self) -> int: ...
     @property
     def matrices(self) -> list[str]:

@@ -144,8 +144,8 @@ auto WithValues(LoadedModel& loaded, const py::object& data, auto use) {
 
 Array<float> PredictValues(LoadedModel& loaded, const py::object& data) {
   return ToArray(WithValues(loaded, data, [](ValueScorer& scorer, const auto& source, size_t rows) {
-    std::vector<float> predictions(rows);
-    ThrowIfError(ValueOrThrow(scorer.Predict(source, predictions)).first);
+    std::vector<float> predictions(rows * scorer.outputs());
+    ThrowIfError(ValueOrThrow(scorer.Predict(source, predictions, scorer.outputs())).first);
     return predictions;
   }));
 }
@@ -205,8 +205,8 @@ Array<float> PredictPaths(LoadedModel& loaded, const ScoredFiles& files) {
   return ToArray(std::move(predictions));
 }
 
-Array<float> Predict(LoadedModel& loaded, const py::object& data, const FileColumns& columns,
-                     const FileHeader& header, const std::optional<std::string>& quote) {
+Array<float> PredictAny(LoadedModel& loaded, const py::object& data, const FileColumns& columns,
+                        const FileHeader& header, const std::optional<std::string>& quote) {
   loaded.WarnIfStale();
   const bool has_values = TypeHas(data, "tocsr") || NamedValues::Takes(data);
   if ((columns || header || quote) && (has_values || py::isinstance<EncodedRows>(data))) {
@@ -220,6 +220,14 @@ Array<float> Predict(LoadedModel& loaded, const py::object& data, const FileColu
   throw py::type_error(
       "predict takes paths, a dict of columns, a data frame, an Arrow table, a sparse matrix or "
       "Rows");
+}
+
+// All versions that a model takes up have the same outputs.
+py::array Predict(LoadedModel& loaded, const py::object& data, const FileColumns& columns,
+                  const FileHeader& header, const std::optional<std::string>& quote) {
+  py::array predictions = PredictAny(loaded, data, columns, header, quote);
+  const py::ssize_t outputs = OutputCount(loaded.live->current()->job().input());
+  return outputs == 1 ? predictions : predictions.reshape({predictions.size() / outputs, outputs});
 }
 
 EncodedRows Encode(LoadedModel& loaded, const py::object& data) {
@@ -266,6 +274,10 @@ void BindModel(py::module_& module) {
   };
   py::class_<LoadedModel>(module, "Model")
       .def_property_readonly("columns", columns)
+      .def_property_readonly("outputs",
+                             [](const LoadedModel& loaded) {
+                               return LabelsOfOutputs(loaded.live->current()->job().input());
+                             })
       .def_property_readonly("version",
                              [](const LoadedModel& loaded) { return loaded.live->version(); })
       .def_property_readonly("matrices",

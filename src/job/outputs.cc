@@ -19,6 +19,25 @@ std::pair<double, double> SpreadsOf(const pb::Output& output) {
 
 }  // namespace
 
+std::optional<int> PlaceOfOutput(const pb::InputSpec& input, const std::string& label) {
+  const auto found = std::ranges::find(input.outputs(), label, &pb::Output::label);
+  if (found == input.outputs().end()) return std::nullopt;
+  return static_cast<int>(found - input.outputs().begin());
+}
+
+std::vector<std::string> LabelsOfOutputs(const pb::InputSpec& input) {
+  std::vector<std::string> labels{input.label()};
+  for (int output = 1; output < input.outputs_size(); ++output)
+    labels.push_back(input.outputs(output).label());
+  return labels;
+}
+
+std::vector<std::string> NamesOfOutputs(const pb::InputSpec& input) {
+  std::vector<std::string> names = LabelsOfOutputs(input);
+  names[0] = "prediction";
+  return names;
+}
+
 std::string NameOfLoss(pb::Output::Loss loss) {
   return absl::AsciiStrToLower(pb::Output::Loss_Name(loss));
 }

@@ -7,8 +7,10 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "job/job.pb.h"
 #include "nightjar/rows.h"
@@ -24,6 +26,13 @@ inline const pb::Output& OutputOf(const pb::InputSpec& input, int output) {
 }
 inline bool IsAmount(const pb::Output& output) { return output.loss() != pb::Output::LOGISTIC; }
 inline bool TakesNegatives(pb::Output::Loss loss) { return loss == pb::Output::SQUARED; }
+
+// Nothing if no listed output has that label.
+std::optional<int> PlaceOfOutput(const pb::InputSpec& input, const std::string& label);
+// One for each output.
+std::vector<std::string> LabelsOfOutputs(const pb::InputSpec& input);
+// As `serve` and ONNX call them: "prediction", and then the further labels.
+std::vector<std::string> NamesOfOutputs(const pb::InputSpec& input);
 
 // As --label spells them.
 std::string NameOfLoss(pb::Output::Loss loss);

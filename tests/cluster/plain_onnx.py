@@ -1,6 +1,7 @@
-"""`plain_onnx.py TABLES NETWORK < FILE` scores CSV rows with an exported deep model, by the manual.
+"""`plain_onnx.py TABLES NETWORK [OUTPUT...] < FILE` scores CSV rows with an exported deep model.
 
-It knows categories, numbers, lists and times, in their plain spellings, and shared tables.
+It follows the manual, and knows categories, numbers, lists and times, in their plain spellings, and
+shared tables.
 """
 
 import bisect
@@ -76,4 +77,6 @@ options = onnxruntime.SessionOptions()
 options.intra_op_num_threads = 1
 session = onnxruntime.InferenceSession(sys.argv[2], options)
 assert session.get_modelmeta().custom_metadata_map["nightjar.job"] == job["id"]
-print(*session.run(["prediction"], {"rows": rows, "keys": keys.view(np.int64)})[0], sep="\n")
+outputs = session.run(sys.argv[3:] or ["prediction"], {"rows": rows, "keys": keys.view(np.int64)})
+for predictions in zip(*outputs, strict=True):
+    print(*predictions)

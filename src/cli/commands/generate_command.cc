@@ -6,6 +6,7 @@
 #include "cli/commands/commands.h"
 #include "data/generate/ads.h"
 #include "data/generate/clicks.h"
+#include "data/generate/funnel.h"
 #include "data/generate/log_files.h"
 #include "data/generate/ratings.h"
 #include "data/generate/users.h"
@@ -23,6 +24,7 @@ struct GenerateOptions {
   ClickOptions clicks;
   AdOptions ads;
   UserOptions users;
+  FunnelOptions funnel;
   uint32_t visits = 40;
   RatingOptions ratings{.users = 0, .items = 0};
 };
@@ -72,6 +74,12 @@ absl::Status GenerateUsers(const GenerateOptions& options) {
   UserOptions users = options.users;
   users.users = std::max<uint64_t>(options.files.rows / options.visits, 1);
   return GenerateImpressions(*PlantUsers(users, options.files.seed), options.files);
+}
+
+absl::Status GenerateFunnel(const GenerateOptions& options) {
+  LogPlan files = options.files;
+  files.seed = Mix64(files.seed) + options.funnel.night;
+  return GenerateImpressions(*PlantFunnel(options.funnel, options.files.seed), files);
 }
 
 absl::Status GenerateRatings(const GenerateOptions& options) {
@@ -140,6 +148,18 @@ void AddUsers(CLI::App& generate, const std::shared_ptr<GenerateOptions>& option
   SetAction(command, [options] { return GenerateUsers(*options); });
 }
 
+void AddFunnel(CLI::App& generate, const std::shared_ptr<GenerateOptions>& options) {
+  CLI::App* command = generate.add_subcommand(
+      "funnel", "Clicks, conversions and their value, for --format csv and several --label");
+  AddFileOptions(*command, options->files);
+  command->add_option("--night", options->funnel.night, "Which night of the seed's planted model")
+      ->check(CLI::Range(1, 10'000))
+      ->capture_default_str();
+  command->add_flag("--truth", options->funnel.with_truth,
+                    "Add a column with the planted mean of each label");
+  SetAction(command, [options] { return GenerateFunnel(*options); });
+}
+
 void AddRatings(CLI::App& generate, const std::shared_ptr<GenerateOptions>& options) {
   CLI::App* command = generate.add_subcommand("ratings", "Ratings, for --format ratings");
   AddFileOptions(*command, options->files);
@@ -166,6 +186,7 @@ void AddGenerateCommand(CLI::App& app) {
   AddClicks(*generate, options);
   AddAds(*generate, options);
   AddUsers(*generate, options);
+  AddFunnel(*generate, options);
   AddRatings(*generate, options);
 }
 

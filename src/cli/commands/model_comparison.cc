@@ -20,6 +20,10 @@ absl::StatusOr<PairedDifference> Subtract(const Evaluation& other, const Evaluat
   const absl::Status unlike = absl::InvalidArgumentError(
       "the models do not read the same labels and weights from these rows");
   if (other.type != first.type || other.records.size() != first.records.size()) return unlike;
+  if (first.all.amounts || other.all.amounts) {
+    return absl::InvalidArgumentError(
+        "models are compared by a first label of clicks or ratings: give eval one at a time");
+  }
   std::vector<PairedRow> rows;
   rows.reserve(first.records.size());
   for (size_t i = 0; i < first.records.size(); ++i) {

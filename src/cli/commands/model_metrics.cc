@@ -79,7 +79,8 @@ std::optional<double> NumberAt(const VersionJson& version, const char* path) {
 
 std::optional<double> HeldOutLoss(const VersionJson& version) {
   const std::optional<double> loss = NumberAt(version, "/eval/logloss");
-  return loss ? loss : NumberAt(version, "/eval/rmse");
+  const std::optional<double> rmse = NumberAt(version, "/eval/rmse");
+  return loss ? loss : rmse ? rmse : NumberAt(version, "/eval/deviance");
 }
 
 void AddRefusals(const std::string& label, const VersionJson& report, Exposition& out) {
@@ -88,6 +89,32 @@ void AddRefusals(const std::string& label, const VersionJson& report, Exposition
   for (const VersionJson& refusal : report["refusals"]) checks.insert(refusal.value("check", ""));
   for (const std::string& check : checks)
     out.Sample(label + "," + Exposition::Label("check", check), 1);
+}
+
+// For the models that list their outputs.
+void AddOutputFacts(const std::vector<ModelFacts>& all, Exposition& out) {
+  const VersionJson::json_pointer outputs("/eval/outputs");
+  const auto has_outputs = [&](const ModelFacts& facts) { return facts.current.contains(outputs); };
+  if (std::ranges::none_of(all, has_outputs)) return;
+  const auto each = [&](const char* name, const char* help,
+                        std::initializer_list<const char*> paths) {
+    out.Family(name, help);
+    for (const ModelFacts& facts : all) {
+      if (!has_outputs(facts)) continue;
+      for (const VersionJson& output : facts.current[outputs]) {
+        const std::string label =
+            facts.label + "," + Exposition::Label("output", output.value("label", ""));
+        for (const char* path : paths) {
+          if (const std::optional<double> value = NumberAt(output, path)) out.Sample(label, *value);
+        }
+      }
+    }
+  };
+  each("model_output_held_out_loss", "Each output's held-out log loss or deviance.",
+       {"/logloss", "/deviance"});
+  each("model_output_held_out_auc", "Each output's held-out AUC.", {"/auc"});
+  each("model_output_calibration_ratio",
+       "Each output's predicted held-out total, over the real one.", {"/calibration"});
 }
 
 void AddFacts(const std::vector<ModelFacts>& all, Exposition& out) {
@@ -118,6 +145,7 @@ void AddFacts(const std::vector<ModelFacts>& all, Exposition& out) {
   each("model_held_out_auc", "Its held-out AUC.", current("/eval/auc"));
   each("model_calibration_ratio", "Its predicted held-out clicks, over the real ones.",
        current("/eval/calibration"));
+  AddOutputFacts(all, out);
   each("gate_refused", "1 if the gate refused the latest version, and nobody has promoted it.",
        [](const ModelFacts& facts) {
          return facts.latest.contains("refused") && facts.latest["refused"] == true;

@@ -33,7 +33,7 @@ std::string FormatEvaluation(const Evaluation& evaluation, const std::string& by
     report["by"] = by;
     for (const auto& [value, metrics] : evaluation.groups) {
       nlohmann::ordered_json group = {{"value", value}};
-      if (metrics.label_mean) group["label_mean"] = *metrics.label_mean;
+      if (metrics.label_mean && !metrics.amounts) group["label_mean"] = *metrics.label_mean;
       group.update(nlohmann::ordered_json::parse(ToJson(metrics)));
       group.erase("rows_skipped");  // A damaged row has no value to go by.
       report["groups"].push_back(std::move(group));
@@ -42,6 +42,12 @@ std::string FormatEvaluation(const Evaluation& evaluation, const std::string& by
   }
   const bool clicks = evaluation.all.logloss.has_value();
   std::string text = Describe(evaluation.all) + "\n";
+  if (!evaluation.all.label.empty()) {  // Each output has scores of its own kind.
+    for (const auto& [value, metrics] : evaluation.groups) {
+      absl::StrAppendFormat(&text, "%s %s: %s\n", Shown(by), Shown(value), Describe(metrics));
+    }
+    return text;
+  }
   text += clicks ? "      ROWS  CLICK RATE  LOG LOSS     AUC  CALIBRATION  "
                  : "      ROWS  MEAN RATING     RMSE  ";
   text += Shown(by) + "\n";

@@ -23,12 +23,20 @@ Metrics MetricsIn(const nlohmann::json& eval) {
     const bool known = eval.contains(name) && eval[name].is_number();
     return known ? std::optional(eval[name].get<double>()) : std::nullopt;
   };
-  return {.rows = eval.value("rows", uint64_t{0}),
-          .rows_skipped = eval.value("rows_skipped", uint64_t{0}),
-          .logloss = metric("logloss"),
-          .auc = metric("auc"),
-          .calibration = metric("calibration"),
-          .rmse = metric("rmse")};
+  Metrics metrics{.rows = eval.value("rows", uint64_t{0}),
+                  .rows_skipped = eval.value("rows_skipped", uint64_t{0}),
+                  .logloss = metric("logloss"),
+                  .auc = metric("auc"),
+                  .calibration = metric("calibration"),
+                  .rmse = metric("rmse"),
+                  .label = eval.value("label", "")};
+  if (const std::optional<double> deviance = metric("deviance")) {
+    metrics.amounts = {.deviance = *deviance, .calibration = metrics.calibration};
+  }
+  for (size_t output = 1; eval.contains("outputs") && output < eval["outputs"].size(); ++output) {
+    metrics.further.push_back(MetricsIn(eval["outputs"][output]));
+  }
+  return metrics;
 }
 
 }  // namespace

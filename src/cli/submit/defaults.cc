@@ -9,7 +9,7 @@
 #include "core/protocol/data_frames.h"
 #include "core/table/matrix_spec.h"
 #include "job/shape.h"
-#include "learn/calibration/table_plan.h"
+#include "learn/calibration/output_levels.h"
 #include "learn/models/deep/kind.h"
 #include "learn/models/inherited_matrices.h"
 #include "learn/models/model_kind.h"
@@ -368,7 +368,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   if (!options.servers) AddServersForBandwidth(capacity, job);
   job.clear_matrices();
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));
-  if (kind.traits().has_day_levels) PlanLevelTable(input.sample, input.estimated_rows, job);
+  if (kind.traits().has_day_levels) PlanLevelTables(input.sample, input.estimated_rows, job);
   if (kind.traits().hashes_features) RenewTable(request, job);
   SettleAges(request, job);
   DealBands(job.servers(), *job.mutable_matrices());

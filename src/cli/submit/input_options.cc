@@ -4,10 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/submit/held_out_readings.h"
+#include "cli/submit/label_options.h"
 #include "cli/submit/option_values.h"
 #include "data/input/encode/column_names.h"
 #include "data/input/encode/timestamps.h"
 #include "data/input/encode/values.h"
+#include "data/input/plan/label_scales.h"
 #include "data/input/schema/absent_columns.h"
 #include "learn/models/model_kind.h"
 #include "registry/model_io/warm_start.h"
@@ -155,7 +157,12 @@ std::vector<OptionInfo> InputOptions() {
   using enum OptionInfo::Kind;
   using Spec = pb::InputSpec;
   return {
-      {"Input", "label", "COL", "The column to predict", kValue, Word(&Spec::mutable_label)},
+      {"Input", "label", "COL",
+       "The column to predict. deep takes several, each as COL[:given=LABEL][:loss=NAME]",
+       kRepeated,
+       [](const std::string& text, JobRequest& request) {
+         return AddLabelOption(text, request.job.input);
+       }},
       {"Input", "positive", "A,B", "The labels that mean a click; any other means none", kNames,
        Word(&Spec::add_positive)},
       {"Input", "trials", "COL",
@@ -270,9 +277,16 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   const bool overlaps = std::ranges::count(options.accept, "overlap") > 0;
   pb::InputSpec spec = options.input;
   if (hints.previous != nullptr) NJ_RETURN_IF_ERROR(InheritRepeats(previous.input(), spec));
+  if (hints.previous != nullptr) NJ_RETURN_IF_ERROR(InheritOutputs(previous.input(), spec));
   const std::vector<std::string> dropped =
       overlaps ? IgnoreDroppedColumns(previous.input(), spec) : std::vector<std::string>();
   NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
+  if (train.estimated_rows > 0) NJ_RETURN_IF_ERROR(MeasureOutputs(train));
+  if (IsAmount(OutputOf(spec, 0)) && hints.previous == nullptr) {
+    // The survey has had no scale to read the first label with.
+    *spec.mutable_outputs() = train.spec.outputs();
+    NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
+  }
   for (const std::string& name : dropped) {
     if (std::ranges::count(train.spec.unused_columns(), FoldName(name), FoldName) == 0) continue;
     spdlog::warn(
@@ -286,6 +300,7 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   if (train.estimated_rows == 0) return absl::InvalidArgumentError("--data holds no rows");
   if (options.eval.empty()) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(eval, SurveyInput(options.eval, train.spec));
+  if (eval.estimated_rows > 0) NJ_RETURN_IF_ERROR(CheckHasLabels(eval));
   eval.indexes.clear();  // Workers read the gate's places, and could not reach the survey's points.
   if (eval.estimated_rows == 0) return absl::InvalidArgumentError("--eval holds no rows");
   return CheckHeldOutReadings(train, eval, options.init);

@@ -11,6 +11,7 @@
 
 #include "cli/submit/input_options.h"
 #include "cli/submit/job_file.h"
+#include "cli/submit/label_options.h"
 #include "cli/submit/option_values.h"
 #include "cli/submit/paths.h"
 #include "cluster/records/continuations.h"
@@ -426,6 +427,9 @@ absl::Status CheckInput(const JobOptions& job, bool has_format) {
   NJ_RETURN_IF_ERROR(
       Require(!job.parquet || (job.input.field_names().empty() && !job.input.has_dialect()),
               "Parquet is not text: leave out --columns, --header, --separator and --quote"));
+  NJ_RETURN_IF_ERROR(CheckOutputs(job.model, job.input));
+  NJ_RETURN_IF_ERROR(Require(!job.max_loss || !IsAmount(OutputOf(job.input, 0)),
+                             "--max-loss is for a first label with loss=logistic"));
   return CheckInputOptions(job.input);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/status/exposition.h"
+#include "cluster/status/output_status.h"
 #include "cluster/status/status_text.h"
 #include "core/protocol/step_times.h"
 
@@ -28,6 +29,12 @@ void AddJob(const pb::JobStatus& status, Exposition& out) {
   out.Single("rows_skipped_total", "Damaged lines.", DamagedLines(status));
   out.Single("recent_loss", "Training loss over about the last tenth of the rows.",
              RecentLoss(status));
+  if (const std::vector<OutputStatus> outputs = OutputsIn(status); !outputs.empty()) {
+    out.Family("output_rows_total", "Trained rows that have taught each output.");
+    for (const OutputStatus& output : outputs) out.Labelled("output", output.label, output.rows);
+    out.Family("output_loss", "Each output's mean log loss or deviance on those rows.");
+    for (const OutputStatus& output : outputs) out.Labelled("output", output.label, output.loss);
+  }
   out.Single("cpu_seconds_total", "CPU time of all the job's processes.", status.cpu_seconds());
   out.Single("longest_stall_seconds", "The longest stall so far.", status.longest_stall_seconds());
   out.Single("master_attempt", "The master's attempt number.", status.master().attempt());

@@ -113,6 +113,10 @@ function drawSummary(status) {
     "Recent loss": status.loss ? status.loss.toFixed(4) : "–",
     "Longest stall": `${status.longest_stall_seconds.toFixed(1)}s`,
   };
+  for (const {label, rows, mean, loss} of status.outputs ?? []) {
+    figures[`Label ${label}`] =
+        rows ? `loss ${loss.toPrecision(4)}, mean ${mean.toPrecision(3)}, ${compact(rows)} rows` : "–";
+  }
   $("figures").replaceChildren(...Object.entries(figures).map(
       ([name, value]) => element("div", element("dt", name), element("dd", value))));
   $("damage").hidden = status.rows_skipped === 0;
@@ -322,7 +326,7 @@ function drawVersions({versions = []}, before) {
   fillTable($("versions"), versions.map((kept) => [
     {current: "good", refused: "bad"}[kept.state] ?? "",
     [kept.version, kept.finished ?? "–", compact(kept.rows_trained),
-     (kept.eval?.logloss ?? kept.eval?.rmse)?.toFixed(5) ?? "–", kept.state,
+     (kept.eval?.logloss ?? kept.eval?.rmse ?? kept.eval?.deviance)?.toFixed(5) ?? "–", kept.state,
      kept.eval?.calibration?.toFixed(3) ?? "–", gateVerdictOn(kept)]]));
 }
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/records/job_records.h"
+#include "cluster/status/output_status.h"
 #include "cluster/status/status_text.h"
 #include "cluster/status/times.h"
 #include "core/protocol/step_times.h"
@@ -99,6 +100,10 @@ Json CommonJson(const pb::JobStatus& status) {
   for (int cause = 0; cause < status.replaced_by_cause_size(); ++cause) {
     causes[CauseName(cause)] = status.replaced_by_cause(cause);
   }
+  Json outputs = Json::array();
+  for (const auto& [label, rows, mean, loss] : OutputsIn(status)) {
+    outputs.push_back({{"label", label}, {"rows", rows}, {"mean", mean}, {"loss", loss}});
+  }
   return {{"state", StateName(status.state())},
           {"rows_trained", status.rows_trained()},
           {"degraded_shards", status.degraded_shards()},
@@ -109,6 +114,7 @@ Json CommonJson(const pb::JobStatus& status) {
           {"rows_skipped", DamagedLines(status)},
           {"rows_per_second", status.rows_per_second()},
           {"loss", RecentLoss(status)},
+          {"outputs", outputs},
           {"seconds", status.seconds()},
           {"seconds_left", status.has_seconds_left() ? Json(status.seconds_left()) : Json()},
           {"cpu_seconds", status.cpu_seconds()},

@@ -8,6 +8,7 @@
 #include <cmath>
 #include <span>
 
+#include "cluster/status/output_status.h"
 #include "core/protocol/trained_weight.h"
 
 namespace nightjar {
@@ -128,6 +129,10 @@ std::string StatusText(const pb::JobStatus& status, const std::string& page_url)
       "%s\n%s in; %d rows skipped, %d shards degraded, %d attempts replaced, longest stall %.1fs\n",
       ProgressLine(status), Span(status.seconds()), DamagedLines(status), status.degraded_shards(),
       status.attempts_replaced(), status.longest_stall_seconds());
+  for (const auto& [label, rows, mean, loss] : OutputsIn(status)) {
+    absl::StrAppendFormat(&text, "label %s: loss %.5g and mean %.4g on %d rows\n", label, loss,
+                          mean, rows);
+  }
   if (status.has_pace_setter()) {
     const pb::PaceSetter& setter = status.pace_setter();
     absl::StrAppendFormat(&text, "%s %d on %s sets the pace: %s\n", RoleName(setter.process()),

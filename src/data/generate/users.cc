@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "data/generate/fine_draws.h"
 #include "data/generate/impressions.h"
 
 namespace nightjar {
@@ -22,29 +23,6 @@ constexpr double kActivitySpread = 0.7;
 constexpr float kUserEffect = 0.9F;
 constexpr float kTasteEffect = 0.45F;  // Of each factor, times the topic's.
 constexpr float kAdOrSiteEffect = 0.4F;
-
-// In (0, 1).
-double FineUniform(Draws& draws) {
-  return (static_cast<double>(draws.Next() >> 12) + 0.5) * 0x1p-52;
-}
-
-// Ranks from 0, where rank r's chance falls as 1 / (r + 1).
-class ZipfRanks {
- public:
-  explicit ZipfRanks(size_t count) : sums_(count) {
-    double sum = 0;
-    for (size_t rank = 0; rank < count; ++rank) {
-      sums_[rank] = sum += 1 / static_cast<double>(rank + 1);
-    }
-  }
-
-  size_t Draw(Draws& draws) const {
-    return std::ranges::lower_bound(sums_, FineUniform(draws) * sums_.back()) - sums_.begin();
-  }
-
- private:
-  std::vector<double> sums_;
-};
 
 struct UserVisit {
   uint64_t user;
@@ -105,8 +83,7 @@ class Users : public LogSource {
   // visitor's activity is then normal too, with its mean raised by its variance. So one normal draw
   // picks the visitor, and no table of users is needed.
   UserVisit DrawVisit(Draws& draws) const {
-    const double radius = std::sqrt(-2 * std::log(FineUniform(draws)));
-    const double normal = radius * std::cos(2 * std::numbers::pi * FineUniform(draws));
+    const double normal = NextNormal(draws);
     const double quantile = std::erfc(-(normal + kActivitySpread) / std::numbers::sqrt2) / 2;
     const auto user = static_cast<uint64_t>(quantile * static_cast<double>(options_.users));
     return {std::min(user, options_.users - 1), ad_ranks_.Draw(draws), site_ranks_.Draw(draws)};

@@ -14,7 +14,7 @@ constexpr uint64_t kLastDigit = (1 << kDigitBits) - 1;
 // The ledger adds whole numbers, whose sum does not depend on the order of the steps.
 constexpr double kCountsOfUnit = 1 << 20;
 
-uint64_t FirstKeyOf(int output) { return kFirstCellKey * (1 + output); }
+uint64_t FirstKeyOf(const pb::JobSpec& job) { return kFirstCellKey * (1 + job.viewed_output()); }
 
 // Chunks are numbered in the order of the input, whichever worker reads them and whenever it does.
 // A row's id has its split's number above its place in that split.
@@ -45,11 +45,12 @@ void AddSampledSums(const pb::LevelSums::Sampled& more, pb::LevelSums::Sampled& 
 }
 
 // Joins the chunks into parts of about equal weight.
-MeasuredCells GatherCells(const pb::TablePlan& plan, const pb::LevelSums& sums, int output) {
+MeasuredCells GatherCells(const pb::TablePlan& plan, const pb::LevelSums& sums,
+                          uint64_t first_key) {
   std::vector<KeyedCounter> counters;
   double total = 0;
   for (ByteReader reader(sums.counters()); const auto counter = reader.Take<KeyedCounter>();) {
-    if (counter->key / kFirstCellKey * kFirstCellKey != FirstKeyOf(output)) continue;
+    if (counter->key / kFirstCellKey * kFirstCellKey != first_key) continue;
     if (counter->sum > 0) total += static_cast<double>(counters.emplace_back(*counter).sum);
   }
   MeasuredCells cells;
@@ -115,10 +116,10 @@ void EstimatePredictions(double variance, MeasuredCells& cells) {
 
 }  // namespace
 
-pb::LevelTable TableOf(const pb::JobSpec& job, int output) {
+pb::LevelTable TableOf(const pb::JobSpec& job) {
   pb::LevelTable table;
   const bool is_sound =
-      output < job.averages().tables_size() && table.ParseFromString(job.averages().tables(output));
+      !job.averages().tables().empty() && table.ParseFromString(job.averages().tables(0));
   return is_sound ? table : pb::LevelTable();
 }
 
@@ -128,9 +129,10 @@ void SetValue(pb::Cell& cell, size_t column, int value) {
   values[column] = static_cast<char>(value + 1);
 }
 
-CellCounter::CellCounter(const pb::JobSpec& job, int output)
-    : output_(output), unit_(job.series().weight_unit() > 0 ? job.series().weight_unit() : 1) {
-  const pb::LevelTable table = TableOf(job, output);
+CellCounter::CellCounter(const pb::JobSpec& job)
+    : first_key_(FirstKeyOf(job)),
+      unit_(job.series().weight_unit() > 0 ? job.series().weight_unit() : 1) {
+  const pb::LevelTable table = TableOf(job);
   if (table.has_plan()) plan_ = table.plan();
   for (const uint32_t column : table.plan().columns()) {
     auto& digits = digits_.emplace_back();
@@ -189,7 +191,7 @@ std::string CellCounter::TakeCounts() {
   };
   KeyedCounters counters;
   for (const auto& [key, counts] : counts_) {
-    counters.Add({.key = FirstKeyOf(output_) + key.first,
+    counters.Add({.key = first_key_ + key.first,
                   .subkey = key.second,
                   .count = whole(counts.clicks),
                   .sum = whole(counts.weight)});
@@ -224,11 +226,10 @@ std::string CellCounter::TakeSampleSums() {
 }
 
 std::vector<pb::Cell> MeasureCells(const pb::JobSpec& job, const pb::LevelTable& table,
-                                   const pb::LevelSums& sums, NightRate night, double anchor,
-                                   int output) {
+                                   const pb::LevelSums& sums, NightRate night, double anchor) {
   constexpr double kLeastSlope = 0.05;
   const pb::TablePlan& plan = table.plan();
-  MeasuredCells cells = GatherCells(plan, sums, output);
+  MeasuredCells cells = GatherCells(plan, sums, FirstKeyOf(job));
   pb::LevelSums::Sampled all;
   double weight = 0;
   for (auto& [key, cell] : cells) {

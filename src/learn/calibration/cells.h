@@ -25,8 +25,8 @@ constexpr uint64_t kFewestRowsForLevel = 200;
 // Of a job whose level follows its parts, without --level latest.
 constexpr uint32_t kUsualParts = 8;
 
-// Empty if the job has none. The tables of several outputs divide the rows alike.
-pb::LevelTable TableOf(const pb::JobSpec& job, int output = 0);
+// Empty if the job has none.
+pb::LevelTable TableOf(const pb::JobSpec& job);
 
 // The place in `column.values` of a cell's value, or -1.
 inline int ValueIn(const pb::Cell& cell, size_t column) {
@@ -37,7 +37,7 @@ void SetValue(pb::Cell& cell, size_t column, int value);
 // For a worker. It does nothing in a job without a TablePlan.
 class CellCounter {
  public:
-  explicit CellCounter(const pb::JobSpec& job, int output = 0);
+  explicit CellCounter(const pb::JobSpec& job);
 
   // For rows that are trained. TakeCounts returns keyed counters, and starts afresh.
   void Count(const Rows& rows);
@@ -57,7 +57,7 @@ class CellCounter {
   // Calls `visit(key, first_row, end_row)` for each run of rows that lie in one cell.
   void VisitCells(const Rows& rows, auto visit);
 
-  const int output_;
+  const uint64_t first_key_;
   const double unit_;
   std::optional<pb::TablePlan> plan_;
   std::vector<absl::flat_hash_map<Feature, uint64_t>> digits_;  // Of each column's values.
@@ -75,7 +75,6 @@ struct NightRate {
 // The job's cells, oldest first. Their offsets are for levels that are counted from `anchor`, and
 // leave out the effects that the model has learnt for the cells' values.
 std::vector<pb::Cell> MeasureCells(const pb::JobSpec& job, const pb::LevelTable& table,
-                                   const pb::LevelSums& sums, NightRate night, double anchor,
-                                   int output = 0);
+                                   const pb::LevelSums& sums, NightRate night, double anchor);
 
 }  // namespace nightjar

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "job/outputs.h"
+
 namespace nightjar {
 namespace {
 
@@ -63,6 +65,13 @@ void AddEdgeLevels(const pb::ColumnAverages& averages, const Rows& rows, std::sp
       level = is_edge ? LevelOf(averages.columns(edge->weekdays).edge_levels(), weekdays[row]) : 0;
     }
     margins[row] += level;
+  }
+}
+
+void AddLevelsOfOutputs(const pb::ColumnAverages& averages, const Rows& rows,
+                        std::span<float> margins) {
+  for (int output = 0; output * rows.size() < margins.size(); ++output) {
+    AddDayLevels(AveragesOf(averages, output), rows, OfOutput(margins, rows.size(), output));
   }
 }
 

@@ -31,4 +31,8 @@ struct EdgeColumns {
 std::optional<EdgeColumns> FindEdgeColumns(const pb::ColumnAverages& averages);
 void AddEdgeLevels(const pb::ColumnAverages& averages, const Rows& rows, std::span<float> margins);
 
+// The same for the margins of each output: see OfOutput.
+void AddLevelsOfOutputs(const pb::ColumnAverages& averages, const Rows& rows,
+                        std::span<float> margins);
+
 }  // namespace nightjar

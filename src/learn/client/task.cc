@@ -151,6 +151,7 @@ void AddSums(const Scores& scores, pb::EvalSums& sums) {
   sums.mutable_histogram()->Add(scores.histogram.begin(), scores.histogram.end());
   sums.mutable_columns()->Add(scores.columns.begin(), scores.columns.end());
   sums.set_level_sums(scores.level_sums);
+  sums.MergeFromString(scores.of_outputs);
   for (const auto& [feature, column] : scores.zeros) (*sums.mutable_zeros())[feature] = column;
   for (const auto& [pair, sum] : scores.covariances) (*sums.mutable_covariances())[pair] = sum;
 }
@@ -452,7 +453,7 @@ void Task::Finish(const std::function<Scores(const RowSource&)>& score,
       if (state_->final_losses) {
         *sums.mutable_final_check() = state_->final_losses->Result();
       } else {
-        sums = Evaluate(worker, state_->input, split, score, compare);
+        sums = Evaluate(worker, WithFurtherLabels(state_->input), split, score, compare);
       }
       result.set_sums(sums.SerializeAsString());
       worker.Use([&](Session& session) { session.SetEvalResult(result); });

@@ -229,8 +229,8 @@ void ApplyAverages(const pb::InputSpec& input, const pb::ColumnAverages& average
       margins[row] += average.Apply(rows.columns[column][row], weights[row]) - weights[row];
     }
   });
-  covariances.Subtract(margins);
-  AddDayLevels(averages, rows, margins);
+  covariances.Subtract(margins.first(rows.size()));
+  AddLevelsOfOutputs(averages, rows, margins);
 }
 
 }  // namespace nightjar

@@ -6,7 +6,7 @@
 #include "data/input/read/split_reader.h"
 #include "learn/models/model_kind.h"
 #include "learn/train/earlier_weights.h"
-#include "learn/train/paired_losses.h"
+#include "learn/train/output_pairs.h"
 
 namespace nightjar {
 namespace {
@@ -16,8 +16,10 @@ constexpr uint64_t kComparedAtOnce = 8192;
 // Reads the compared records: short runs, evenly spaced.
 class ComparedReader {
  public:
-  ComparedReader(const pb::JobSpec& job, const pb::Baseline& baseline)
-      : spec_(WithNumbersOf(job.module(), job.input())),
+  ComparedReader(const pb::JobSpec& job, const pb::Baseline& baseline,
+                 bool with_further_labels = false)
+      : spec_(with_further_labels ? WithFurtherLabels(WithNumbersOf(job.module(), job.input()))
+                                  : WithNumbersOf(job.module(), job.input())),
         reader_(spec_, baseline.rows()),
         skipped_for_each_(baseline.skipped_for_each()) {}
 
@@ -61,14 +63,14 @@ std::vector<int64_t> RowsOfRecords(const ComparedReader& reader, const Rows& row
 absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, EarlierWeights& baseline,
                                          const ScoringLots& lots, const RowScorer& score) {
   const ScoreType type = KindOf(job.model()).traits().score.value();
-  ComparedReader reader(job, job.baseline());
+  ComparedReader reader(job, job.baseline(), /*with_further_labels=*/true);
   ComparedReader old_reader(job.baseline().model().job(), job.baseline());
-  std::vector<PairedRow> pairs;
+  OutputPairs pairs(job.input(), job.baseline().model().job().input());
   for (Rows rows, old_rows;; rows.clear(), old_rows.clear()) {
     NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(rows, lots.rows()));
     NJ_ASSIGN_OR_RETURN(const uint64_t old_records, old_reader.Read(old_rows, lots.rows()));
     if (records != old_records) return absl::InvalidArgumentError("it reads other records");
-    if (records == 0) return CompareLosses(type, pairs);
+    if (records == 0) return pairs.Compare(type);
     if (rows.size() == 0 || old_rows.size() == 0) continue;
     const std::span<const float> scores = score(rows);
     const std::vector<float> old_scores = baseline.Score(old_rows);
@@ -82,8 +84,8 @@ absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, EarlierWeights&
       const int64_t row = places.at(record);
       const int64_t old_row = old_places.at(record);
       if (row < 0 || old_row < 0) continue;
-      pairs.push_back({rows.weights.empty() ? 1 : rows.weights[row], rows.labels[row], scores[row],
-                       old_scores[old_row]});
+      pairs.Add({rows, scores, static_cast<size_t>(row)},
+                {old_rows, old_scores, static_cast<size_t>(old_row)});
     }
   }
 }

@@ -74,6 +74,7 @@ void Trader::TradeStep(Lot& lot) {
       lot.batch->Learn({task_.id(), task_.step(), task_.pace().job_rows, task_.pace().workers});
   Push(*lot.batch, lot.fast, lot.summary.loss);
   lot.pushed = Time::clock::now();
+  lot.labels.of_outputs = lot.batch->OutputSums();
   task_.CountLabels(lot.labels);
   KeepForLevel(lot);
   Commit(lot.summary);
@@ -188,7 +189,7 @@ void Trader::TradeFastStep(Lot& lot, uint32_t first_row, uint32_t rows, Lot* nex
   const auto weights = lot.targets.weights.begin() + first_row;
   step_targets_.labels.assign(labels, labels + rows);
   step_targets_.weights.assign(weights, weights + rows);
-  LabelSums sums;
+  LabelSums sums{.of_outputs = lot.batch->OutputSums()};
   AddLabels(step_targets_, sums);
   task_.CountLabels(sums);
   const Cursor span = lot.summary.cursor;

@@ -16,6 +16,8 @@
 #include "job/shape.h"
 #include "learn/calibration/cells.h"
 #include "learn/calibration/day_levels.h"
+#include "learn/calibration/output_cells.h"
+#include "learn/calibration/output_levels.h"
 #include "learn/calibration/probe.h"
 #include "learn/client/label_sums.h"
 #include "learn/client/scoring_lots.h"
@@ -78,21 +80,33 @@ class Trainer {
     pb::EvalSums sums;
     const std::optional<ScoreType> type = KindOf(job_.model()).traits().score;
     if (!type) return {};
-    while (source(rows_, scoring_lots_.rows())) AddScores(*type, rows_, Score(rows_, sums), sums);
-    AddScores(*type, rows_, {}, sums);  // The split may have ended with damaged lines.
+    while (source(rows_, scoring_lots_.rows()))
+      AddOutputScores(job_.input(), *type, rows_, Score(rows_, sums), sums);
+    AddOutputScores(job_.input(), *type, rows_, {},
+                    sums);  // The split may have ended with damaged lines.
+    cells_.TakeSampleSums(sums);
+    pb::EvalSums of_outputs;
+    if (sums.has_output()) *of_outputs.mutable_output() = sums.output();
+    of_outputs.mutable_further()->Swap(sums.mutable_further());
     return {{sums.totals().begin(), sums.totals().end()},
             {sums.histogram().begin(), sums.histogram().end()},
             {sums.columns().begin(), sums.columns().end()},
             {sums.covariances().begin(), sums.covariances().end()},
-            cells_.TakeSampleSums(),
-            {sums.zeros().begin(), sums.zeros().end()}};
+            sums.level_sums(),
+            {sums.zeros().begin(), sums.zeros().end()},
+            of_outputs.SerializeAsString()};
   }
 
   // Returns a serialized EvalSums for a COMPARISON, and LevelSums for the LEVEL.
   std::string Measure(int purpose) {
     if (purpose == pb::Split::LEVEL) {
-      return ScoreProbe(job_, scoring_lots_.rows(), std::bind_front(&Trainer::ScoreAsTrained, this))
-          .SerializeAsString();
+      pb::LevelSums probes;
+      for (int output = 0; output < OutputCount(job_.input()); ++output) {
+        (output == 0 ? probes : *probes.add_further_probes()) =
+            ScoreProbe(ViewOfOutput(job_, output), scoring_lots_.rows(),
+                       std::bind_front(&Trainer::ScoreAsTrained, this, output));
+      }
+      return probes.SerializeAsString();
     }
     pb::EvalSums sums;
     *sums.mutable_comparison() = Compare();
@@ -180,11 +194,11 @@ class Trainer {
   }
 
   // With the day levels that training has used.
-  std::span<const float> ScoreAsTrained(const Rows& rows) {
+  std::span<const float> ScoreAsTrained(int output, const Rows& rows) {
     PullFor(rows);
-    const std::span<const float> scores = now_.batch->Score();
+    const std::span<const float> scores = OfOutput(now_.batch->Score(), rows.size(), output);
     scores_.assign(scores.begin(), scores.end());
-    AddDayLevelsWithoutEdge(job_.averages(), rows, scores_);
+    AddDayLevelsWithoutEdge(AveragesOf(job_.averages(), output), rows, scores_);
     return scores_;
   }
 
@@ -198,17 +212,22 @@ class Trainer {
     const std::span<const float> scores = now_.batch->Score();
     scoring_lots_.Observe(rows.size(), Time::clock::now() - began, EmbeddingBytes(all));
     scores_.assign(scores.begin(), scores.end());
+    const std::span first = OfOutput(std::span(scores_), rows.size(), 0);
     if (!rows.chances.empty()) {
-      AddDayLevelsWithoutEdge(job_.averages(), rows, scores_);
-      AddColumnSums(job_.input(), *now_.batch, rows, scores_, sums);
+      for (int output = 0; output < OutputCount(job_.input()); ++output) {
+        AddDayLevelsWithoutEdge(AveragesOf(job_.averages(), output), rows,
+                                OfOutput(std::span(scores_), rows.size(), output));
+      }
+      AddColumnSums(job_.input(), *now_.batch, rows, first, sums);
       AddZeros(job_, *now_.batch, rows, sums);
       now_.batch->Unlearn(
           rows, [&] { PullSquares(all); }, scores_);
       cells_.AddSampled(rows, scores_);
+      DitherAmounts(job_.input(), scores_);
     } else if (has_found) {
       ApplyAverages(job_.input(), found, *now_.batch, rows, scores_);
     }
-    for (float& score : scores_) score += task_.bias_shift();
+    for (float& score : first) score += task_.bias_shift();
     return scores_;
   }
 
@@ -293,7 +312,7 @@ class Trainer {
   LotRoom room_{job_};
   ScoringLots scoring_lots_{FewestScoredRows(job_)};
   LevelSampler sampler_{job_};
-  CellCounter cells_{job_};
+  OutputCells cells_{job_};
   std::vector<float> scores_;
   Rows rows_;
   std::vector<Lot> lots_ = std::vector<Lot>(LotsOfWorker(job_));

@@ -109,7 +109,7 @@ bool Findings::IsLifted(Check check, const std::string& column) const {
 
 void Findings::AddQuotingValues(Check check, const std::vector<std::string>& columns,
                                 const std::string& reason, const std::string& without_values) {
-  Refusal objection{NameOfCheck(check), without_values};
+  Refusal objection{NameOfCheck(check), subject_ + without_values};
   for (const std::string& column : std::set(columns.begin(), columns.end())) {
     if (!IsLifted(check, column)) objection.columns.push_back(column);
   }
@@ -117,7 +117,7 @@ void Findings::AddQuotingValues(Check check, const std::vector<std::string>& col
   // An empty name stands for a part of the input that is no column.
   if (std::ranges::count(columns, "") > 0) objection.columns.clear();
   JoinObjection(objection, is_lifted ? excused_ : list_);
-  objection.reason = reason;
+  objection.reason = subject_ + reason;
   if (!is_lifted) JoinObjection(std::move(objection), quoting_values_);
 }
 
@@ -125,14 +125,15 @@ void Findings::AddFault(Check check, const std::string& measure, double size,
                         const std::string& reason) {
   constexpr double kAlikeFactor = 1.5;
   constexpr double kLargestSize = 1e6;  // An infinite one would excuse anything.
-  const double overruled = overruled_[measure];
+  const double overruled = overruled_[subject_ + measure];
   const bool is_usual = size <= kAlikeFactor * overruled;
   pb::Fault& fault = faults_.emplace_back();
-  fault.set_measure(measure);
+  fault.set_measure(subject_ + measure);
   // Only the user may raise the limit, or it would creep up night by night.
   fault.set_size(is_usual ? overruled : std::min(size, kLargestSize));
   if (!is_usual) return Add(check, reason);
-  excused_.push_back({NameOfCheck(check), reason + ", as on an earlier night that was accepted"});
+  excused_.push_back(
+      {NameOfCheck(check), subject_ + reason + ", as on an earlier night that was accepted"});
 }
 
 void Findings::Complete(std::initializer_list<Check> checks) {

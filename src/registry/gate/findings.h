@@ -72,6 +72,9 @@ class Findings {
                    const pb::InputSpec& parent);
   bool IsLifted(Check check, const std::string& column) const;
 
+  // Goes before every reason and measure from now on.
+  void SetSubject(std::string subject) { subject_ = std::move(subject); }
+
   // A check's further reasons are joined to its first.
   void Add(Check check, const std::string& reason) { Add(check, {}, reason); }
   // For a reason that concerns only `columns`. It counts as accepted if they are all lifted.
@@ -96,6 +99,7 @@ class Findings {
   std::vector<Refusal> Settle(pb::GatePlan& plan) const;
 
  private:
+  std::string subject_;
   std::vector<Refusal> list_;
   std::vector<Refusal> quoting_values_;  // The same objections, as a refusal gives them.
   std::set<std::pair<Check, std::string>> lifted_;

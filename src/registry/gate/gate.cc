@@ -9,12 +9,15 @@
 
 #include "job/label_totals.h"
 #include "job/module.h"
+#include "job/outputs.h"
 #include "registry/gate/further_labels.h"
+#include "registry/gate/giveaways.h"
 #include "registry/gate/hours.h"
 #include "registry/gate/input_checks.h"
 #include "registry/gate/job_span.h"
 #include "registry/gate/model_checks.h"
 #include "registry/gate/other_columns.h"
+#include "registry/gate/output_checks.h"
 #include "registry/gate/profile.h"
 #include "registry/gate/refusal.h"
 #include "registry/gate/repeats.h"
@@ -74,7 +77,8 @@ pb::ReportedScores ReportedScoresOf(const std::string& report) {
 
 bool PredictSameThing(const KnownModels& models, const pb::JobSpec& a, const pb::JobSpec& b) {
   return models.score_type(a) == models.score_type(b) && a.input().format() == b.input().format() &&
-         a.input().label() == b.input().label();
+         a.input().label() == b.input().label() &&
+         OutputOf(a.input(), 0).loss() == OutputOf(b.input(), 0).loss();
 }
 
 bool SharesVocabulary(const pb::SampleProfile& parent, const pb::SampleProfile& sample) {
@@ -182,7 +186,10 @@ absl::Status PlanComparison(const KnownModels& models, const Manifest& previous,
   const uint64_t model_bytes = WholeBytes(previous.index, PartKind::kWeights);
   const uint64_t row_bytes = input.text_bytes() / input.estimated_rows;
   baseline.set_extracts(model_bytes > row_bytes * std::min(rows, input.estimated_rows));
-  if (earlier.has_averages()) earlier.mutable_averages()->clear_tables();
+  if (earlier.has_averages()) {
+    earlier.mutable_averages()->clear_tables();
+    for (auto& further : *earlier.mutable_averages()->mutable_further()) further.clear_tables();
+  }
   *job.mutable_baseline() = std::move(baseline);
   // It takes longest, so it goes first.
   auto& orders = *input_plan.mutable_eval();
@@ -209,6 +216,7 @@ pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
   night.set_job_hours(plan.job_hours());
   *night.mutable_slices() = plan.slices();
   *night.mutable_further_labels() = plan.further_labels();
+  AddOutputNights(job, evidence, night);
   night.mutable_faults()->Add(findings.faults().begin(), findings.faults().end());
   pb::GateRecord record;
   Nights& nights = *record.mutable_nights() = plan.parent().nights();
@@ -314,6 +322,7 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
   findings.LiftColumns(plan, job.input(), parent ? parent->job().input() : pb::InputSpec());
   CheckSample(train, plan, findings);
   CheckFurtherLabels(plan, findings);
+  if (!plan.parent().has_sample()) CheckGiveaways(job.input(), spread.rows, findings);
   if (parent && plan.parent_binds()) {
     CheckColumnsRemain(parent->index.job().input(), job.input(), plan.parent().sample(), findings);
     const auto spell = [&](int column, uint32_t value) {
@@ -371,12 +380,13 @@ pb::GatePlan JudgeModel(const pb::JobSpec& job, const pb::InputPlan& input_plan,
   Findings findings(plan);
   if (!plan.uncompared().empty()) findings.Add(Check::kUncompared, plan.uncompared());
   CheckModel(job, plan, evidence, findings);
+  CheckEachOutput(job, plan, evidence, findings);
   report.refusals = findings.Settle(plan);
 
   nlohmann::ordered_json details = nlohmann::ordered_json::object();
   if (const pb::Night night = NightOf(job, evidence); night.rows() > 0 && !evidence.is_estimate()) {
     details["rows"] = night.rows();
-    if (job.input().format() != pb::InputSpec::RATINGS) {
+    if (job.input().format() != pb::InputSpec::RATINGS && !IsAmount(OutputOf(job.input(), 0))) {
       details["clicks"] = std::llround(evidence.totals.labels() / std::max(job.epochs(), 1U));
     }
   }

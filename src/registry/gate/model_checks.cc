@@ -206,10 +206,11 @@ void CheckCalibration(const pb::JobSpec& job, const Metrics& scores, const char*
   const double deviations = 2 * std::abs(std::sqrt(clicks * ratio) - std::sqrt(clicks));
   const double noise = std::exp(kSureDeviations / std::sqrt(trained_clicks));
   if (std::max(ratio, 1 / ratio) <= factor * noise || deviations <= kSureDeviations) return;
-  findings.AddFault(
-      Check::kCalibration, absl::StrCat(ratio > 1 ? "too many" : "too few", " clicks on ", rows),
-      std::max(ratio, 1 / ratio),
-      absl::StrFormat("on %s the model predicts %.2f times the real clicks", rows, ratio));
+  findings.AddFault(Check::kCalibration,
+                    absl::StrCat(ratio > 1 ? "too many" : "too few", " clicks on ", rows),
+                    std::max(ratio, 1 / ratio),
+                    absl::StrFormat("on %s the model predicts %.2f times the real %s", rows, ratio,
+                                    scores.label.empty() ? "clicks" : "total"));
 }
 
 // Even a tiny job must not be far worse than its starting point, which is a coin's toss or the mean

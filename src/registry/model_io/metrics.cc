@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/status.h"
+#include "job/outputs.h"
 
 namespace nightjar {
 namespace {
@@ -21,7 +22,11 @@ enum Total {
   kLabels,
   kSquares,
   kSkippedClicks,
-  kTotals
+  kTotals,
+  // Only the sums of an amount have these. The second is that of predicting its scale's mean.
+  kDeviance = kTotals,
+  kUsualDeviance,
+  kAmountTotals
 };
 
 void GrowTo(google::protobuf::RepeatedField<double>& field, int size) {
@@ -46,6 +51,61 @@ void SummarizeClicks(const pb::EvalSums& sums, Metrics& metrics) {
   }
   if (positives > 0) metrics.calibration = sums.totals(kPredicted) / positives;
   if (positives > 0 && negatives > 0) metrics.auc = ordered_pairs / (positives * negatives);
+}
+
+void AddDeviances(const Rows& rows, std::span<const float> margins, pb::EvalSums& sums) {
+  const pb::Output& output = sums.output();
+  auto& totals = *sums.mutable_totals();
+  GrowTo(totals, kAmountTotals);
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const double weight = rows.weights.empty() ? 1 : rows.weights[i];
+    const double amount = AmountAt(output, rows.labels[i]);
+    totals[kDeviance] += weight * Deviance(output, amount, PredictionAt(output, margins[i]));
+    totals[kUsualDeviance] += weight * Deviance(output, amount, output.scale().mean());
+  }
+}
+
+// The rows' deviance from any constant is that from their mean, plus the mean's from the constant.
+AmountMetrics SummarizeAmounts(const pb::EvalSums& sums) {
+  const auto mean_of = [&](Total total) { return sums.totals(total) / sums.totals(kWeight); };
+  const pb::Output& output = sums.output();
+  const double mean = AmountAt(output, mean_of(kLabels));
+  return {mean_of(kDeviance),
+          mean_of(kUsualDeviance) - Deviance(output, mean, output.scale().mean()), mean,
+          mean > 0 ? std::optional(AmountAt(output, mean_of(kPredicted)) / mean) : std::nullopt};
+}
+
+std::string DescribeScores(const Metrics& metrics) {
+  std::string text = metrics.loss() || metrics.amounts ? "" : "no score";
+  if (metrics.amounts) {
+    absl::StrAppendFormat(&text, "deviance %.5g", metrics.amounts->deviance);
+  } else {
+    if (metrics.rmse) absl::StrAppendFormat(&text, "RMSE %.5f", *metrics.rmse);
+    if (metrics.logloss) absl::StrAppendFormat(&text, "log loss %.5f", *metrics.logloss);
+    if (metrics.auc) absl::StrAppendFormat(&text, ", AUC %.4f", *metrics.auc);
+  }
+  const auto calibration = metrics.amounts ? metrics.amounts->calibration : metrics.calibration;
+  if (calibration) absl::StrAppendFormat(&text, ", calibration %.3f", *calibration);
+  return absl::StrFormat("%s on %d rows", text, metrics.rows);
+}
+
+void AddScoresToJson(const Metrics& metrics, nlohmann::ordered_json& json) {
+  if (const std::optional<AmountMetrics>& amounts = metrics.amounts) {
+    json["deviance"] = amounts->deviance;
+    if (amounts->constant_deviance > 0)
+      json["normalized_deviance"] = amounts->deviance / amounts->constant_deviance;
+    if (amounts->calibration) json["calibration"] = *amounts->calibration;
+    json["mean"] = amounts->mean;
+  } else {
+    if (metrics.logloss) json["logloss"] = *metrics.logloss;
+    if (metrics.logloss && metrics.constant_loss.value_or(0) > 0) {
+      json["normalized_entropy"] = *metrics.logloss / metrics.constant_loss.value_or(1);
+    }
+    if (metrics.auc) json["auc"] = *metrics.auc;
+    if (metrics.calibration) json["calibration"] = *metrics.calibration;
+    if (metrics.rmse) json["rmse"] = *metrics.rmse;
+  }
+  json["rows"] = metrics.rows;
 }
 
 }  // namespace
@@ -76,6 +136,30 @@ void AddScores(ScoreType type, const Rows& rows, std::span<const float> scores,
   }
 }
 
+void AddOutputScores(const pb::InputSpec& input, ScoreType type, const Rows& rows,
+                     std::span<const float> scores, pb::EvalSums& sums) {
+  AddScores(type, rows, OfOutput(scores, rows.size(), 0), sums);
+  if (input.outputs().empty()) return;
+  *sums.mutable_output() = input.outputs(0);
+  if (IsAmount(sums.output())) AddDeviances(rows, scores, sums);
+  for (int output = 1; output < input.outputs_size(); ++output) {
+    Rows taught;
+    std::vector<float> margins;
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const float rate = RatesOf(rows, output)[row];
+      if (std::isnan(rate)) continue;
+      taught.labels.push_back(rate);
+      if (!rows.weights.empty()) taught.weights.push_back(rows.weights[row]);
+      margins.push_back(OfOutput(scores, rows.size(), output)[row]);
+    }
+    pb::EvalSums& own =
+        output > sums.further_size() ? *sums.add_further() : *sums.mutable_further(output - 1);
+    *own.mutable_output() = input.outputs(output);
+    AddScores(type, taught, margins, own);
+    if (IsAmount(own.output())) AddDeviances(taught, margins, own);
+  }
+}
+
 double LossOf(ScoreType type, double score, double label) {
   if (type == ScoreType::kRating) return (score - label) * (score - label);
   return std::log1p(std::exp(-std::abs(score))) + std::max(score, 0.0) - label * score;
@@ -90,7 +174,8 @@ float PredictionOf(ScoreType type, float score) {
 }
 
 Metrics Summarize(const pb::EvalSums& sums) {
-  Metrics metrics;
+  Metrics metrics{.label = sums.output().label()};
+  for (const pb::EvalSums& further : sums.further()) metrics.further.push_back(Summarize(further));
   if (sums.totals_size() < kLabels) return metrics;
   metrics.rows = static_cast<uint64_t>(sums.totals(kRows));
   metrics.rows_skipped = static_cast<uint64_t>(sums.totals(kSkipped));
@@ -107,34 +192,31 @@ Metrics Summarize(const pb::EvalSums& sums) {
   metrics.weight = sums.totals(kWeight);
   metrics.label_mean = mean;
   metrics.constant_loss = metrics.rmse ? std::sqrt(std::max(variance, 0.0)) : Entropy(mean);
+  if (sums.totals_size() >= kAmountTotals && IsAmount(sums.output()))
+    metrics.amounts = SummarizeAmounts(sums);
   return metrics;
 }
 
 std::string Describe(const Metrics& metrics) {
-  std::string text = metrics.loss() ? "" : "no score";
-  if (metrics.rmse) absl::StrAppendFormat(&text, "RMSE %.5f", *metrics.rmse);
-  if (metrics.logloss) absl::StrAppendFormat(&text, "log loss %.5f", *metrics.logloss);
-  if (metrics.auc) absl::StrAppendFormat(&text, ", AUC %.4f", *metrics.auc);
-  if (metrics.calibration) absl::StrAppendFormat(&text, ", calibration %.3f", *metrics.calibration);
-  absl::StrAppendFormat(&text, " on %d rows", metrics.rows);
+  std::string text = DescribeScores(metrics);
   if (metrics.rows_skipped > 0) {
     absl::StrAppendFormat(&text, " (%d damaged rows skipped)", metrics.rows_skipped);
   }
+  for (const Metrics& own : metrics.further)
+    absl::StrAppendFormat(&text, "\n  %s: %s", own.label, DescribeScores(own));
   return text;
 }
 
 std::string ToJson(const Metrics& metrics) {
   nlohmann::ordered_json json;
-  if (metrics.logloss) json["logloss"] = *metrics.logloss;
-  if (metrics.logloss && metrics.constant_loss.value_or(0) > 0) {
-    json["normalized_entropy"] = *metrics.logloss / metrics.constant_loss.value_or(1);
-  }
-  if (metrics.auc) json["auc"] = *metrics.auc;
-  if (metrics.calibration) json["calibration"] = *metrics.calibration;
-  if (metrics.rmse) json["rmse"] = *metrics.rmse;
-  json["rows"] = metrics.rows;
+  AddScoresToJson(metrics, json);
   json["rows_skipped"] = metrics.rows_skipped;
-  return json.dump();
+  for (size_t output = 0; !metrics.label.empty() && output <= metrics.further.size(); ++output) {
+    const Metrics& own = metrics.OfOutput(output);
+    AddScoresToJson(own,
+                    json["outputs"].emplace_back(nlohmann::ordered_json{{"label", own.label}}));
+  }
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 }  // namespace nightjar

@@ -69,26 +69,44 @@ class NetworkGraph {
     // Only day levels need the keys. A later night may add those, so every version takes them.
     // They are signed, since Java has no tensor of uint64.
     const std::string keys = graph_.Input("keys", onnx::TensorProto::INT64, {columns});
-    const float bias = job_.averages().bias();
-    std::vector<std::string> terms{
-        Network(graph_.Apply("Flatten", {graph_.Slice(rows, 2, 1, width)})),
-        graph_.Apply("ReduceSum", {graph_.Slice(rows, 2, 0, 1), graph_.Integers({1})},
-                     {{"keepdims", 0}}),
-        graph_.Floats({&bias, 1}, {1})};
-    const int levelled = std::min(job_.averages().columns_size(), job_.input().columns_size());
-    for (int column = 0; column < levelled; ++column) {
-      if (job_.averages().columns(column).day_levels().empty()) continue;
-      terms.push_back(DayLevel(keys, column, job_.averages().columns(column).day_levels()));
+    const std::string units = Network(graph_.Apply("Flatten", {graph_.Slice(rows, 2, 1, width)}));
+    const std::string linear = graph_.Apply(
+        "ReduceSum", {graph_.Slice(rows, 2, 0, 1), graph_.Integers({1})}, {{"keepdims", 0}});
+    for (int output = 0; const std::string& name : NamesOfOutputs(job_.input())) {
+      std::string own = graph_.Slice(units, 1, output, output + 1);
+      if (output == 0) own = graph_.Apply("Add", {own, linear});
+      graph_.Output(name, Prediction(own, keys, output++), {});
     }
-    if (const std::optional<EdgeColumns> edge = FindEdgeColumns(job_.averages())) {
-      terms.push_back(EdgeLevel(keys, job_.averages(), *edge));
-    }
-    const std::string margins =
-        graph_.Apply("Squeeze", {graph_.Apply("Sum", terms), graph_.Integers({1})});
-    graph_.Output("prediction", Logistic(margins), {});
   }
 
  private:
+  std::string Scalar(double value) {
+    return graph_.Floats(std::array{static_cast<float>(value)}, {1});
+  }
+
+  std::string Prediction(const std::string& unit, const std::string& keys, int output) {
+    const pb::Output& listed = OutputOf(job_.input(), output);
+    const pb::ColumnAverages& averages = AveragesOf(job_.averages(), output);
+    std::vector<std::string> terms{
+        IsAmount(listed) ? graph_.Apply("Mul", {unit, Scalar(GainOf(listed))}) : unit,
+        Scalar(averages.bias())};
+    const int levelled = std::min(averages.columns_size(), job_.input().columns_size());
+    for (int column = 0; column < levelled; ++column) {
+      if (averages.columns(column).day_levels().empty()) continue;
+      terms.push_back(DayLevel(keys, column, averages.columns(column).day_levels()));
+    }
+    if (const std::optional<EdgeColumns> edge = FindEdgeColumns(averages)) {
+      terms.push_back(EdgeLevel(keys, averages, *edge));
+    }
+    std::string rates =
+        Logistic(graph_.Apply("Squeeze", {graph_.Apply("Sum", terms), graph_.Integers({1})}));
+    if (!IsAmount(listed)) return rates;
+    const double lowest = listed.scale().lowest();
+    return graph_.Apply(
+        "Add",
+        {graph_.Apply("Mul", {rates, Scalar(listed.scale().highest() - lowest)}), Scalar(lowest)});
+  }
+
   std::string Network(const std::string& inputs) {
     std::string x = inputs;
     for (int down = LayersEnd(job_); down < job_.matrices_size(); down += 2) {
@@ -154,8 +172,7 @@ class NetworkGraph {
   // ONNX Runtime's Sigmoid errs by up to 1e-7, which is much of a rare click's chance.
   std::string Logistic(const std::string& margins) {
     const std::string odds_against = graph_.Apply("Exp", {graph_.Apply("Neg", {margins})});
-    const std::string one = graph_.Floats(std::array{1.0F}, {1});
-    return graph_.Apply("Reciprocal", {graph_.Apply("Add", {one, odds_against})});
+    return graph_.Apply("Reciprocal", {graph_.Apply("Add", {Scalar(1), odds_against})});
   }
 
   const pb::JobSpec& job_;

@@ -38,6 +38,19 @@ Result Guard(Result failure, auto call) noexcept {
   return failure;
 }
 
+const char* const* LastingNames(const nightjar_model* model, Names (*list)(const pb::InputSpec&)) {
+  return Guard<const char* const*>(nullptr, [&] {
+    const std::lock_guard lock(model->mutex);
+    auto& [names, pointers] =
+        *model->columns.try_emplace(list(model->live->current()->job().input())).first;
+    if (pointers.empty()) {
+      for (const std::string& name : names) pointers.push_back(name.c_str());
+      pointers.push_back(nullptr);
+    }
+    return pointers.data();
+  });
+}
+
 auto ValuesAt(const nightjar_scorer* scorer, const nightjar_value* values) {
   return [values, width = scorer->live->names()](size_t row, size_t place) {
     const nightjar_value value = values[row * width + place];
@@ -45,10 +58,12 @@ auto ValuesAt(const nightjar_scorer* scorer, const nightjar_value* values) {
   };
 }
 
-int64_t Predict(nightjar_scorer* scorer, const auto& source, std::span<float> predictions) {
+int64_t Predict(nightjar_scorer* scorer, const auto& source, size_t rows, float* predictions,
+                bool all_outputs = false) {
   return Guard<int64_t>(-1, [&]() -> absl::StatusOr<int64_t> {
     NJ_ASSIGN_OR_RETURN(const Misfits misfits, scorer->live->Use([&](ValueScorer& own) {
-      return own.Predict(source, predictions);
+      const size_t width = all_outputs ? own.outputs() : 1;
+      return own.Predict(source, {predictions, rows * width}, width);
     }));
     if (misfits.rows > 0) latest_error = std::string(misfits.first.message());
     return misfits.rows;
@@ -106,17 +121,11 @@ int nightjar_model_check(const nightjar_model* model) {
 uint32_t nightjar_model_version(const nightjar_model* model) { return model->live->version(); }
 
 const char* const* nightjar_model_columns(const nightjar_model* model) {
-  return Guard<const char* const*>(nullptr, [&] {
-    const std::lock_guard lock(model->mutex);
-    auto& [names, pointers] =
-        *model->columns.try_emplace(nightjar::SourceColumns(model->live->current()->job().input()))
-             .first;
-    if (pointers.empty()) {
-      for (const std::string& name : names) pointers.push_back(name.c_str());
-      pointers.push_back(nullptr);
-    }
-    return pointers.data();
-  });
+  return nightjar::LastingNames(model, nightjar::SourceColumns);
+}
+
+const char* const* nightjar_model_outputs(const nightjar_model* model) {
+  return nightjar::LastingNames(model, nightjar::LabelsOfOutputs);
 }
 
 nightjar_scorer* nightjar_scorer_create(nightjar_model* model, const char* const* columns,
@@ -132,14 +141,20 @@ void nightjar_scorer_destroy(nightjar_scorer* scorer) { delete scorer; }
 
 int64_t nightjar_score(nightjar_scorer* scorer, const nightjar_value* values, size_t rows,
                        float* predictions) {
-  return nightjar::Predict(scorer, nightjar::ValuesAt(scorer, values), {predictions, rows});
+  return nightjar::Predict(scorer, nightjar::ValuesAt(scorer, values), rows, predictions);
+}
+
+int64_t nightjar_score_outputs(nightjar_scorer* scorer, const nightjar_value* values, size_t rows,
+                               float* predictions) {
+  return nightjar::Predict(scorer, nightjar::ValuesAt(scorer, values), rows, predictions,
+                           /*all_outputs=*/true);
 }
 
 int64_t nightjar_score_sparse(nightjar_scorer* scorer, const uint64_t* row_starts,
                               const uint64_t* indices, const float* values, size_t rows,
                               float* predictions) {
-  return nightjar::Predict(scorer, nightjar::SparseRows{row_starts, indices, values},
-                           {predictions, rows});
+  return nightjar::Predict(scorer, nightjar::SparseRows{row_starts, indices, values}, rows,
+                           predictions);
 }
 
 int64_t nightjar_explain(nightjar_scorer* scorer, const nightjar_value* values,

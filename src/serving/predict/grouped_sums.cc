@@ -2,6 +2,7 @@
 
 #include "data/input/encode/kept_text.h"
 #include "io/blob/backend.h"
+#include "job/outputs.h"
 
 namespace nightjar {
 
@@ -9,9 +10,11 @@ absl::Status GroupedSums::Add(std::span<const Feature> texts, const Rows& rows,
                               std::span<const float> scores) {
   for (size_t row = 0; row < rows.size(); ++row) {
     Group& group = groups_[texts[row]];
-    group.rows.push_back(
-        {scores[row], rows.labels[row], rows.weights.empty() ? 1 : rows.weights[row]});
-    if (group.rows.size() == kMostKeptRows) Fold(group);
+    for (int output = 0; output < OutputCount(input_); ++output) {
+      group.rows.push_back({OfOutput(scores, rows.size(), output)[row], RatesOf(rows, output)[row],
+                            rows.weights.empty() ? 1 : rows.weights[row]});
+    }
+    if (group.rows.size() >= kMostKeptRows) Fold(group);
   }
   return CheckSize();
 }
@@ -38,15 +41,19 @@ std::vector<GroupMetrics> GroupedSums::Finish() && {
 }
 
 void GroupedSums::Fold(Group& group) const {
+  const size_t outputs = OutputCount(input_);
   Rows rows;
+  rows.further_labels.resize(outputs - 1);
   std::vector<float> scores;
-  for (const Scored& row : group.rows) {
-    scores.push_back(row.score);
-    rows.labels.push_back(row.label);
-    rows.weights.push_back(row.weight);
+  for (size_t output = 0; output < outputs; ++output) {
+    for (size_t at = output; at < group.rows.size(); at += outputs) {
+      scores.push_back(group.rows[at].score);
+      (output == 0 ? rows.labels : rows.further_labels[output - 1]).push_back(group.rows[at].label);
+      if (output == 0) rows.weights.push_back(group.rows[at].weight);
+    }
   }
   if (!group.sums) group.sums = std::make_unique<pb::EvalSums>();
-  AddScores(type_, rows, scores, *group.sums);
+  AddOutputScores(input_, type_, rows, scores, *group.sums);
   group.rows.clear();
 }
 

@@ -16,9 +16,10 @@ struct GroupMetrics {
 // Add and Merge refuse a column with over a million values.
 class GroupedSums {
  public:
-  explicit GroupedSums(ScoreType type) : type_(type) {}
+  // `input` must outlive it.
+  GroupedSums(const pb::InputSpec& input, ScoreType type) : input_(input), type_(type) {}
 
-  // `texts` are for KeptText. They and `scores` have one for each row.
+  // `texts` are for KeptText. They have one for each row, and `scores` for each output too.
   absl::Status Add(std::span<const Feature> texts, const Rows& rows, std::span<const float> scores);
   absl::Status Merge(GroupedSums other);
   // By value, with day_2 before day_10.
@@ -32,7 +33,7 @@ class GroupedSums {
   };
   // Sums take 64 KB, so a group keeps its rows until they take about as much.
   struct Group {
-    std::vector<Scored> rows;
+    std::vector<Scored> rows;  // [row][output]
     std::unique_ptr<pb::EvalSums> sums;
   };
   static constexpr size_t kMostKeptRows = 4096;
@@ -40,6 +41,7 @@ class GroupedSums {
   void Fold(Group& group) const;
   absl::Status CheckSize() const;
 
+  const pb::InputSpec& input_;
   ScoreType type_;
   absl::flat_hash_map<Feature, Group> groups_;
 };

@@ -35,7 +35,7 @@ bool PredictOtherEvents(const pb::InputSpec& a, const pb::InputSpec& b) {
   const bool named = a.format() == pb::InputSpec::CSV && b.format() == pb::InputSpec::CSV &&
                      !a.label().empty() && !b.label().empty();
   if (named && FoldName(a.label()) != FoldName(b.label())) return true;
-  return SpecialPositives(a) != SpecialPositives(b);
+  return SpecialPositives(a) != SpecialPositives(b) || !HaveSameOutputs(a, b);
 }
 
 absl::Status StaysInUse(uint32_t refused, uint32_t kept, const absl::Status& reason) {

@@ -37,7 +37,9 @@ void WantWeights(const pb::JobSpec& job, const Rows& rows, Batch& batch, KeyFilt
 
 absl::Status OrderedScan::Plan(const pb::JobSpec& job, const ScoredFiles& files) {
   NJ_RETURN_IF_ERROR(CheckPredicts(job));
-  return PlanSplits(job, files);
+  NJ_RETURN_IF_ERROR(PlanSplits(job, files));
+  if (labels_ == Labels::kRequired) spec_ = WithFurtherLabels(spec_);
+  return absl::OkStatus();
 }
 
 absl::Status OrderedScan::PlanForModule(const pb::JobSpec& job, const ScoredFiles& files) {
@@ -124,10 +126,10 @@ absl::StatusOr<uint64_t> OrderedScan::ReadBatch(SplitReader& reader, uint64_t re
                                                 ScannedRows& batch) const {
   batch.rows.clear();
   NJ_ASSIGN_OR_RETURN(const uint64_t count, reader.Read(records, batch.rows));
+  SplitOffNumbers(spec_, batch.rows);  // Their columns come after the texts.
   const auto texts = batch.rows.columns.begin() + first_text_;
   batch.texts.assign(texts, texts + texts_);
   batch.rows.columns.erase(texts, texts + texts_);
-  SplitOffNumbers(spec_, batch.rows);
   batch.damaged.assign(reader.damaged().begin(), reader.damaged().end());
   return count;
 }

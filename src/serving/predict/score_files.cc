@@ -25,11 +25,15 @@ void ForEachRecord(const ScannedRows& batch, auto visit) {
   }
 }
 
-void AppendLines(const ScannedRows& batch, std::span<const float> predictions, std::string& text) {
+void AppendLines(const ScannedRows& batch, std::span<const float> predictions, size_t outputs,
+                 std::string& text) {
   ForEachRecord(batch, [&](std::optional<size_t> row) {
-    char digits[32];
-    text.append(digits, std::to_chars(digits, std::end(digits), row ? predictions[*row] : NAN).ptr);
-    text += '\n';
+    for (size_t output = 0; output < outputs; ++output) {
+      const float prediction = row ? predictions[*row * outputs + output] : NAN;
+      char digits[32];
+      text.append(digits, std::to_chars(digits, std::end(digits), prediction).ptr);
+      text += output + 1 < outputs ? '\t' : '\n';
+    }
   });
 }
 
@@ -54,7 +58,7 @@ absl::Status WritePredictions(const Model& model, OrderedScan& scan, const LineW
     };
     NJ_RETURN_IF_ERROR(scan.Read(split, [&](const ScannedRows& batch) -> absl::Status {
       NJ_ASSIGN_OR_RETURN(const std::span<const float> predictions, scorer.Predict(batch.rows));
-      AppendLines(batch, predictions, text);
+      AppendLines(batch, predictions, scorer.outputs(), text);
       return text.size() < kHeldTextBytes ? absl::OkStatus() : flush();
     }));
     return flush();
@@ -69,15 +73,15 @@ absl::StatusOr<Evaluation> EvaluateFiles(const std::string& url, const ScoredFil
   NJ_ASSIGN_OR_RETURN(const auto model, scan.PlanAndLoad(url, files));
   pb::EvalSums total;
   std::vector<ScoredRecord> all_records;
-  GroupedSums all_groups(ScoreTypeOf(model->job()));
+  GroupedSums all_groups(model->job().input(), ScoreTypeOf(model->job()));
   NJ_RETURN_IF_ERROR(scan.Run([&](size_t split) -> absl::Status {
     Scorer scorer(*model);
     pb::EvalSums sums;
     std::vector<ScoredRecord> records;
-    GroupedSums groups(scorer.type());
+    GroupedSums groups(model->job().input(), scorer.type());
     NJ_RETURN_IF_ERROR(scan.Read(split, [&](const ScannedRows& batch) -> absl::Status {
       NJ_ASSIGN_OR_RETURN(const std::span<const float> scores, scorer.Score(batch.rows));
-      AddScores(scorer.type(), batch.rows, scores, sums);
+      AddOutputScores(model->job().input(), scorer.type(), batch.rows, scores, sums);
       if (files.keeps_records) AppendRecords(batch, scores, records);
       return by.empty() ? absl::OkStatus() : groups.Add(batch.texts[0], batch.rows, scores);
     }));

@@ -30,8 +30,8 @@ absl::StatusOr<Evaluation> EvaluateFiles(const std::string& url, const ScoredFil
 
 using LineWriter = std::function<absl::Status(std::string_view)>;
 
-// Gives `write` one line for each record, in input order: "nan" for a damaged one, so that the
-// lines stay paired with the input's.
+// Gives `write` one line for each record, in input order, with tabs between the outputs. A damaged
+// record gets "nan", so that the lines stay paired with the input's.
 absl::Status PredictFiles(const Model& model, const ScoredFiles& files, const LineWriter& write);
 absl::Status PredictFiles(const std::string& url, const ScoredFiles& files,
                           const LineWriter& write);

@@ -107,7 +107,7 @@ Scorer::Scorer(const Model& model)
       formula_(pool_->Take()) {}
 
 absl::StatusOr<std::span<const float>> Scorer::Score(const Rows& rows) {
-  scores_.resize(rows.size());
+  scores_.resize(outputs() * rows.size());
   if (rows.size() == 0) return scores_;
   if (!IsWellFormed(rows, model_.job())) {
     return absl::InvalidArgumentError("the rows do not have the model's columns");
@@ -118,8 +118,17 @@ absl::StatusOr<std::span<const float>> Scorer::Score(const Rows& rows) {
 
 absl::StatusOr<std::span<const float>> Scorer::Predict(const Rows& rows) {
   NJ_RETURN_IF_ERROR(Score(rows).status());
-  for (float& score : scores_) score = PredictionOf(type_, score);
-  return scores_;
+  predictions_.resize(scores_.size());
+  const int count = OutputCount(model_.job().input());
+  for (int output = 0; output < count; ++output) {
+    const pb::Output& listed = OutputOf(model_.job().input(), output);
+    for (size_t row = 0; const float score : OfOutput(std::span(scores_), rows.size(), output)) {
+      predictions_[row++ * count + output] = IsAmount(listed)
+                                                 ? static_cast<float>(PredictionAt(listed, score))
+                                                 : PredictionOf(type_, score);
+    }
+  }
+  return predictions_;
 }
 
 }  // namespace nightjar

@@ -1,6 +1,7 @@
 // Scores encoded rows against a loaded model. Every interface predicts through this.
 #pragma once
 
+#include "job/outputs.h"
 #include "learn/models/formula.h"
 #include "serving/predict/model.h"
 
@@ -18,8 +19,9 @@ class Scorer {
   const Model& model() const { return model_; }
   const Formula& formula() const { return *formula_; }
   ScoreType type() const { return type_; }
-  // One for each row, valid until the next call. Both refuse rows that do not have the model's
-  // columns.
+  size_t outputs() const { return OutputCount(model_.job().input()); }
+  // Scores are [output][row], and predictions [row][output]. They are valid until the next call.
+  // Both refuse rows that do not have the model's columns.
   absl::StatusOr<std::span<const float>> Score(const Rows& rows);
   absl::StatusOr<std::span<const float>> Predict(const Rows& rows);
 
@@ -36,6 +38,7 @@ class Scorer {
   std::shared_ptr<FormulaPool> pool_;  // Shared, so that the destructor does not need the model.
   std::unique_ptr<Formula> formula_;
   std::vector<float> scores_;
+  std::vector<float> predictions_;
 };
 
 // Whether these rows, which may come from a user's own code, have the columns of `job`.

@@ -187,42 +187,49 @@ bool ValueScorer::EncodeByColumn(ValueOf value_of, size_t first, size_t count) {
   return true;
 }
 
-absl::StatusOr<Misfits> ValueScorer::PredictRows(auto source, std::span<float> predictions) {
+absl::StatusOr<Misfits> ValueScorer::PredictRows(auto source, std::span<float> predictions,
+                                                 size_t width) {
   NJ_RETURN_IF_ERROR(CheckForm(std::is_same_v<decltype(source), SparseRows>));
   Misfits misfits;
-  for (size_t row = 0; row < predictions.size();) {
+  const size_t count = predictions.size() / width;
+  const auto keep = [&, step = outputs()](std::span<const float> some, size_t from, size_t to) {
+    for (size_t i = 0; i < width; ++i) predictions[to * width + i] = some[from * step + i];
+  };
+  for (size_t row = 0; row < count;) {
     if constexpr (std::is_same_v<decltype(source), ValueOf>) {
-      if (EncodeByColumn(source, row, std::min(Formula::kUsualRows, predictions.size() - row))) {
+      if (EncodeByColumn(source, row, std::min(Formula::kUsualRows, count - row))) {
         NJ_ASSIGN_OR_RETURN(const std::span<const float> some, scorer_.Predict(rows_));
-        for (const float prediction : some) predictions[row++] = prediction;
+        for (size_t i = 0; i < rows_.size(); ++i) keep(some, i, row++);
         continue;
       }
     }
     rows_.clear();
     sound_.clear();
-    for (; row < predictions.size() && sound_.size() < Formula::kUsualRows; ++row) {
+    for (; row < count && sound_.size() < Formula::kUsualRows; ++row) {
       const absl::Status status = Encode(source, row);
       if (status.ok()) {
         sound_.push_back(row);
         continue;
       }
       DropUnfinishedRow(rows_);
-      predictions[row] = NAN;
+      std::ranges::fill(predictions.subspan(row * width, width), NAN);
       ++misfits.rows;
       misfits.first.Update(status);
     }
     NJ_ASSIGN_OR_RETURN(const std::span<const float> some, scorer_.Predict(rows_));
-    for (size_t i = 0; i < some.size(); ++i) predictions[sound_[i]] = some[i];
+    for (size_t i = 0; i < sound_.size(); ++i) keep(some, i, sound_[i]);
   }
   return misfits;
 }
 
-absl::StatusOr<Misfits> ValueScorer::Predict(ValueOf value_of, std::span<float> predictions) {
-  return PredictRows(value_of, predictions);
+absl::StatusOr<Misfits> ValueScorer::Predict(ValueOf value_of, std::span<float> predictions,
+                                             size_t width) {
+  return PredictRows(value_of, predictions, width);
 }
 
-absl::StatusOr<Misfits> ValueScorer::Predict(SparseRows sparse, std::span<float> predictions) {
-  return PredictRows(sparse, predictions);
+absl::StatusOr<Misfits> ValueScorer::Predict(SparseRows sparse, std::span<float> predictions,
+                                             size_t width) {
+  return PredictRows(sparse, predictions, width);
 }
 
 absl::StatusOr<Explanation> ValueScorer::Explain(ValueOf value_of) {

@@ -48,9 +48,12 @@ class ValueScorer {
   // The same with what FindPlaces gave.
   static absl::StatusOr<std::unique_ptr<ValueScorer>> AtPlaces(const Model& model, Places places);
 
-  // These fail only if the model has the other form of input.
-  absl::StatusOr<Misfits> Predict(ValueOf value_of, std::span<float> predictions);
-  absl::StatusOr<Misfits> Predict(SparseRows sparse, std::span<float> predictions);
+  size_t outputs() const { return scorer_.outputs(); }
+  // `predictions` gets the first `width` outputs of each row, one row after the other. These fail
+  // only if the model has the other form of input.
+  absl::StatusOr<Misfits> Predict(ValueOf value_of, std::span<float> predictions, size_t width = 1);
+  absl::StatusOr<Misfits> Predict(SparseRows sparse, std::span<float> predictions,
+                                  size_t width = 1);
 
   // Of row 0.
   absl::StatusOr<Explanation> Explain(ValueOf value_of);
@@ -68,7 +71,7 @@ class ValueScorer {
   absl::Status Encode(ValueOf value_of, size_t row);
   absl::Status Encode(SparseRows sparse, size_t row);
   bool EncodeByColumn(ValueOf value_of, size_t first, size_t count);
-  absl::StatusOr<Misfits> PredictRows(auto source, std::span<float> predictions);
+  absl::StatusOr<Misfits> PredictRows(auto source, std::span<float> predictions, size_t width);
 
   const pb::InputSpec& spec_;
   Scorer scorer_;

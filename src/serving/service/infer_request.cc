@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 
+#include "job/outputs.h"
 #include "serving/service/json_walk.h"
 
 namespace nightjar {
@@ -274,6 +275,7 @@ class RequestReader {
   absl::Status Read(JsonMembers root) {
     request_.id.reset();
     request_.names.clear();
+    request_.outputs.clear();
     std::optional<bool> all_binary;
     NJ_RETURN_IF_ERROR(ForEachMember(root, [&](std::string_view name, JsonValue value) {
       if (TakeJsonNull(value)) return absl::OkStatus();
@@ -286,7 +288,7 @@ class RequestReader {
     }));
     if (request_.names.empty()) return NoInputs();
     request_.inputs.resize(request_.names.size());
-    request_.binary_output = output_is_binary_.value_or(all_binary.value_or(false));
+    request_.binary_output = all_binary.value_or(false);
     if (binary_.empty()) return absl::OkStatus();
     return Malformed("{} bytes of binary data belong to no input", binary_.size());
   }
@@ -324,11 +326,15 @@ class RequestReader {
   }
 
   absl::Status ReadOutput(std::string_view name, JsonMembers output) {
-    if (name != kOutputName) {
-      return Malformed("there is no output {}, only '{}'", Excerpt(name), kOutputName);
+    auto& wanted = request_.outputs;
+    auto own = std::ranges::find(wanted, name, &WantedOutput::name);
+    if (own == wanted.end()) {
+      if (wanted.size() > kMostOutputs)
+        return Malformed("the request names more outputs than a model has");
+      own = wanted.insert(own, {std::string(name)});
     }
     return ForEachMember(output, [&](std::string_view member, JsonValue value) {
-      return member == "parameters" ? ReadParameter(value, "binary_data", output_is_binary_)
+      return member == "parameters" ? ReadParameter(value, "binary_data", own->is_binary)
                                     : SkipMember(value);
     });
   }
@@ -388,7 +394,6 @@ class RequestReader {
   const bool has_escapes_;
   InferRequest& request_;
   const char* name_token_ = nullptr;
-  std::optional<bool> output_is_binary_;
   size_t values_ = 0;
 };
 

@@ -13,7 +13,6 @@
 
 namespace nightjar {
 
-inline constexpr std::string_view kOutputName = "prediction";
 // Of a request. An empty list counts as one, so this bounds the rows too.
 inline constexpr size_t kMostRequestValues = 2'000'000;
 
@@ -32,9 +31,15 @@ struct InputTensor {
   enum class OneWide { kNo, kFlat, kArrays } one_wide = OneWide::kNo;
 };
 
+struct WantedOutput {
+  std::string name;
+  std::optional<bool> is_binary;
+};
+
 struct InferRequest {
   std::optional<std::string_view> id;
-  bool binary_output = false;
+  std::vector<WantedOutput> outputs;  // Empty if it wants all.
+  bool binary_output = false;         // For those that do not say.
   size_t rows = 0;
   std::vector<std::string> names;  // Of the inputs.
   std::vector<InputTensor> inputs;

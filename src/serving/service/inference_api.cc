@@ -1,6 +1,7 @@
 #include "serving/service/inference_api.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
 #include <spdlog/fmt/fmt.h>
 
 #include <charconv>
@@ -73,6 +74,17 @@ absl::StatusOr<size_t> JsonLength(const ServiceRequest& request) {
                                                 request.body.size()));
 }
 
+// Ends an output's object.
+void AppendData(std::span<const float> predictions, std::string& body) {
+  body += R"("data":[)";
+  std::array<char, 32> digits{};
+  for (const float prediction : predictions) {
+    if (body.back() != '[') body += ',';
+    body.append(digits.data(), std::to_chars(digits.begin(), digits.end(), prediction).ptr);
+  }
+  body += "]}";
+}
+
 }  // namespace
 
 std::string ServedName(const std::string& url) {
@@ -138,34 +150,46 @@ absl::StatusOr<ServiceReply> InferenceApi::Infer(const ServiceRequest& request,
       const InferRequest* const parsed,
       parser->Parse(request.body.substr(0, json_bytes), request.body.substr(json_bytes)));
   NJ_ASSIGN_OR_RETURN(const ServedModel::Scores scores, model_.Predict(*parsed, version));
-  rows_ += parsed->rows;
-  return FormatScores(*parsed, scores);
+  absl::StatusOr<ServiceReply> reply = FormatScores(*parsed, scores);
+  if (reply.ok()) rows_ += parsed->rows;
+  return reply;
 }
 
-ServiceReply InferenceApi::FormatScores(const InferRequest& request,
-                                        const ServedModel::Scores& scores) const {
+absl::StatusOr<ServiceReply> InferenceApi::FormatScores(const InferRequest& request,
+                                                        const ServedModel::Scores& scores) const {
+  const Names& names = scores.outputs;
+  std::vector<WantedOutput> wanted = request.outputs;
+  for (size_t i = 0; request.outputs.empty() && i < names.size(); ++i) wanted.push_back({names[i]});
   ServiceReply reply;
   std::string& body = reply.body;
-  body = fmt::format(R"({{"model_name":{},"model_version":"{}",{})"
-                     R"("outputs":[{{"name":"{}","datatype":"FP32","shape":[{}],)",
-                     quoted_name_, scores.version,
-                     request.id ? R"("id":)" + JsonString(*request.id) + "," : "", kOutputName,
-                     request.rows);
-  if (request.binary_output) {
-    const ByteView bytes = AsBytes<float>(scores.predictions);
-    body += fmt::format(R"("parameters":{{"binary_data_size":{}}}}}]}})", bytes.size());
-    reply.type = "application/octet-stream";
-    reply.headers.emplace_back(kJsonLengthHeader, std::to_string(body.size()));
-    body += bytes;
-    return reply;
-  }
-  body += R"("data":[)";
-  std::array<char, 32> digits{};
-  for (const float prediction : scores.predictions) {
+  body = fmt::format(R"({{"model_name":{},"model_version":"{}",{}"outputs":[)", quoted_name_,
+                     scores.version, request.id ? R"("id":)" + JsonString(*request.id) + "," : "");
+  std::optional<std::string> binary;
+  std::vector<float> own(request.rows);
+  for (const WantedOutput& output : wanted) {
+    const size_t place = std::ranges::find(names, output.name) - names.begin();
+    if (place == names.size()) {
+      return absl::InvalidArgumentError(fmt::format(
+          "there is no output {}, only '{}'", Excerpt(output.name), absl::StrJoin(names, "', '")));
+    }
+    for (size_t row = 0; row < own.size(); ++row)
+      own[row] = scores.predictions[row * names.size() + place];
     if (body.back() != '[') body += ',';
-    body.append(digits.data(), std::to_chars(digits.begin(), digits.end(), prediction).ptr);
+    body += fmt::format(R"({{"name":{},"datatype":"FP32","shape":[{}],)", JsonString(output.name),
+                        request.rows);
+    if (output.is_binary.value_or(request.binary_output)) {
+      body +=
+          fmt::format(R"("parameters":{{"binary_data_size":{}}}}})", AsBytes<float>(own).size());
+      (binary ? *binary : binary.emplace()) += AsBytes<float>(own);
+    } else {
+      AppendData(own, body);
+    }
   }
-  body += "]}]}";
+  body += "]}";
+  if (!binary) return reply;
+  reply.type = "application/octet-stream";
+  reply.headers.emplace_back(kJsonLengthHeader, std::to_string(body.size()));
+  body += *binary;
   return reply;
 }
 
@@ -180,11 +204,13 @@ ServiceReply InferenceApi::Describe(const Model& model) const {
     inputs = {tensor(kIndicesInput, "UINT64", 2), tensor(kValuesInput, "FP32", 2)};
   }
   for (const std::string& name : SourceColumns(spec)) inputs.push_back(tensor(name, "BYTES", 1));
+  Json outputs = Json::array();
+  for (const std::string& name : NamesOfOutputs(spec)) outputs.push_back(tensor(name, "FP32", 1));
   const Json description{{"name", name_},
                          {"versions", model_.versions()},
                          {"platform", "nightjar"},
                          {"inputs", inputs},
-                         {"outputs", Json::array({tensor(kOutputName, "FP32", 1)})}};
+                         {"outputs", outputs}};
   return {.body = description.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 

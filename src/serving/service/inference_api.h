@@ -22,7 +22,8 @@ class InferenceApi {
  private:
   absl::StatusOr<ServiceReply> Route(const ServiceRequest& request);
   absl::StatusOr<ServiceReply> Infer(const ServiceRequest& request, std::string_view version);
-  ServiceReply FormatScores(const InferRequest& request, const ServedModel::Scores& scores) const;
+  absl::StatusOr<ServiceReply> FormatScores(const InferRequest& request,
+                                            const ServedModel::Scores& scores) const;
   ServiceReply Describe(const Model& model) const;
   ServiceReply ReportMetrics() const;
 

@@ -53,6 +53,7 @@ absl::StatusOr<ServedModel::Scores> ServedModel::Predict(const InferRequest& req
   NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> model,
                       version.empty() ? live_->VersionFor(request.names) : Find(version));
   const uint32_t used = model->version();
+  Names outputs = NamesOfOutputs(model->job().input());
   NJ_ASSIGN_OR_RETURN(std::unique_ptr<TensorScorer> scorer,
                       Borrow(std::move(model), request.names));
   // A caller that names its version also needs the next one to suit its columns.
@@ -63,7 +64,7 @@ absl::StatusOr<ServedModel::Scores> ServedModel::Predict(const InferRequest& req
   absl::StatusOr<std::vector<float>> predictions = scorer->Predict(request);
   GiveBack(std::move(scorer));
   NJ_RETURN_IF_ERROR(predictions.status());
-  return Scores{used, *std::move(predictions)};
+  return Scores{used, *std::move(predictions), std::move(outputs)};
 }
 
 absl::StatusOr<std::unique_ptr<TensorScorer>> ServedModel::Borrow(

@@ -15,7 +15,8 @@ class ServedModel {
  public:
   struct Scores {
     uint32_t version = 0;
-    std::vector<float> predictions;
+    std::vector<float> predictions;  // [row][output]
+    Names outputs;
   };
 
   static absl::StatusOr<std::unique_ptr<ServedModel>> Open(const std::string& url);

@@ -115,8 +115,8 @@ absl::StatusOr<Misfits> TensorScorer::PredictColumns(const InferRequest& request
     texts_[column.place] = is_text ? tensor.texts : spelt.back().texts;
     NJ_RETURN_IF_ERROR(CheckIdsAreWhole(texts_[column.place], encoding));
   }
-  return scorer_->Predict([&](size_t row, size_t place) { return texts_[place][row]; },
-                          predictions);
+  return scorer_->Predict([&](size_t row, size_t place) { return texts_[place][row]; }, predictions,
+                          scorer_->outputs());
 }
 
 absl::StatusOr<Misfits> TensorScorer::PredictSparse(const InferRequest& request,
@@ -151,13 +151,13 @@ absl::StatusOr<Misfits> TensorScorer::PredictSparse(const InferRequest& request,
 }
 
 absl::StatusOr<std::vector<float>> TensorScorer::Predict(const InferRequest& request) {
-  std::vector<float> predictions(request.rows);
+  std::vector<float> predictions(request.rows * scorer_->outputs());
   NJ_ASSIGN_OR_RETURN(const Misfits misfits, is_sparse() ? PredictSparse(request, predictions)
                                                          : PredictColumns(request, predictions));
   const auto bad = std::ranges::find_if(predictions, [](float x) { return !std::isfinite(x); });
   if (bad == predictions.end()) return predictions;
   return absl::InvalidArgumentError(
-      absl::StrCat("row ", bad - predictions.begin(), ": ",
+      absl::StrCat("row ", (bad - predictions.begin()) / scorer_->outputs(), ": ",
                    misfits.rows > 0 ? misfits.first.message() : "its score is not finite"));
 }
 

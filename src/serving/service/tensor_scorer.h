@@ -21,7 +21,8 @@ class TensorScorer {
   const Names& names() const { return names_; }
   const std::string& warning() const { return warning_; }  // About those names. Mostly empty.
 
-  // A value that does not fit its column fails the request, since JSON has no NaN for its row.
+  // Gives [row][output]. A value that does not fit its column fails the request, since JSON has no
+  // NaN for its row.
   absl::StatusOr<std::vector<float>> Predict(const InferRequest& request);
 
  private:

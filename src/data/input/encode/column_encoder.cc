@@ -11,6 +11,7 @@
 #include "base/vectorize.h"
 #include "data/input/encode/durations.h"
 #include "data/input/encode/kept_text.h"
+#include "data/input/encode/labels.h"
 #include "data/input/encode/list_literals.h"
 #include "data/input/encode/other_spellings.h"
 #include "data/input/encode/row_id.h"
@@ -161,6 +162,10 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
     }
     case ColumnEncoding::TEXT: {
       if (encoding_.of_id()) return HashIdValue(text);
+      if (encoding_.has_label_loss()) {
+        const std::optional<double> label = ReadOutputLabel(encoding_.label_loss(), text);
+        return label ? std::optional(std::bit_cast<Feature>(*label)) : std::nullopt;
+      }
       if (encoding_.raw_label()) return EncodeRawLabel(text);
       if (encoding_.raw_number()) {
         return std::bit_cast<Feature>(ReadNumber(text, encoding_.comma()).value_or(NAN));
@@ -320,6 +325,7 @@ absl::Status ColumnEncoder::CheckPoints(std::string_view text) const {
 }
 
 std::string ColumnEncoder::Fault(std::string_view text) const {
+  if (encoding_.has_label_loss()) return OutputLabelFault(source(), encoding_.label_loss(), text);
   const std::string place = absl::StrCat("in column ", source(), ",");
   if (type() == ColumnEncoding::NUMBER || encoding_.raw_label())
     return BadNumber(place, text, kMaxBucketedNumber);

@@ -9,6 +9,7 @@
 
 #include "base/percent.h"
 #include "data/input/encode/values.h"
+#include "job/outputs.h"
 
 namespace nightjar {
 namespace {
@@ -152,9 +153,15 @@ absl::StatusOr<uint32_t> NameIndex::Require(const std::string& name) const {
   return absl::InvalidArgumentError("the header has the column " + Excerpt(name) + " twice");
 }
 
+Names TargetNames(const pb::InputSpec& spec) {
+  Names names = LabelsOfOutputs(spec);
+  names.insert(names.end(), {spec.weight(), spec.trials()});
+  return names;
+}
+
 Names RivalNames(const pb::InputSpec& spec) {
   Names names(spec.unused_columns().begin(), spec.unused_columns().end());
-  names.insert(names.end(), {spec.label(), spec.weight(), spec.trials()});
+  std::ranges::copy(TargetNames(spec), std::back_inserter(names));
   for (const pb::ColumnEncoding& encoding : spec.encodings()) {
     // A kept text is a second view of a column, under the name that the user typed.
     if (encoding.type() != pb::ColumnEncoding::TEXT) names.push_back(encoding.source());

@@ -100,4 +100,7 @@ struct FolderValues {
 // The header's names, and then the keys that it lacks: the file itself knows best.
 Names WithFolderKeys(Names header, const FolderValues& folders);
 
+// The columns of the labels, the weight and the trials. One that the job lacks has no name.
+Names TargetNames(const pb::InputSpec& spec);
+
 }  // namespace nightjar

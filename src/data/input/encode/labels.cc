@@ -51,6 +51,33 @@ std::string ClickReader::Fault(std::string_view text) const {
   return "the label " + Excerpt(text) + " is not 0 or 1, -1 or +1, yes or no, or a rate";
 }
 
+std::optional<double> ReadOutputLabel(pb::Output::Loss loss, std::string_view text) {
+  text = WithoutPadding(text);
+  if (IsMissingNumber(text)) return NAN;
+  if (loss == pb::Output::LOGISTIC)
+    return ClickReader(pb::InputSpec::default_instance()).Read(text);
+  const std::optional<double> amount = ParseNumber(text, kMaxBucketedNumber);
+  return amount >= 0 || TakesNegatives(loss) ? amount : std::nullopt;
+}
+
+std::string OutputLabelFault(const std::string& label, pb::Output::Loss loss,
+                             std::string_view text) {
+  const std::string subject = "the label " + Excerpt(label);
+  if (IsMissingNumber(WithoutPadding(text))) return subject + " is empty";
+  const std::string found = absl::StrCat(subject, " is ", Excerpt(text), ", but ");
+  if (loss == pb::Output::LOGISTIC) {
+    return found +
+           "it takes 0 or 1, yes or no, or a rate. For counts and amounts, give it a :loss=";
+  }
+  if (!ParseNumber(text, kMaxBucketedNumber)) return found + "it takes numbers up to 1e20";
+  return absl::StrCat(found, "loss=", NameOfLoss(loss), " takes no negative numbers");
+}
+
+std::optional<float> TargetReader::ReadAmount(std::string_view text) const {
+  const double amount = ReadOutputLabel(output_.loss(), text).value_or(NAN);
+  return std::isnan(amount) ? std::nullopt : std::optional<float>(RateOf(output_, amount));
+}
+
 void CountLostClicks(const RowTarget& target, Rows& rows) {
   if (!(target.label > 0)) return;
   const double clicks = std::max(std::round(double{target.label} * target.weight), 1.0);
@@ -104,6 +131,8 @@ RowTarget TargetReader::Read(const TargetTexts& texts) const {
     target = ReadTotals(texts.label, *texts.trials);
   } else if (const std::optional<float> label = Label(texts.label)) {
     target.label = *label;
+  } else if (IsAmount(output_)) {
+    target.fault = OutputLabelFault(output_.label(), output_.loss(), texts.label);
   } else {
     target.fault =
         ratings_ ? BadNumber("the rating", texts.label, kMaxRating) : clicks_.Fault(texts.label);

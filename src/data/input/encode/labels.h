@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "data/input/encode/values.h"
-#include "job/job.pb.h"
+#include "job/outputs.h"
 #include "nightjar/rows.h"
 
 namespace nightjar {
@@ -39,6 +39,11 @@ class ClickReader {
   std::vector<std::string> positive_;
 };
 
+// The number of a listed output's label, which is NaN if the label is empty. Nothing for damage.
+std::optional<double> ReadOutputLabel(pb::Output::Loss loss, std::string_view text);
+std::string OutputLabelFault(const std::string& label, pb::Output::Loss loss,
+                             std::string_view text);
+
 // The values of one row. A file may lack the last two.
 struct TargetTexts {
   std::string_view label;
@@ -66,12 +71,14 @@ class TargetReader {
       : ratings_(spec.format() == pb::InputSpec::RATINGS),
         labels_are_rates_(spec.labels_are_rates()),
         fractional_counts_(spec.fractional_counts()),
+        output_(OutputOf(spec, 0)),
         clicks_(spec) {}
 
   RowTarget Read(const TargetTexts& texts) const;
 
   // What Read makes of these in a row without trials. Nothing for damage.
   std::optional<float> Label(std::string_view text) const {
+    if (IsAmount(output_)) return ReadAmount(text);
     return ratings_ ? std::optional<float>(ParseNumber(text, kMaxRating)) : clicks_.Read(text);
   }
   static std::optional<float> Weight(std::string_view text) {
@@ -81,10 +88,12 @@ class TargetReader {
 
  private:
   RowTarget ReadTotals(std::string_view label, std::string_view trials) const;
+  std::optional<float> ReadAmount(std::string_view text) const;
 
   bool ratings_;
   bool labels_are_rates_;
   bool fractional_counts_;
+  pb::Output output_;
   ClickReader clicks_;
 };
 

@@ -1,7 +1,10 @@
 #include "data/input/encode/raw_numbers.h"
 
+#include <cmath>
+
 #include "data/input/encode/column_encoder.h"
 #include "data/input/encode/kept_text.h"
+#include "job/outputs.h"
 
 namespace nightjar {
 namespace {
@@ -9,6 +12,26 @@ namespace {
 bool HasRawNumber(const pb::InputSpec& spec, int column) {
   return spec.encodings(column).type() == pb::ColumnEncoding::NUMBER ||
          std::ranges::count(spec.numbered_categories(), spec.columns(column)) > 0;
+}
+
+void SplitOffFurtherLabels(const pb::InputSpec& spec, Rows& rows) {
+  const size_t count = spec.outputs_size() - 1;
+  const std::span labels = std::span(rows.numbers).last(count);
+  rows.further_labels.resize(count);
+  for (size_t i = 0; i < count; ++i) {
+    const pb::Output& output = spec.outputs(static_cast<int>(i + 1));
+    const int given = PlaceOfOutput(spec, output.given()).value_or(-1);
+    std::vector<float>& rates = rows.further_labels[i];
+    rates.resize(rows.size());
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const double condition = given < 0    ? 1
+                               : given == 0 ? rows.labels[row]
+                                            : labels[given - 1][row];
+      const bool teaches = condition > 0 && !std::isnan(labels[i][row]);
+      rates[row] = teaches ? static_cast<float>(RateOf(output, labels[i][row])) : NAN;
+    }
+  }
+  rows.numbers.resize(rows.numbers.size() - count);
 }
 
 }  // namespace
@@ -44,6 +67,18 @@ pb::InputSpec WithLabelsOf(const pb::ModuleSpec& module, pb::InputSpec spec) {
   return spec;
 }
 
+void AddLabelColumn(const pb::Output& output, pb::InputSpec& spec) {
+  const int column = AddTextColumn(output.label(), /*optional=*/false, spec);
+  spec.mutable_encodings(column)->set_raw_number(true);
+  spec.mutable_encodings(column)->set_label_loss(output.loss());
+}
+
+pb::InputSpec WithFurtherLabels(pb::InputSpec spec) {
+  for (int output = 1; output < spec.outputs_size(); ++output)
+    AddLabelColumn(spec.outputs(output), spec);
+  return spec;
+}
+
 void SplitOffNumbers(const pb::InputSpec& spec, Rows& rows) {
   const auto count = std::ranges::count_if(spec.encodings(), &pb::ColumnEncoding::raw_number);
   rows.numbers.resize(count);
@@ -55,6 +90,10 @@ void SplitOffNumbers(const pb::InputSpec& spec, Rows& rows) {
                            [](Feature bits) { return std::bit_cast<double>(bits); });
   }
   rows.columns.erase(raw, raw + count);
+  if (spec.outputs_size() > 1 &&
+      std::ranges::any_of(spec.encodings(), &pb::ColumnEncoding::has_label_loss)) {
+    SplitOffFurtherLabels(spec, rows);
+  }
 }
 
 }  // namespace nightjar

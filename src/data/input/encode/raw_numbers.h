@@ -16,8 +16,12 @@ pb::InputSpec WithRawNumbers(pb::InputSpec spec);
 pb::InputSpec WithNumbersOf(const pb::ModuleSpec& module, const pb::InputSpec& spec);
 // Adds one for each of the module's further labels, after any others.
 pb::InputSpec WithLabelsOf(const pb::ModuleSpec& module, pb::InputSpec spec);
+// Likewise for each of the spec's outputs after the first.
+pb::InputSpec WithFurtherLabels(pb::InputSpec spec);
+void AddLabelColumn(const pb::Output& output, pb::InputSpec& spec);
 
-// Moves those columns to `rows.numbers`. `spec` is the one that they were read with.
+// Moves those columns to `rows.numbers`, and those of WithFurtherLabels to `rows.further_labels`.
+// `spec` is the one that they were read with.
 void SplitOffNumbers(const pb::InputSpec& spec, Rows& rows);
 
 }  // namespace nightjar

@@ -12,6 +12,7 @@
 #include "data/input/encode/column_names.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/added_features.h"
+#include "job/outputs.h"
 
 namespace nightjar {
 namespace {
@@ -55,6 +56,8 @@ std::string FormatLine(const InputSurvey& survey) {
   if (!spec.label().empty()) absl::StrAppend(&line, ", label ", Printable(spec.label()));
   if (weight > 0 && spec.format() == pb::InputSpec::RATINGS) {
     absl::StrAppendFormat(&line, ", mean rating %.3g", sum / weight);
+  } else if (weight > 0 && IsAmount(OutputOf(spec, 0))) {
+    absl::StrAppendFormat(&line, ", mean %.3g", AmountAt(spec.outputs(0), sum / weight));
   } else if (weight > 0) {
     absl::StrAppendFormat(&line, ", %.3g%% clicks", 100 * sum / weight);
   }

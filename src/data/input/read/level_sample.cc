@@ -3,11 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/numbers.h"
 #include "base/vectorize.h"
 #include "data/input/encode/column_encoder.h"
+#include "job/outputs.h"
 
 namespace nightjar {
 namespace {
@@ -16,7 +18,8 @@ namespace {
 // predicts.
 constexpr double kExtraClicksPerRow = 1.0 / 8;
 
-// It is followed by the columns' features, the entries' features, their values, and gradients.
+// It is followed by a word for each column's feature and each further label, and then by the
+// entries' features, their values, and gradients.
 struct StoredRow {
   size_t bytes(size_t columns) const {
     if (empty_column > 0) return sizeof *this;
@@ -34,6 +37,10 @@ struct StoredRow {
   uint32_t gradients = 0;
   uint32_t empty_column = 0;  // From 1. If set, this is no row, but the report of an empty value.
 };
+
+size_t WordsOfRow(const pb::InputSpec& input) {
+  return input.columns_size() + OutputCount(input) - 1;
+}
 
 std::pair<uint32_t, Feature> WithEmptyValue(const pb::InputSpec& input, uint32_t column) {
   return {column, EmptyFeatureOf(input, static_cast<int>(column))};
@@ -68,9 +75,10 @@ struct Chances {
   double by_click;
 };
 
-NJ_VECTORIZED void MarkDrawn(const Rows& rows, Rows::Run run, Chances chances, uint64_t seed,
-                             char* __restrict drawn) {
-  const float* labels = rows.labels.data() + run.first_row;
+// `appeals` has what each row counts as, in clicks.
+NJ_VECTORIZED void MarkDrawn(const Rows& rows, std::span<const float> appeals, Rows::Run run,
+                             Chances chances, uint64_t seed, char* __restrict drawn) {
+  const float* labels = appeals.data() + run.first_row;
   const auto mark = [&](auto weight_of) __attribute__((always_inline)) {
     for (size_t i = 0; i < run.rows; ++i) {
       const auto draw = static_cast<int64_t>(Mix64(seed + run.first_id + i) >> 11);
@@ -87,6 +95,7 @@ void Store(const Rows& rows, size_t row, uint64_t id, size_t place, float chance
   sample.Put(StoredRow{id, rows.labels[row], WeightOf(rows, row), chance,
                        static_cast<uint32_t>(entries), static_cast<uint32_t>(place)});
   for (const std::vector<Feature>& column : rows.columns) sample.Put(column[row]);
+  for (const std::vector<float>& labels : rows.further_labels) sample.Put(double{labels[row]});
   sample.Append(AsBytes(std::span(rows.features).subspan(begin, entries)));
   sample.AppendPadded(AsBytes(std::span(rows.values).subspan(begin, entries)));
 }
@@ -126,12 +135,28 @@ pb::LevelSample PlanLevelSample(const Rows& typical, uint64_t rows, uint32_t epo
 
 LevelSampler::LevelSampler(const pb::JobSpec& job)
     : plan_(job.level_sample()), tasks_(job.workers()), seed_(Mix64(job.seed() + 1)) {
+  for (int output = 1; output < job.input().outputs_size(); ++output) {
+    const double taught = plan_.weight() * job.input().outputs(output).known_share();
+    further_appeals_.push_back(taught > 0 ? static_cast<float>(plan_.clicks() / taught) : 0);
+  }
   for (int column = 0; column < job.averages().columns_size() && !plan_.reread(); ++column) {
     if (job.averages().columns(column).for_empty() &&
         job.input().encodings(column).type() != pb::ColumnEncoding::CROSS) {
       watched_.push_back(WithEmptyValue(job.input(), column));
     }
   }
+}
+
+// The rows that teach a further output get as many extra places in the sample as clicks do.
+std::span<const float> LevelSampler::FindAppeals(const Rows& rows) {
+  if (further_appeals_.empty()) return rows.labels;
+  appeals_ = rows.labels;
+  for (size_t i = 0; i < further_appeals_.size(); ++i) {
+    for (size_t row = 0; row < rows.size(); ++row) {
+      appeals_[row] += std::isnan(rows.further_labels[i][row]) ? 0 : further_appeals_[i];
+    }
+  }
+  return appeals_;
 }
 
 void LevelSampler::Draw(const Rows& rows, size_t before, Bytes& sample) {
@@ -150,12 +175,13 @@ void LevelSampler::Draw(const Rows& rows, size_t before, Bytes& sample) {
   const double by_click =
       kExtraClicksPerRow * plan_.rows() / std::max({plan_.clicks(), tasks_ * clicks_seen_, kTiny});
   const Chances chances{by_weight, by_click};
+  const std::span<const float> appeals = FindAppeals(rows);
   for (const Rows::Run& run : rows.runs) {
     std::string drawn(run.rows, 0);
-    MarkDrawn(rows, run, chances, seed_, drawn.data());
+    MarkDrawn(rows, appeals, run, chances, seed_, drawn.data());
     for (size_t i = drawn.find(1); i != drawn.npos; i = drawn.find(1, i + 1)) {
       const size_t row = run.first_row + i;
-      const double chance = std::min(chances.Of(WeightOf(rows, row), rows.labels[row]), 1.0);
+      const double chance = std::min(chances.Of(WeightOf(rows, row), appeals[row]), 1.0);
       Store(rows, row, run.first_id + i, before + row, static_cast<float>(chance), sample);
     }
   }
@@ -165,7 +191,7 @@ void VisitDrawn(const pb::InputSpec& spec, ByteView sample,
                 absl::FunctionRef<void(size_t row)> visit) {
   while (const std::optional<StoredRow> row = ByteReader(sample).Take<StoredRow>()) {
     if (row->empty_column == 0) visit(row->place_or_day);
-    sample.remove_prefix(row->bytes(spec.columns_size()));
+    sample.remove_prefix(row->bytes(WordsOfRow(spec)));
   }
 }
 
@@ -181,7 +207,7 @@ void KeepDrawn(const pb::InputSpec& spec, std::span<const float> residuals,
       continue;
     }
     const ByteView features =
-        reader.TakePadded(row->bytes(spec.columns_size()) - sizeof *row).value_or("");
+        reader.TakePadded(row->bytes(WordsOfRow(spec)) - sizeof *row).value_or("");
     gradients.clear();
     const uint32_t place = row->place_or_day;
     add_gradients(place, gradients);
@@ -199,13 +225,14 @@ void KeepDrawn(const pb::InputSpec& spec, std::span<const float> residuals,
 absl::StatusOr<SampledRows> SampledRows::Join(const pb::JobSpec& job, ByteView sample) {
   SampledRows joined;
   joined.columns_ = job.input().columns_size();
+  joined.further_labels_ = OutputCount(job.input()) - 1;
   joined.has_residuals_ = !job.level_sample().reread();
   // `deep` draws in its last epoch only, but a job that release 0.5.0 began draws in each.
   const bool last_epoch_only = job.model() == pb::JobSpec::DEEP;
   absl::flat_hash_map<uint64_t, size_t> places;
   while (!sample.empty()) {
     const std::optional<StoredRow> stored = ByteReader(sample).Take<StoredRow>();
-    const size_t bytes = stored ? stored->bytes(joined.columns_) : 0;
+    const size_t bytes = stored ? stored->bytes(WordsOfRow(job.input())) : 0;
     if (!stored || bytes > sample.size()) {
       return absl::DataLossError("a row of the level sample is cut short");
     }
@@ -236,11 +263,15 @@ absl::StatusOr<SampledRows> SampledRows::Join(const pb::JobSpec& job, ByteView s
 bool SampledRows::Take(size_t most, Rows& rows) {
   rows.clear();
   rows.columns.resize(columns_);
+  rows.further_labels.resize(further_labels_);
   for (; rows.size() < most && taken_ < rows_.size(); ++taken_) {
     const Joined& row = rows_[taken_];
     ByteReader reader(row.stored.front());
     const auto stored = reader.Take<StoredRow>().value_or(StoredRow{});
     for (std::vector<Feature>& column : rows.columns) TakeArray(reader, 1, column);
+    for (std::vector<float>& labels : rows.further_labels) {
+      labels.push_back(static_cast<float>(reader.Take<double>().value_or(NAN)));
+    }
     TakeArray(reader, stored.entries, rows.features);
     TakeArray(reader, stored.entries, rows.values);
     rows.row_ends.push_back(rows.features.size());

@@ -32,12 +32,16 @@ class LevelSampler {
   void Draw(const Rows& rows, size_t before, Bytes& sample);
 
  private:
+  std::span<const float> FindAppeals(const Rows& rows);
+
   const pb::LevelSample plan_;
   double tasks_;
   const uint64_t seed_;
   double weight_seen_ = 0;
   double clicks_seen_ = 0;
   std::vector<std::pair<uint32_t, Feature>> watched_;  // Columns, each with its empty value.
+  std::vector<float> further_appeals_;  // By further output: as how many clicks a row of it counts.
+  std::vector<float> appeals_;          // By row.
 };
 
 // Names the rows of a step that are in its `sample`.
@@ -70,6 +74,7 @@ class SampledRows {
   };
 
   size_t columns_ = 0;
+  size_t further_labels_ = 0;
   bool has_residuals_ = true;
   std::vector<Joined> rows_;
   size_t taken_ = 0;

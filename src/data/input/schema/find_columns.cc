@@ -230,7 +230,7 @@ absl::Status RequireTargets(std::span<const BlobInfo> files, const std::vector<H
                             const pb::InputSpec& spec) {
   for (const Header& header : headers) {
     const NameIndex index(header.names, RivalNames(spec));
-    for (const std::string& name : {spec.label(), spec.weight(), spec.trials()}) {
+    for (const std::string& name : TargetNames(spec)) {
       if (name.empty()) continue;
       NJ_RETURN_IF_ERROR(InFile(files[header.first_file], index.Require(name).status()));
     }
@@ -313,7 +313,7 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
   const NameIndex all(UnionOf(headers));
   const auto places_of = [&](const auto& names, std::set<uint32_t>& places) -> absl::Status {
     for (const std::string& name : names) {
-      const bool is_needed = name == spec.label() || name == spec.weight() || name == spec.trials();
+      const bool is_needed = std::ranges::count(TargetNames(spec), name) > 0;
       const bool has_gone = !all.Find(name) && WasColumn(name, hints.previous) && !is_needed;
       if (IsRowNumberName(name) || has_gone) continue;
       NJ_RETURN_IF_ERROR(InFile(files[0], all.Require(name).status()));
@@ -324,7 +324,7 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
   std::set<uint32_t> left_out;
   std::set<uint32_t> chosen;
   std::set<uint32_t> typed;
-  NJ_RETURN_IF_ERROR(places_of(Names{spec.label(), spec.weight(), spec.trials()}, left_out));
+  NJ_RETURN_IF_ERROR(places_of(TargetNames(spec), left_out));
   const std::set<uint32_t> targets = left_out;
   for (const std::string& name : spec.ignore()) {
     if (!all.Find(name)) NJ_RETURN_IF_ERROR(places_of(Names{name}, left_out));

@@ -575,7 +575,8 @@ void FindCommas(const TextSample& sample, pb::InputSpec& spec) {
 }
 
 absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec) {
-  if (spec.format() == pb::InputSpec::RATINGS) return absl::OkStatus();
+  if (spec.format() == pb::InputSpec::RATINGS || IsAmount(OutputOf(spec, 0)))
+    return absl::OkStatus();
   if (!spec.trials().empty() && spec.positive().empty()) {
     if (!spec.dialect().held_out()) ChooseRatesOrCounts(sample.labels, spec);
     return absl::OkStatus();

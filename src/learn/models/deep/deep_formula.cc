@@ -84,10 +84,7 @@ class DeepFormula final : public Formula {
       LookUp(rows, first, margins.size());
       pass_ ? ScoreCrossed(margins, rows.size()) : ScoreByColumn(margins, rows.size());
     }
-    for (int output = 0; output < OutputCount(job_.input()); ++output) {
-      AddDayLevels(AveragesOf(job_.averages(), output), rows,
-                   OfOutput(scores, rows.size(), output));
-    }
+    AddLevelsOfOutputs(job_.averages(), rows, scores);
   }
 
   absl::StatusOr<Effects> Explain(const Rows& /*rows*/, size_t /*row*/) override {

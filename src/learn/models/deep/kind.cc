@@ -9,7 +9,8 @@
 #include "data/input/plan/input_order.h"
 #include "data/input/read/level_sample.h"
 #include "job/shape.h"
-#include "learn/calibration/level.h"
+#include "learn/calibration/log_odds.h"
+#include "learn/calibration/output_levels.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/deep/deep_batch.h"
 #include "learn/models/deep/own_updates.h"
@@ -187,19 +188,38 @@ void FindValuesOfAllRows(const Rows& sample, pb::JobSpec& job) {
   }
 }
 
+void InheritLevels(const ModelRequest& request, pb::JobSpec& job) {
+  InheritAverages(request.previous, job);
+  const bool is_first = request.previous == nullptr;
+  if (is_first) job.mutable_averages()->set_bias(InitialBias(request.input.sample));
+  for (int output = 0; output < job.input().outputs_size(); ++output) {
+    pb::JobSpec view = ViewOfOutput(job, output);
+    if (is_first) {
+      InheritAverages(nullptr, view);
+      const pb::Output& listed = job.input().outputs(output);
+      view.mutable_averages()->set_bias(
+          static_cast<float>(LogOdds(RateOf(listed, listed.scale().mean()))));
+    } else {
+      const pb::JobSpec previous = ViewOfOutput(*request.previous, output);
+      InheritAverages(&previous, view);
+    }
+    SetAveragesOf(output, view.averages(), *job.mutable_averages());
+  }
+}
+
 // Where rows have no time of day, a daily cycle cannot be told from a drift, which the last rows
 // follow best. The level table then follows the parts of the job.
 absl::Status PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   const InputSurvey& input = request.input;
-  InheritAverages(request.previous, job);
-  if (request.previous == nullptr) job.mutable_averages()->set_bias(InitialBias(input.sample));
+  InheritLevels(request, job);
   if (!job.latest_level()) {
     NJ_ASSIGN_OR_RETURN(const bool has_hours, HasTimeOfDay(input));
     job.set_shifts_level(has_hours || request.options.latest_level.has_value());
     FindValuesOfAllRows(input.sample, job);
   }
-  // Where all rows have one weight, what clicks and other rows teach their own ids cancels.
-  const bool keeps_slopes = !input.sample.weights.empty();
+  // Where all rows have one weight, what clicks and other rows teach their own ids cancels. But an
+  // output with a condition sees only the clicks.
+  const bool keeps_slopes = !input.sample.weights.empty() || job.input().outputs_size() > 1;
   *job.mutable_level_sample() =
       PlanLevelSample(input.sample, input.estimated_rows, /*epochs=*/1, job.servers(),
                       keeps_slopes ? 1 : 0, keeps_slopes ? KeptSlopes(job).OfUse(0) : 0);
@@ -272,7 +292,7 @@ class Deep : public ModelKind {
   bool NeedsCalibration(const pb::JobSpec& /*job*/) const override { return true; }
   pb::Calibration Calibrate(const pb::JobSpec& job, const pb::EvalSums& sample,
                             const pb::TrainedTotals& totals) const override {
-    return CalibrateNetwork(job, sample, totals);
+    return CalibrateOutputs(job, sample, totals);
   }
 };
 

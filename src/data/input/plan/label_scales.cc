@@ -1,0 +1,193 @@
+#include "data/input/plan/label_scales.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "data/input/encode/column_names.h"
+#include "data/input/encode/kept_text.h"
+#include "data/input/encode/labels.h"
+#include "data/input/encode/raw_numbers.h"
+#include "data/input/plan/sampler.h"
+
+namespace nightjar {
+namespace {
+
+// What a sample shows of one output.
+struct LabelSample {
+  size_t nonzero() const { return labels.size() - std::ranges::count(labels, 0); }
+
+  size_t rows = 0;
+  std::vector<double> labels;  // Of the rows that teach it.
+  size_t misfits = 0;          // Labels that its loss cannot take,
+  std::string misfit;          // and one of them.
+};
+
+absl::Status RefuseSampled(const pb::Output& output, const std::string& reason) {
+  return absl::InvalidArgumentError("the label " + Excerpt(output.label()) + " " + reason);
+}
+
+// Its rows have only the text of each label, so a sample may have many. A row must not be damaged
+// for a first label that its loss cannot take, so any text will do for that.
+InputSurvey SurveyOfLabels(InputSurvey survey) {
+  pb::InputSpec& spec = survey.spec;
+  const Names labels = LabelsOfOutputs(spec);
+  for (const std::string& name : RivalNames(spec)) spec.add_unused_columns(name);
+  spec.clear_columns();
+  spec.clear_encodings();
+  for (const std::string& label : labels) AddTextColumn(label, /*optional=*/false, spec);
+  return survey;
+}
+
+absl::StatusOr<std::vector<LabelSample>> SampleLabels(const InputSurvey& survey, uint64_t bytes) {
+  const pb::InputSpec& spec = survey.spec;
+  const Sampling sampling{.places = kSpreadPlaces, .bytes = bytes / kSpreadPlaces};
+  NJ_ASSIGN_OR_RETURN(const auto parts,
+                      ReadPlaces(SurveyOfLabels(survey), sampling, Labels::kIgnored));
+  const Rows rows = JoinRows(parts);
+  const ClickReader clicks(spec);
+  std::vector<LabelSample> samples(spec.outputs_size(), {.rows = rows.size()});
+  std::vector<double> labels(samples.size());
+  for (size_t row = 0; row < rows.size(); ++row) {
+    for (int place = 0; place < spec.outputs_size(); ++place) {
+      const pb::Output& output = spec.outputs(place);
+      const std::string_view text = KeptText(rows.columns[place][row]);
+      const bool is_click = place == 0 && !IsAmount(output);
+      const std::optional<double> label =
+          is_click ? clicks.Read(text).value_or(NAN) : ReadOutputLabel(output.loss(), text);
+      LabelSample& sample = samples[place];
+      if (!label && sample.misfits++ == 0) sample.misfit = text;
+      labels[place] = label.value_or(NAN);
+      const std::optional<int> given = PlaceOfOutput(spec, output.given());
+      if (!std::isnan(labels[place]) && (!given || labels[*given] > 0))
+        sample.labels.push_back(labels[place]);
+    }
+  }
+  return samples;
+}
+
+// How far beyond `origin` the scale reaches, in the direction of `sign`. One absurd amount must not
+// move a night's mean by much, and a heavy tail must stay in it. So the reach is 1% of the night's
+// total, but from 10 to 100 times that of all but the furthest 1% of the labels.
+double ReachOf(const LabelSample& sample, double origin, double sign, double night_rows) {
+  std::vector<double> distances;
+  for (const double label : sample.labels) {
+    if (sign * (label - origin) > 0) distances.push_back(sign * (label - origin));
+  }
+  if (distances.empty()) return 0;
+  std::ranges::sort(distances, std::greater());
+  const double usual = distances[std::min(distances.size() / 100 + 1, distances.size() - 1)];
+  double total = 0;
+  for (const double distance : distances) total += std::min(distance, 10 * usual);
+  // The mean's margin must stay well inside the histogram of job/eval_sums.h.
+  const double most = 3e5 * total / static_cast<double>(sample.labels.size());
+  total *= night_rows / static_cast<double>(sample.rows);
+  return std::min(std::clamp(total / 100, 10 * usual, 100 * usual), most);
+}
+
+void SetMoments(const LabelSample& sample, pb::AmountScale& scale) {
+  const auto mean_of = [&](auto term) {
+    double sum = 0;
+    for (const double label : sample.labels)
+      sum += term(std::clamp(label, scale.lowest(), scale.highest()));
+    return sum / static_cast<double>(sample.labels.size());
+  };
+  scale.set_mean(mean_of([](double label) { return label; }));
+  scale.set_deviation(
+      std::sqrt(mean_of([&](double label) { return std::pow(label - scale.mean(), 2); })));
+}
+
+absl::Status ChooseScale(LabelSample sample, double night_rows, pb::Output& output) {
+  pb::AmountScale& scale = *output.mutable_scale();
+  if (!IsAmount(output)) {  // A label that the sample lacks is rare, and counts as half a row.
+    scale.set_mean(std::reduce(sample.labels.begin(), sample.labels.end(), 0.5) /
+                   static_cast<double>(sample.labels.size() + 1));
+    return absl::OkStatus();
+  }
+  if (sample.labels.empty()) {
+    return RefuseSampled(
+        output, absl::StrCat("has no value in ", sample.rows, " sampled rows",
+                             output.given().empty()
+                                 ? ""
+                                 : " where " + Excerpt(output.given()) +
+                                       " is positive. Those labels may not have arrived yet"));
+  }
+  std::ranges::sort(sample.labels);
+  if (sample.labels.front() == sample.labels.back()) {
+    return RefuseSampled(output, absl::StrFormat("is %g in all %d sampled rows that teach it",
+                                                 sample.labels[0], sample.labels.size()));
+  }
+  if (output.loss() == pb::Output::GAMMA && 2 * sample.nonzero() < sample.labels.size()) {
+    return RefuseSampled(
+        output,
+        "is mostly 0, but loss=gamma is for amounts above 0. Give it a given=, or loss=poisson");
+  }
+  if (TakesNegatives(output.loss())) {
+    // Both ways, since a later night may have the refunds that this sample lacks.
+    const double median = sample.labels[sample.labels.size() / 2];
+    const double reach =
+        std::max(ReachOf(sample, median, 1, night_rows), ReachOf(sample, median, -1, night_rows));
+    scale.set_lowest(median - reach);
+    scale.set_highest(median + reach);
+  } else {
+    scale.set_highest(ReachOf(sample, 0, 1, night_rows));
+  }
+  SetMoments(sample, scale);
+  return absl::OkStatus();
+}
+
+absl::Status CheckWithinScale(const pb::Output& output, const LabelSample& sample) {
+  const pb::AmountScale& scale = output.scale();
+  const size_t beyond = std::ranges::count_if(sample.labels, [&](double label) {
+    return label < scale.lowest() || label > scale.highest();
+  });
+  if (!IsAmount(output) || beyond <= 2 + sample.nonzero() / 50) return absl::OkStatus();
+  return RefuseSampled(
+      output,
+      absl::StrFormat("lies outside %.3g to %.3g in %d of %d sampled rows, and the model of --init "
+                      "predicts only in that range. If its unit has changed, train a new model",
+                      scale.lowest(), scale.highest(), beyond, sample.labels.size()));
+}
+
+}  // namespace
+
+absl::Status MeasureOutputs(InputSurvey& train) {
+  constexpr uint64_t kLeastBytes = 8 << 20;
+  constexpr uint64_t kMostBytes = 512 << 20;
+  constexpr size_t kEnoughLabels = 500;
+  pb::InputSpec& spec = train.spec;
+  if (spec.outputs().empty()) return absl::OkStatus();
+  std::vector<LabelSample> samples;
+  for (uint64_t bytes = kLeastBytes;; bytes *= 4) {
+    NJ_ASSIGN_OR_RETURN(samples, SampleLabels(train, bytes));
+    const bool are_enough = std::ranges::all_of(
+        samples, [](const LabelSample& sample) { return sample.nonzero() >= kEnoughLabels; });
+    if (are_enough || bytes >= std::min(train.text_bytes(), kMostBytes)) break;
+  }
+  for (size_t place = 0; pb::Output & output : *spec.mutable_outputs()) {
+    const LabelSample& sample = samples[place++];
+    // Skipping so many lines would drop all large counts, or all refunds.
+    if (static_cast<double>(sample.misfits) >
+        spec.max_damaged_share() * static_cast<double>(sample.nonzero())) {
+      return absl::InvalidArgumentError(
+          OutputLabelFault(output.label(), output.loss(), sample.misfit));
+    }
+    output.set_known_share(static_cast<double>(sample.labels.size()) /
+                           static_cast<double>(sample.rows + 1));
+    NJ_RETURN_IF_ERROR(
+        output.has_scale()
+            ? CheckWithinScale(output, sample)
+            : ChooseScale(sample, static_cast<double>(train.estimated_rows), output));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckHasLabels(const InputSurvey& eval) {
+  if (eval.spec.outputs_size() < 2) return absl::OkStatus();
+  return ReadPlaces(SurveyOfLabels(eval), Sampling{.bytes = 1 << 10, .meets_many_files = true})
+      .status();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,19 @@
+// Gives each of a job's outputs the level table of a click model: see job/outputs.h.
+#pragma once
+
+#include "job/outputs.h"
+
+namespace nightjar {
+
+// PlanLevelTable, for each output.
+void PlanLevelTables(const Rows& sample, uint64_t rows, pb::JobSpec& job);
+
+// CalibrateNetwork, for each output.
+pb::Calibration CalibrateOutputs(const pb::JobSpec& job, const pb::EvalSums& sample,
+                                 const pb::TrainedTotals& totals);
+
+// Before the margins of a level sample go into their histograms. An amount's may all lie within a
+// bin or two, whose middles would then stand for them. This spreads them over a bin's width.
+void DitherAmounts(const pb::InputSpec& input, std::span<float> margins);
+
+}  // namespace nightjar

@@ -1,0 +1,191 @@
+#include "registry/gate/output_checks.h"
+
+#include <absl/strings/str_format.h>
+
+#include <cmath>
+
+#include "job/outputs.h"
+#include "registry/gate/input_checks.h"
+#include "registry/gate/series.h"
+
+namespace nightjar {
+namespace {
+
+constexpr char kMayBeLate[] = ". Its labels may not have arrived yet";
+
+pb::Night NightOfOutput(const pb::JobSpec& job, const pb::Output& output,
+                        const pb::OutputTotals& totals) {
+  pb::Night night;
+  const double rows = totals.rows() / std::max(job.epochs(), 1U);
+  night.set_rows(std::llround(rows));
+  if (totals.weight() > 0) night.set_label_mean(totals.rates() / totals.weight());
+  if (IsAmount(output)) night.set_trials(std::llround(rows * TrialsOfRow(output)));
+  return night;
+}
+
+// Chance is judged by trials, of which a row of amounts has many.
+Metrics InTrials(const pb::Output& output, Metrics scores) {
+  scores.rows = std::llround(static_cast<double>(scores.rows) * TrialsOfRow(output));
+  return scores;
+}
+
+// A night whose click rate is the share of its rows that teach the output.
+pb::Night AsShare(const pb::Night& whole, const pb::Night& own) {
+  pb::Night night;
+  night.set_rows(whole.rows());
+  night.set_label_mean(static_cast<double>(own.rows()) /
+                       static_cast<double>(std::max(whole.rows(), uint64_t{1})));
+  return night;
+}
+
+class OutputJudge {
+ public:
+  OutputJudge(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence& evidence, int place,
+              Findings& findings)
+      : job_(job), plan_(plan), evidence_(evidence), place_(place), findings_(findings) {
+    if (!plan.parent_binds()) return;
+    for (const pb::Night& whole : plan.parent().nights()) {
+      const auto found = whole.outputs().find(AsLabelOption(output_));
+      if (found == whole.outputs().end()) continue;
+      *shares_.Add() = AsShare(whole, found->second);
+      if (found->second.rows() > 0) *means_.Add() = found->second;
+    }
+  }
+
+  // Returns whether the labels are sound. Those of an output that depends on them cannot be else.
+  bool CheckLabels() { return CheckVariety() && CheckShare() && CheckMean(); }
+
+  // The model is judged as a click model whose clicks are the output's rates.
+  void CheckScores() {
+    Evidence own;
+    own.totals.set_rows(Impressions(night_) * std::max(job_.epochs(), 1U));
+    own.totals.set_weight(totals_.weight());
+    own.totals.set_labels(totals_.rates());
+    if (std::cmp_less_equal(place_, evidence_.training.further.size())) {
+      own.training = InTrials(output_, evidence_.training.OfOutput(place_));
+    }
+    if (evidence_.held_out && std::cmp_less_equal(place_, evidence_.held_out->further.size())) {
+      own.held_out = InTrials(output_, evidence_.held_out->OfOutput(place_));
+      own.held_out->rows_skipped = own.held_out->clicks_skipped = 0;  // They are no one output's.
+      CheckDeviance(evidence_.held_out->OfOutput(place_));
+    }
+    if (place_ > 0 && place_ <= evidence_.comparison.further_size()) {
+      own.comparison = evidence_.comparison.further(place_ - 1);
+    }
+    pb::JobSpec view = ViewOfOutput(job_, place_);
+    view.clear_max_loss();
+    pb::GatePlan without_series;
+    without_series.mutable_sample();
+    CheckModel(view, without_series, own, findings_);
+  }
+
+ private:
+  bool Object(Check check, const std::string& reason) {
+    findings_.Add(check, reason);
+    return false;
+  }
+
+  // A rare label may miss a small job. That passes once the series has shown it to be so rare.
+  bool CheckVariety() {
+    const double mean = night_.label_mean();
+    const bool varies = totals_.weight() > 0 &&
+                        totals_.squared_rates() / totals_.weight() > mean * mean * (1 + 1e-12);
+    if (varies || whole_.rows() < kLeastRowsOfANight) return true;
+    if (night_.rows() == 0) {
+      const bool is_usual = !shares_.empty() && !OddClickRate(shares_, AsShare(whole_, night_));
+      return is_usual ||
+             Object(Check::kOneClass,
+                    absl::StrFormat("none of the %d rows teaches it%s", whole_.rows(), kMayBeLate));
+    }
+    if (night_.rows() < kLeastRowsForTwoClasses) return true;
+    return Object(Check::kOneClass, absl::StrFormat("it is %g in all %d rows that teach it%s",
+                                                    AmountAt(output_, mean), night_.rows(),
+                                                    mean < 1 ? kMayBeLate : ""));
+  }
+
+  // With a condition, the share follows that label's rate, which has its own check. Only labels
+  // that are empty beyond that are this output's fault.
+  bool CheckShare() {
+    const pb::Night share = AsShare(whole_, night_);
+    const auto is_larger = [&](const pb::Night& earlier) {
+      return RatesDiffer(earlier, share, kShareFactor) && earlier.label_mean() > share.label_mean();
+    };
+    if (shares_.empty() || !std::ranges::all_of(shares_, is_larger)) return true;
+    return Object(Check::kClickRate,
+                  absl::StrFormat("%.3g%% of the rows teach it, where the last night had %.3g%%%s",
+                                  100 * share.label_mean(), 100 * shares_.rbegin()->label_mean(),
+                                  kMayBeLate));
+  }
+
+  bool CheckMean() {
+    if (night_.rows() == 0) return true;
+    bool is_odd = false;
+    if (TakesNegatives(output_.loss())) {  // A rate's ratio says nothing of such an amount.
+      const pb::AmountScale& scale = output_.scale();
+      is_odd = OddMeanRating(means_, night_, scale.deviation() / (scale.highest() - scale.lowest()))
+                   .has_value();
+    } else {
+      is_odd = OddClickRate(means_, night_).has_value();
+    }
+    if (!is_odd) return true;
+    const double usual = means_.rbegin()->label_mean();
+    return Object(Check::kClickRate,
+                  absl::StrFormat("its mean is %.3g, where the last night had %.3g%s",
+                                  AmountAt(output_, night_.label_mean()), AmountAt(output_, usual),
+                                  night_.label_mean() < usual ? kMayBeLate : ""));
+  }
+
+  // The log loss of a rate hides how wrong an amount is that varies little.
+  void CheckDeviance(const Metrics& scores) {
+    constexpr double kFarWorse = 1.5;
+    constexpr uint64_t kLeastRows = 1000;
+    if (!scores.amounts || std::min(scores.rows, night_.rows()) < kLeastRows) return;
+    const double ratio = scores.amounts->deviance / scores.amounts->constant_deviance;
+    if (!(ratio > kFarWorse)) return;
+    findings_.AddFault(
+        Check::kConstant, "deviance", ratio,
+        absl::StrFormat(
+            "on the held-out rows the deviance is %.4g, and a constant prediction has %.4g",
+            scores.amounts->deviance, scores.amounts->constant_deviance));
+  }
+
+  // A click rate and a rate of conversions may each change by 1.5, and the share follows both.
+  static constexpr double kShareFactor = 2.25;
+
+  const pb::JobSpec& job_;
+  const pb::GatePlan& plan_;
+  const Evidence& evidence_;
+  const int place_;
+  Findings& findings_;
+  const pb::Output& output_ = job_.input().outputs(place_);
+  const pb::OutputTotals& totals_ = evidence_.totals.outputs(place_);
+  const pb::Night whole_ = NightOf(job_, evidence_);
+  const pb::Night night_ = NightOfOutput(job_, output_, totals_);
+  Nights shares_;  // These two are of the series' earlier nights.
+  Nights means_;
+};
+
+}  // namespace
+
+void AddOutputNights(const pb::JobSpec& job, const Evidence& evidence, pb::Night& night) {
+  for (int place = 0; const pb::OutputTotals& totals : evidence.totals.outputs()) {
+    const pb::Output& output = job.input().outputs().at(place++);
+    (*night.mutable_outputs())[AsLabelOption(output)] = NightOfOutput(job, output, totals);
+  }
+}
+
+void CheckEachOutput(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence& evidence,
+                     Findings& findings) {
+  std::set<std::string> unsound;
+  for (int place = 0; place < evidence.totals.outputs_size(); ++place) {
+    const pb::Output& output = job.input().outputs().at(place);
+    if (place == 0 && !IsAmount(output)) continue;
+    findings.SetSubject("the label '" + output.label() + "': ");
+    OutputJudge judge(job, plan, evidence, place, findings);
+    if (unsound.contains(output.given()) || !judge.CheckLabels()) unsound.insert(output.label());
+    judge.CheckScores();
+  }
+  findings.SetSubject("");
+}
+
+}  // namespace nightjar

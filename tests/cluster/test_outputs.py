@@ -1,0 +1,281 @@
+"""A `deep` model with several outputs, or with an amount as its label."""
+
+import csv
+import ctypes
+import io
+import json
+import os
+import signal
+
+import numpy as np
+import pytest
+import test_serving
+from harness import ROOT
+from other_tools import needs_other_tools, python
+from test_serve import JSON_LENGTH, serve, tensor
+from test_serving import Library, Value, in_process
+
+FEATURES = ["time", "advertiser", "topic", "device"]
+NAMES = ["click", "conversion", "value"]
+LABELS = ["click", "conversion:given=click", "value:given=conversion:loss=gamma"]
+SMALL = {"model": "deep", "format": "csv", "workers": 2, "servers": 2, "width": 4, "layers": "16,8"}
+
+
+def generate(lab, night, rows=60_000):
+    """Returns the rows. They have the planted means too."""
+    folder = lab.folder / f"generated{night}"
+    lab.run("generate", "funnel", "--out", folder, "--night", night, "--rows", rows, "--truth")
+    return [row for path in sorted(folder.glob("train/part-*")) for row in rows_of(path)]
+
+
+def rows_of(path):
+    with path.open() as file:
+        return list(csv.DictReader(file))
+
+
+def write(lab, name, rows):
+    lines = [rows[0], *(row.values() for row in rows)]
+    (lab.folder / name).write_text("".join(",".join(map(str, line)) + "\n" for line in lines))
+    return name
+
+
+def start(lab, data, labels=LABELS, **options):
+    words = [f"--label={label}" for label in labels]
+    return lab.train(*words, **SMALL | {"features": ",".join(FEATURES)} | options, data=data)
+
+
+def refusal(lab, data, labels=LABELS, **options):
+    job = start(lab, data, labels, **options)
+    assert job.process.wait() != 0, job.process.output
+    return job.process.output
+
+
+def predict(lab, data):
+    return np.loadtxt(io.StringIO(lab.run("predict", "model", "--data", data).stdout), np.float32)
+
+
+def column(rows, name):
+    return np.array([float(row[name] or "nan") for row in rows])
+
+
+def ratios(lab, rows):
+    """Each output's predicted total over the planted one, where its condition holds."""
+    predicted = predict(lab, write(lab, "scored.csv", rows))
+    truth = np.stack([column(rows, f"true_{name}") for name in NAMES], 1)
+    reach = np.cumprod(np.c_[np.ones(len(rows)), truth[:, :2]], 1)
+    return (predicted * reach).sum(0) / (truth * reach).sum(0)
+
+
+def test_each_output_learns_from_its_own_rows_and_has_its_own_scores(lab):
+    rows, later = generate(lab, 1, 200_000), generate(lab, 2)
+    for row in rows[::3]:  # Were these zeros, conversions would be predicted a third too low.
+        row["conversion"] = ""
+    for row in rows:  # These break their conditions, so they must teach nothing.
+        row["value"] = row["value"] if row["conversion"] == "1" else 5000
+    job = start(lab, write(lab, "night.csv", rows), eval=write(lab, "later.csv", later))
+    report = job.finish()
+    assert ratios(lab, later) == pytest.approx([1, 1, 1], abs=0.12)
+
+    scores = report["eval"]["outputs"]
+    assert [each["label"] for each in scores] == NAMES
+    taught = [len(later), column(later, "click").sum(), column(later, "conversion").sum()]
+    assert [each["rows"] for each in scores] == taught
+    assert scores[0]["logloss"] == report["eval"]["logloss"]
+    assert scores[1]["normalized_entropy"] < 1 and scores[2]["normalized_deviance"] < 1
+    assert "\n  conversion: log loss" in job.process.output
+    assert "\n  value: deviance" in job.process.output
+
+    values = column(later, "value")
+    known = ~np.isnan(values)
+    over = values[known] / predict(lab, "later.csv")[known, 2]
+    assert scores[2]["deviance"] == pytest.approx(2 * (over - 1 - np.log(over)).mean(), rel=1e-3)
+    words = "eval", "model", "--data", "later.csv", "--json", "--by", "device"
+    again = json.loads(lab.run(*words).stdout)
+    assert again["outputs"] == [pytest.approx(each, rel=1e-4) for each in scores]
+    assert sum(group["outputs"][2]["rows"] for group in again["groups"]) == taught[2]
+    metrics = lab.run("metrics", "model").stdout
+    assert all(
+        f'model_output_calibration_ratio{{model="model",output="{name}"}}' in metrics
+        for name in NAMES
+    )
+
+
+@pytest.fixture(params=[0, 1], ids=["plain", "crossed"])
+def scored(lab, request):
+    """Trains a model, and returns some rows and what `predict` gives for them."""
+    rows = generate(lab, 1, 20_000)
+    start(lab, write(lab, "night.csv", rows), cross_layers=request.param, accept="all").finish()
+    rows = [{name: row[name] for name in FEATURES} for row in rows[::50]]
+    expected = predict(lab, write(lab, "scored.csv", rows))
+    assert expected.shape == (len(rows), 3) and (expected.std(0) > 0).all()
+    return rows, expected
+
+
+def test_serve_names_each_output(lab, scored):
+    rows, expected = scored
+    service = serve(lab)
+    names = ["prediction", "conversion", "value"]
+    assert [each["name"] for each in service.call(service.path)[1]["outputs"]] == names
+    inputs = [tensor(name, [row[name] for row in rows]) for name in FEATURES]
+    _, reply = service.call(f"{service.path}/infer", {"inputs": inputs})
+    assert [each["name"] for each in reply["outputs"]] == names
+    assert (np.array([each["data"] for each in reply["outputs"]], np.float32).T == expected).all()
+
+    binary = {"parameters": {"binary_data": True}}
+    wanted = [{"name": "value"} | binary, {"name": "prediction"}, {"name": "conversion"} | binary]
+    with service.connect() as connection:
+        body = json.dumps({"inputs": inputs, "outputs": wanted})
+        connection.request("POST", f"{service.path}/infer", body)
+        response = connection.getresponse()
+        text, cut = response.read(), int(response.getheader(JSON_LENGTH))
+    assert (np.array(json.loads(text[:cut])["outputs"][1]["data"], "f4") == expected[:, 0]).all()
+    assert (np.frombuffer(text[cut:], np.float32).reshape(2, -1) == expected.T[[2, 1]]).all()
+    status, reply = service.call(
+        f"{service.path}/infer", {"inputs": inputs, "outputs": [{"name": "profit"}]}
+    )
+    assert status == 400 and "only 'prediction', 'conversion', 'value'" in reply["error"]
+
+
+@in_process
+def test_python_and_c_give_what_predict_does(lab, scored):
+    rows, expected = scored
+    model = test_serving.nightjar.load(lab.folder / "model")
+    assert model.outputs == NAMES
+    assert (model.predict(lab.folder / "scored.csv") == expected).all()
+    assert (
+        model.predict({name: [row[name] for row in rows] for name in FEATURES}) == expected
+    ).all()
+
+    rows[1]["time"] = "no time"
+    expected[1] = np.nan
+    library = Library(lab.folder / "model", FEATURES)
+    assert np.array_equal(library.score([row.values() for row in rows]), expected[:, 0], True)
+    texts = [text.encode() for row in rows for text in row.values()]
+    values = (Value * len(texts))(*(Value(text, len(text)) for text in texts))
+    out = (ctypes.c_float * expected.size)()
+    assert (
+        library.c.nightjar_score_outputs(library.scorer, values, ctypes.c_size_t(len(rows)), out)
+        == 1
+    )
+    assert np.array_equal(np.reshape(out, expected.shape), expected, equal_nan=True)
+
+
+@needs_other_tools
+def test_onnx_runtime_gives_each_output_with_its_own_day_levels(lab):
+    for night, day in ((5, "Fri"), (6, "Sat"), (7, "Sun"), (12, "Fri")):
+        rows = [row | {"day": day} for row in generate(lab, night, 20_000)]
+        options = {"features": "day,advertiser,topic", "init": "model", "accept": "all"}
+        report = start(lab, write(lab, f"{night}.csv", rows), **options).finish()
+    further = report["model"]["job"]["averages"]["further"]
+    assert all(any(each["day_levels"] for each in own["columns"]) for own in further)
+    rows = [row | {"day": day} for row in rows[:50] for day in ("Fri", "Sat", "Sun")]
+    expected = predict(lab, write(lab, "scored.csv", rows))
+    lab.run("export", "model", "--format", "parquet", "--out", "tables")
+    lab.run("export", "model", "--format", "onnx", "--out", "network.onnx")
+    program, text = ROOT / "tests/cluster/plain_onnx.py", (lab.folder / "scored.csv").read_text()
+    found = python(lab, program, "tables", "network.onnx", "prediction", *NAMES[1:], text=text)
+    assert np.loadtxt(io.StringIO(found)) == pytest.approx(expected, rel=1e-5)
+
+
+def test_every_label_is_counted_once_through_faults(lab, brake):
+    rows = generate(lab, 1, 150_000)
+    options = {"workers": 3, "servers": 3, "step_rows": 64, "snapshot_bytes": 1 << 20}
+    job = start(lab, write(lab, "night.csv", rows), **options)
+    status = job.wait_for_progress()
+    assert [each["label"] for each in status["outputs"]] == NAMES
+    assert status["outputs"][0]["rows"] == status["rows_trained"]
+    for task in status["tasks"][:2]:
+        os.kill(task["pid"], signal.SIGKILL)
+    status = job.wait_for_progress(status)
+    lab.kill_with_its_files(status["servers"][0])
+    status = job.wait_for_progress(status)
+    os.kill(status["master"]["pid"], signal.SIGKILL)
+    report = job.finish()
+    assert report["rows_trained"] == len(rows) and report["attempts_replaced"] >= 3
+    counted = report["gate"]["nights"][-1]["outputs"]
+    clicks, conversions = (column(rows, name).sum() for name in NAMES[:2])
+    assert [int(counted[label]["rows"]) for label in LABELS] == [len(rows), clicks, conversions]
+    assert counted[LABELS[1]]["label_mean"] == pytest.approx(conversions / clicks, rel=1e-12)
+
+
+def test_a_night_whose_conversions_have_not_arrived_is_refused(lab):
+    monday, tuesday = generate(lab, 1), generate(lab, 2)
+
+    def changed(name, every, **labels):
+        rows = [row if number % every == 1 else row | labels for number, row in enumerate(tuesday)]
+        return {"data": write(lab, name, rows), "state": lab.folder / f"{name}.state"}
+
+    dead = changed("dead.csv", 1, conversion=0, value="")
+    assert "'conversion': it is 0 in all" in refusal(lab, **dead, labels=LABELS[:2], out="first")
+    assert "'value' has no value in" in refusal(lab, **dead, out="first", fresh=True)
+    first = start(lab, write(lab, "monday.csv", monday)).finish()
+    for night, reason in (
+        (dead, "'conversion': it is 0 in all"),
+        (changed("late.csv", 3, conversion=0, value=""), "'conversion': its mean is"),
+        (changed("blank.csv", 9, conversion=""), "of the rows teach it"),
+        (changed("free.csv", 1, value=0), "'value': it is 0 in all"),
+    ):
+        said = refusal(lab, **night, init="model", fresh=True)
+        assert reason in said and "may not have arrived yet" in said, said
+    assert json.loads((lab.folder / "model/report.json").read_text()) == first
+    cents = [row | {"value": row["value"].replace(".", "")} for row in tuesday]
+    assert "If its unit has changed" in refusal(lab, write(lab, "cents.csv", cents), init="model")
+    assert "Other outputs need a new model" in refusal(lab, "cents.csv", LABELS[:2], init="model")
+    start(lab, write(lab, "tuesday.csv", tuesday), init="model").finish()
+
+
+def test_a_model_whose_values_are_on_the_wrong_rows_is_worse(lab):
+    rows, later = generate(lab, 1, 100_000), generate(lab, 2)
+    for number, row in enumerate(rows + later):
+        row["value"] = round(float(row["true_value"]) * (0.5 + number % 2), 2)
+    options = {"labels": ["click", "value:loss=gamma"], "eval": write(lab, "later.csv", later)}
+    start(lab, write(lab, "sound.csv", rows), **options).finish()
+    shifted = [row | {"value": rows[number - 1]["value"]} for number, row in enumerate(rows)]
+    said = refusal(lab, write(lab, "shifted.csv", shifted), **options)
+    assert "the label 'value': on 60000 held-out rows the loss is" in said, said
+
+
+@pytest.mark.parametrize(("loss", "offset"), [("squared", -200), ("poisson", 0), ("gamma", 0)])
+def test_an_only_label_of_amounts_is_predicted_by_its_mean_despite_an_absurd_one(lab, loss, offset):
+    rows = generate(lab, 1, 100_000)
+    means = column(rows, "true_value")
+    random = np.random.default_rng(1)
+    amounts = means * random.lognormal(-0.5, 1, len(rows))
+    if loss == "poisson":  # As revenue for each impression is.
+        amounts *= 10 * (random.random(len(rows)) < 0.1)
+    amounts[len(rows) * 9 // 10] = 1e15
+    rows = [row | {"paid": f"{paid + offset:.2f}"} for row, paid in zip(rows, amounts, strict=True)]
+    data = write(lab, "night.csv", rows[10_000:])
+    report = start(
+        lab, data, [f"paid:loss={loss}"], eval=write(lab, "held.csv", rows[:10_000])
+    ).finish()
+    assert report["eval"]["normalized_deviance"] < 1 and "logloss" not in report["eval"]
+    predicted = predict(lab, data) - offset
+    assert predicted.mean() == pytest.approx(means.mean(), rel=0.08)
+    assert np.corrcoef(predicted, means[10_000:])[0, 1] > 0.6
+
+
+@pytest.mark.parametrize(
+    ("labels", "options", "reason"),
+    [
+        (["click", "conversion:given=tap"], {}, "given= must name an earlier label"),
+        (["click", "value:given=conversion", "conversion"], {}, "must name an earlier label"),
+        (["conversion:given=click"], {}, "takes no given="),
+        (["click", "click"], {}, "a label twice"),
+        (["click", "value:loss=huber"], {}, "gamma"),
+        (["click", "profit"], {}, "'profit'"),
+        (["click", "value"], {}, "give it a :loss="),
+        (["click", "refund:loss=poisson"], {}, "loss=poisson takes no negative numbers"),
+        (["refund:loss=poisson"], {}, "loss=poisson takes no negative numbers"),
+        (["click", "conversion:loss=gamma"], {}, "is mostly 0"),
+        (LABELS, {"eval": "clicks.csv"}, "'conversion'"),
+        (LABELS, {"model": "lr", "width": None, "layers": None}, "needs --model deep"),
+        (["click"], {"features": "topic,conversion"}, "'conversion' gives the label away"),
+        (LABELS[:2], {"features": "topic,value"}, "'value' gives the label away"),
+    ],
+)
+def test_unsound_labels_are_refused_with_their_cause(lab, labels, options, reason):
+    rows = [row | {"refund": int(row["conversion"]) * -3} for row in generate(lab, 1, 10_000)]
+    write(lab, "clicks.csv", [{name: row[name] for name in [*FEATURES, "click"]} for row in rows])
+    assert reason in refusal(lab, write(lab, "night.csv", rows), labels, **options)
+    assert not (lab.folder / "model/report.json").exists()
