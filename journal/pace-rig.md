@@ -76,7 +76,7 @@ The product at 359e457f, with 18 machines, on a virtual machine of 32 AMD EPYC c
 - Loss. The gradients are invented, so roundings are judged on [returning users](rare-ids.md).
 - More than the host can carry. Where its last line shows it over about 70% busy, or losing time, use `--machines 9 --files 16`, and compare speeds for each machine.
 - Arithmetic that competes with a server for its machine's eight cores, memory and caches.
-- Steal. A frozen machine's `/proc/stat` shows none, so a worker that yields on steal needs the rig to supply that file.
+- Real steal. A frozen machine's `/proc/stat` shows none, so the rig writes one for each machine from its speed.
 - A hundred shards' frames, and tables of ten million ids a shard. Hardly any id is admitted while it measures.
 - Faults, the start and the end. Several servers on a machine each get a whole disk.
 - Threads that are stopped one by one, as on real machines. The rig stops a machine's threads together.

@@ -1,0 +1,18 @@
+# A slowed machine's worker yields
+
+## The problem
+
+A machine that loses half of its time has a server, which every step needs, and a worker, which is one of a hundred. The worker's input, pulls and pushes are about a third of the bytes that the machine's network carries.
+An [earlier trial](deep-night.md#the-second-eighth) took threads from such a worker, and lost 13%. It had freed cores, which were not what the server lacked.
+
+## The rule
+
+Before each span the worker pauses, for 8 s at most, while all three of these hold. It keeps committing empty steps, so nobody waits for it at the bound, and the master never finds it holding reads or hung.
+
+| Condition | Why | Not chosen |
+| --- | --- | --- |
+| In the last second, the machine lost a third of the time that its threads wanted | Three machines share a lagging shard, and this tells which is to blame. | Steal as a share of all time, which falls as soon as the worker pauses. |
+| A shard with a replica on this machine lags by a quarter of the rows in flight | Replies show it, and it covers the server's threads, its network and its disk alike. | The load of the server's and the network's threads, as was planned: the second is not ours to see. Any shard's lag: 17 of 100 real machines met the first condition at a time. |
+| What the task holds is under a third of what each task has left | No other task can take its splits. The master deals by recent pace, so it soon holds few. | |
+
+The lag was half of the rows in flight at first. In [the rig](pace-rig.md), with one of four machines at 0.3 of its speed, that was never reached: the workers' wait for rare ids slowed the job first.
