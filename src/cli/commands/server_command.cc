@@ -74,6 +74,13 @@ ServerSetup SetupFor(const pb::Launch& launch, std::string address, ReadFrom sou
   };
 }
 
+// On a lone core, more threads would only take turns. A primary that numbers rows, as for fm and
+// mf, waits for its thread at every step, and those jobs took 5% more processor time with threads.
+// See journal/server-threads.md.
+bool WantsWeightsThreads(const pb::JobShape& job, uint32_t cores) {
+  return cores > 1 && std::ranges::none_of(job.matrices(), NumbersItsRows);
+}
+
 absl::Status Serve() {
   TuneProcess();
   std::set_new_handler(FailOutOfMemory);
@@ -92,8 +99,9 @@ absl::Status Serve() {
   const ReadFrom source = IsLoopback(address) ? ReadFrom::kCacheOrStorage : ReadFrom::kStorage;
   NJ_ASSIGN_OR_RETURN(SyncNote* const notes, MapSyncNotes(agent->TakeNotes(), assignment.launch()));
   ServerSetup setup = SetupFor(assignment.launch(), address, source, notes);
-  // On a lone core, more threads would only take turns.
-  if (DescribeMachine(assignment.state_dir()).cores() > 1) setup.run_beside = RunOnLanesOf(*loop);
+  if (WantsWeightsThreads(setup.job, DescribeMachine(assignment.state_dir()).cores())) {
+    setup.run_beside = RunOnLanesOf(*loop);
+  }
   const auto server = Server::Create(std::move(setup), *loop, *disk, *loop);
   server->SetAgent(loop->Adopt(agent->TakeLink()));
   loop->Drive(*server, [&] { return server->dismissal().has_value(); });
