@@ -5,6 +5,31 @@
 #include "base/storage_progress.h"
 
 namespace nightjar {
+namespace {
+
+class PrefetchedReader : public BlobReader {
+ public:
+  PrefetchedReader(std::unique_ptr<BlobReader> reader, size_t bytes)
+      : reader_(std::move(reader)),
+        prefetcher_(
+            [this](std::span<char> buffer, const std::stop_token& stop) {
+              const StoppableStorage stoppable(stop);
+              return reader_->Read(buffer);
+            },
+            bytes) {}
+
+  absl::StatusOr<size_t> Read(std::span<char> buffer) override { return prefetcher_.Read(buffer); }
+
+ private:
+  std::unique_ptr<BlobReader> reader_;
+  Prefetcher prefetcher_;
+};
+
+}  // namespace
+
+std::unique_ptr<BlobReader> ReadOnOwnThread(std::unique_ptr<BlobReader> reader, size_t bytes) {
+  return std::make_unique<PrefetchedReader>(std::move(reader), bytes);
+}
 
 Prefetcher::Prefetcher(Source source, size_t bytes)
     : most_blocks_(std::max<size_t>(bytes / kBlockBytes, 2)),

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/status.h"
+#include "io/blob/blob.h"
 
 namespace nightjar {
 
@@ -49,5 +50,8 @@ class Prefetcher {
   std::optional<absl::Status> end_;
   std::jthread thread_;
 };
+
+// Gives what `reader` gives, which a Prefetcher of `bytes` reads.
+std::unique_ptr<BlobReader> ReadOnOwnThread(std::unique_ptr<BlobReader> reader, size_t bytes);
 
 }  // namespace nightjar

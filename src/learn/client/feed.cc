@@ -22,7 +22,7 @@ constexpr Duration kBriefSeek = 100ms;
 absl::StatusOr<TallyingReader> OpenAt(const pb::JobSpec& job, const pb::InputSpec& input,
                                       const pb::Split& split, uint64_t record) {
   TallyingReader reader(input, split, job.inputs());
-  reader.source().Prefetch(job.step_rows());
+  reader.source().Prefetch(job.step_rows(), job.threads());
   NJ_ASSIGN_OR_RETURN(const uint64_t skipped, reader.source().Skip(record));
   if (skipped == record) return reader;
   return absl::DataLossError(absl::StrCat("a split has ", skipped, " records, but ", record,

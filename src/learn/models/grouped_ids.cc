@@ -38,52 +38,71 @@ size_t GroupedIds::DistinctAmongFirst(size_t group, size_t count) const {
   return count == 0 || ids.size() < count ? count : size_t{1} + std::ranges::max(ids.first(count));
 }
 
-void GroupedIds::Seal(uint32_t often, uint32_t often_for_numbers,
-                      absl::FunctionRef<uint32_t*(size_t group)> ids_of) {
-  found_.clear();
-  found_marks_.clear();
-  for (Group& group : groups_) {
-    group.first_found = found_.size();
-    if (group.features.empty()) {
-      found_.insert(found_.end(), group.early.hashes().begin(), group.early.hashes().end());
-    } else {
-      numbering_.Number(group.features, group.distinct, found_);
-    }
-    group.distinct = found_.size() - group.first_found;
-    found_marks_.resize(found_.size());
-    uint32_t* const counts = found_marks_.data() + group.first_found;
-    for (const uint16_t id : group.early_ids) ++counts[id];
-    for (const Feature id : group.Later()) ++counts[id];
-    for (size_t i = 0; group.of_numbers && i < group.distinct; ++i) {
-      if (counts[i] >= often_for_numbers) counts[i] = std::max(counts[i], often);
-    }
+void GroupedIds::CountGroup(uint32_t often, uint32_t often_for_numbers,
+                            KeyNumbering<Feature>& numbering, Group& group) {
+  group.found.clear();
+  if (group.features.empty()) {
+    group.found.assign(group.early.hashes().begin(), group.early.hashes().end());
+  } else {
+    numbering.Number(group.features, group.marks.size(), group.found);
   }
+  group.marks.assign(group.found.size(), 0);
+  uint32_t* const counts = group.marks.data();
+  for (const uint16_t id : group.early_ids) ++counts[id];
+  for (const Feature id : group.Later()) ++counts[id];
+  for (size_t i = 0; group.of_numbers && i < group.marks.size(); ++i) {
+    if (counts[i] >= often_for_numbers) counts[i] = std::max(counts[i], often);
+  }
+  Tiers sizes;
+  for (const uint32_t count : group.marks) {
+    sizes.frequent += count >= often ? 1 : 0;
+    sizes.single += count == 1 ? 1 : 0;
+  }
+  sizes.repeated = group.marks.size() - sizes.frequent - sizes.single;
+  group.sizes = sizes;
+}
 
-  repeated_ = static_cast<uint32_t>(found_.size() - std::ranges::count(found_marks_, 1U));
-  keys_.resize(found_.size());
-  counts_.resize(found_.size());
-  frequent_ =
-      std::ranges::count_if(found_marks_, [often](uint32_t count) { return count >= often; });
-  for (uint32_t i = 0, next_frequent = 0, next_repeated = frequent_, next_single = repeated_;
-       i < found_.size(); ++i) {
-    const uint32_t repeats = found_marks_[i] > 1;
-    uint32_t id = next_single + repeats * (next_repeated - next_single);  // Without a branch.
-    if (found_marks_[i] >= often) {
-      id = next_frequent++;
+void GroupedIds::WriteIds(uint32_t often, Group& group, uint32_t* ids) {
+  Tiers next = group.first_ids;
+  uint32_t* const marks = group.marks.data();
+  for (size_t i = 0; const Feature feature : group.found) {
+    const uint32_t repeats = marks[i] > 1;
+    uint32_t id = next.single + repeats * (next.repeated - next.single);  // Without a branch.
+    if (marks[i] >= often) {
+      id = next.frequent++;
     } else {
-      next_repeated += repeats;
-      next_single += 1 - repeats;
+      next.repeated += repeats;
+      next.single += 1 - repeats;
     }
-    keys_[id] = KeyOfFeature(found_[i], 0);
-    counts_[id] = std::exchange(found_marks_[i], id);
+    keys_[id] = KeyOfFeature(feature, 0);
+    counts_[id] = std::exchange(marks[i++], id);
   }
-  const uint32_t* new_ids = found_marks_.data();
-  for (size_t number = 0; const Group& group : groups_) {
-    uint32_t* ids = ids_of(number++);
-    for (const uint16_t id : group.early_ids) *ids++ = new_ids[id];
-    for (const Feature id : group.Later()) *ids++ = new_ids[id];
-    new_ids += group.distinct;
-  }
+  for (const uint16_t id : group.early_ids) *ids++ = marks[id];
+  for (const Feature id : group.Later()) *ids++ = marks[id];
+}
+
+void GroupedIds::Seal(uint32_t often, uint32_t often_for_numbers,
+                      absl::FunctionRef<uint32_t*(size_t group)> ids_of, Crew* crew) {
+  Crew alone(1);
+  if (crew == nullptr) crew = &alone;
+  numberings_.resize(std::max(numberings_.size(), crew->size()));
+  crew->Share(groups_.size(), [&](size_t member, size_t group) {
+    CountGroup(often, often_for_numbers, numberings_[member], groups_[group]);
+  });
+  uint32_t count = 0;
+  const auto place = [&](uint32_t Tiers::*tier) {
+    for (Group& group : groups_) {
+      group.first_ids.*tier = std::exchange(count, count + group.sizes.*tier);
+    }
+    return count;
+  };
+  frequent_ = place(&Tiers::frequent);
+  repeated_ = place(&Tiers::repeated);
+  keys_.resize(place(&Tiers::single));
+  counts_.resize(count);
+  crew->Share(groups_.size(), [&](size_t /*member*/, size_t group) {
+    WriteIds(often, groups_[group], ids_of(group));
+  });
 }
 
 }  // namespace nightjar

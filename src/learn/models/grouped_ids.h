@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/crew.h"
 #include "job/job.pb.h"
 #include "learn/models/distinct.h"
 #include "learn/models/key_numbering.h"
@@ -35,38 +36,48 @@ class GroupedIds {
   // Writes the id of each of a group's features to `ids_of(group)`. An id is frequent if it occurs
   // `often` times, which is at least twice. In a marked group, a number's bucket needs only
   // `often_for_numbers`, since it learns together with its neighbours, and its count is then
-  // raised.
+  // raised. The ids do not depend on `crew`, whose members share the groups and call `ids_of`.
   void Seal(uint32_t often, uint32_t often_for_numbers,
-            absl::FunctionRef<uint32_t*(size_t group)> ids_of);
+            absl::FunctionRef<uint32_t*(size_t group)> ids_of, Crew* crew = nullptr);
 
   std::span<const Key> keys() const { return keys_; }  // These two are by id.
   std::span<const uint32_t> counts() const { return counts_; }
   // The ids below these are frequent, and occur more than once.
   uint32_t frequent() const { return frequent_; }
   uint32_t repeated() const { return repeated_; }
-  std::span<const uint32_t> DistinctIds(size_t group) const {
-    return std::span(found_marks_).subspan(groups_[group].first_found, groups_[group].distinct);
-  }
+  std::span<const uint32_t> DistinctIds(size_t group) const { return groups_[group].marks; }
 
  private:
+  // A number for each kind of id.
+  struct Tiers {
+    uint32_t frequent = 0;
+    uint32_t repeated = 0;
+    uint32_t single = 0;
+  };
+
   struct Group {
     Distinct<Feature, uint16_t> early;
     PlainVector<uint16_t> early_ids;
     // The distinct ones of `early` if any more follow, and then those. Seal leaves numbers here.
     std::vector<Feature> features;
     bool of_numbers = false;
-    size_t distinct = 0;  // These two are of the last Seal.
-    size_t first_found = 0;
+    // The rest is of the last Seal.
+    PlainVector<Feature> found;   // The distinct features.
+    std::vector<uint32_t> marks;  // For each of those: its count, and then its id.
+    Tiers sizes;
+    Tiers first_ids;
 
     std::span<const Feature> Later() const {
       return std::span(features).subspan(features.empty() ? 0 : early.hashes().size());
     }
   };
 
+  static void CountGroup(uint32_t often, uint32_t often_for_numbers,
+                         KeyNumbering<Feature>& numbering, Group& group);
+  void WriteIds(uint32_t often, Group& group, uint32_t* ids);
+
   std::vector<Group> groups_;
-  KeyNumbering<Feature> numbering_;
-  PlainVector<Feature> found_;         // The groups' distinct features, end to end.
-  std::vector<uint32_t> found_marks_;  // For each of those: its count, and then its id.
+  std::vector<KeyNumbering<Feature>> numberings_;  // By member of the crew.
 
   PlainVector<Key> keys_;
   PlainVector<uint32_t> counts_;

@@ -46,5 +46,25 @@ TEST(GroupedIds, GivesEachDistinctFeatureOneIdAndItsCount) {
   }
 }
 
+TEST(GroupedIds, ACrewGivesTheSameIds) {
+  constexpr size_t kGroups = 9, kRows = 2000;
+  const auto number = [](Crew* crew) {
+    std::mt19937_64 random(2);
+    GroupedIds groups(kGroups);
+    for (size_t group = 0; group < kGroups; ++group) {
+      std::vector<Feature> features(kRows);
+      for (Feature& feature : features) feature = Mix64(group << 32 | random() % (4 << group * 2));
+      groups.Add(group, features);
+    }
+    std::vector<uint32_t> ids(kGroups * kRows);
+    groups.Seal(
+        10, 10, [&](size_t group) { return &ids[group * kRows]; }, crew);
+    return std::tuple(ids, std::vector(groups.keys().begin(), groups.keys().end()),
+                      std::vector(groups.counts().begin(), groups.counts().end()));
+  };
+  Crew crew(3);
+  EXPECT_EQ(number(&crew), number(nullptr));
+}
+
 }  // namespace
 }  // namespace nightjar

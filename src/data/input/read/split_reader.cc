@@ -14,7 +14,8 @@
 namespace nightjar {
 namespace {
 
-constexpr size_t kRemotePiecesAhead = 8;  // Opened early, or small files would each wait.
+constexpr size_t kRemotePiecesAhead = 8;    // Opened early, or small files would each wait.
+constexpr size_t kMostTextAhead = 4 << 20;  // More would leave the cache before it is parsed.
 
 // A piece's share of its split's `bytes`.
 size_t PrefetchBytes(size_t bytes, const pb::Split& split, const pb::Piece& piece) {
@@ -88,6 +89,7 @@ class SplitReader::Impl {
   }
 
   size_t prefetch_bytes = 0;
+  bool decompresses_ahead = false;
   uint64_t position = 0;
   std::vector<DamagedRecord> damaged;
   std::vector<Origin> origins;
@@ -151,7 +153,9 @@ class SplitReader::Impl {
   Opened Open(int index) const {
     NJ_ASSIGN_OR_RETURN(OpenPiece open, OpenPiece::Open(spec_, labels_, split_.pieces(index)));
     if (prefetch_bytes > 0 && open.text) {
-      open.text->Prefetch(PrefetchBytes(prefetch_bytes, split_, split_.pieces(index)));
+      const size_t bytes = PrefetchBytes(prefetch_bytes, split_, split_.pieces(index));
+      open.text->Prefetch(bytes);
+      if (decompresses_ahead) open.text->DecompressAhead(std::min(bytes, kMostTextAhead));
     }
     return open;
   }
@@ -254,7 +258,9 @@ SplitReader::SplitReader(SplitReader&&) noexcept = default;
 SplitReader& SplitReader::operator=(SplitReader&&) noexcept = default;
 SplitReader::~SplitReader() = default;
 
-void SplitReader::Prefetch(uint64_t step_rows) {
+void SplitReader::Prefetch(uint64_t step_rows, uint32_t threads) {
+  constexpr uint32_t kThreadsThatOutrunOneReader = 3;
+  impl_->decompresses_ahead = threads >= kThreadsThatOutrunOneReader;
   constexpr uint64_t kUsualRowBytes = 256;
   impl_->prefetch_bytes = std::clamp<uint64_t>(step_rows * kUsualRowBytes, 2 << 20, 32 << 20);
 }

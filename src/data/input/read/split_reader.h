@@ -37,8 +37,8 @@ class SplitReader {
 
   // Before the first Read or Skip, for a caller that will read the whole split: remote text is then
   // fetched in the background, about a step ahead, and from 2 to 32 MiB. A step suits the worker's
-  // memory.
-  void Prefetch(uint64_t step_rows);
+  // memory. If several threads will compute on the rows, archives are decompressed there too.
+  void Prefetch(uint64_t step_rows, uint32_t threads = 1);
 
   // Consumes up to `records` records, appending the sound ones to `rows` and counting the others
   // in `rows.skipped`. Returns how many it consumed: fewer only at the end of the split.

@@ -1,6 +1,7 @@
 #include "data/input/read/split_reader.h"
 
 #include <gmock/gmock.h>
+#include <zstd.h>
 
 #include "data/input/test_files.h"
 
@@ -46,6 +47,31 @@ TEST(SplitReaderTest, InterleavesFilesOfUnequalLayoutsAndPlacesTheirDamage) {
     EXPECT_THAT(reader.damaged(),
                 testing::Contains(testing::Field(&DamagedRecord::message, place)));
   }
+}
+
+TEST(SplitReaderTest, DecompressingAheadChangesNeitherRecordsNorErrors) {
+  constexpr size_t kRows = 60'000;  // Several of the thread's blocks.
+  std::string text = "y,a,n\n";
+  for (size_t row = 0; row < kRows; ++row)
+    absl::StrAppend(&text, row % 2, ",word", row, ",", row, "\n");
+  std::string archive(ZSTD_compressBound(text.size()), '\0');
+  archive.resize(ZSTD_compress(archive.data(), archive.size(), text.data(), text.size(), 1));
+  const TestFolder folder;
+  const auto open = [&](const BlobInfo& blob, uint32_t threads) {
+    SplitReader reader(SpecOf(pb::InputSpec::CSV), WholeFiles({&blob, 1}));
+    reader.Prefetch(/*step_rows=*/1, threads);
+    return reader;
+  };
+  const BlobInfo whole = folder.Write("whole.zst", archive);
+  TestRecords expected, found;
+  ASSERT_TRUE(ReadRecords(open(whole, 1), 512, expected).ok());
+  ASSERT_TRUE(ReadRecords(open(whole, 8), 512, found).ok());
+  EXPECT_EQ(found.size(), kRows);
+  EXPECT_TRUE(found == expected);
+  EXPECT_EQ(open(whole, 8).Skip(10).value(), 10);  // This one ends while its thread works.
+
+  const BlobInfo cut = folder.Write("cut.zst", archive.substr(0, archive.size() - 100));
+  EXPECT_TRUE(absl::IsDataLoss(ReadRecords(open(cut, 8), 512, found)));
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "data/input/text/line_kernels.h"
 #include "data/input/text/quote_checks.h"
 #include "data/input/text/quoting.h"
+#include "io/blob/prefetcher.h"
 
 namespace nightjar {
 namespace {
@@ -59,6 +60,7 @@ absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::Inp
     scanner->end_ = UINT64_MAX;
   }
   scanner->reader_ = std::move(text.reader);
+  scanner->compressed_ = text.compressed;
   scanner->far_quotes_.emplace(scanner->blob_, text.compressed, piece);
   NJ_RETURN_IF_ERROR(scanner->ReadLayout(
       spec, piece.has_held_out_dialect() ? piece.held_out_dialect() : spec.dialect(), labels));
@@ -75,6 +77,10 @@ absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::Inp
   NJ_ASSIGN_OR_RETURN(scanner->reader_, OpenBlob(scanner->blob_, start - 1, likely_end));
   NJ_RETURN_IF_ERROR(scanner->MoveTo(start - 1));
   return scanner;
+}
+
+void RecordScanner::DecompressAhead(size_t bytes) {
+  if (compressed_ && !exhausted_) reader_ = ReadOnOwnThread(std::move(reader_), bytes);
 }
 
 // The head depends on the file alone, so that all of its pieces see one layout.

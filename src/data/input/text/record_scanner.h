@@ -43,6 +43,8 @@ class RecordScanner {
 
   // See BlobReader::Prefetch.
   void Prefetch(size_t bytes) { reader_->Prefetch(bytes); }
+  // After Prefetch: leaves the rest of an archive to a thread that holds up to `bytes` of its text.
+  void DecompressAhead(size_t bytes);
 
   // The file with the record's line or, if the piece starts mid-file, its byte offset.
   std::string Locate(const Record& record) const;
@@ -102,6 +104,7 @@ class RecordScanner {
   std::array<bool, 256> odd_start_{};  // Those that begin any line that IsRecord may refuse.
 
   std::unique_ptr<BlobReader> reader_;
+  bool compressed_ = false;
   bool exhausted_ = false;
   Bytes buffer_;
   uint64_t buffer_offset_ = 0;

@@ -57,8 +57,11 @@ std::vector<KeyedValues> DeepBatch::Seal() {
   if (CanFoldColumns(job_) && rows_worth_folding_ < FoldedColumns::kMostRows) {
     features_.FoldColumns(FoldedColumns::kMostRows, rows_worth_folding_);
   }
+  constexpr size_t kRowsWorthSharing = 4096;
+  if (!sealers_) sealers_.emplace((crew_->size() + 1) / 2);
   features_.Seal(FastLaneCount(job_, kEmbeddingMatrix, targets_.size()),
-                 FastLaneCount(job_, kEmbeddingMatrix, 0));
+                 FastLaneCount(job_, kEmbeddingMatrix, 0),
+                 targets_.size() >= kRowsWorthSharing ? &*sealers_ : nullptr);
   smoother_.Find(features_);
   FindConstantFeatures();
   margins_.resize(outputs_ * targets_.size());

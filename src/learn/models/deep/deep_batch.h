@@ -70,6 +70,7 @@ class DeepBatch : public Batch {
   float rows_worth_folding_;
   Crew alone_{1};
   Crew* crew_ = &alone_;
+  std::optional<Crew> sealers_;  // The crew is busy with another batch while this one is sealed.
   DeepNetwork learning_;
   DeepNetwork scoring_;
   std::vector<Learner> learners_;  // These two are by member, once they are needed.

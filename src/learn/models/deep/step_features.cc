@@ -37,11 +37,12 @@ void StepFeatures::FoldColumns(size_t rows, float repeats) {
   }
 }
 
-void StepFeatures::Seal(uint32_t often, uint32_t often_for_numbers) {
+void StepFeatures::Seal(uint32_t often, uint32_t often_for_numbers, Crew* crew) {
   ids_.resize(places_.size() * column_step() + items_.size());
-  groups_.Seal(often, often_for_numbers, [this](size_t group) {
+  const auto ids_of = [this](size_t group) {
     return ids_.data() + (group < places_.size() ? places_[group] : group) * column_step();
-  });
+  };
+  groups_.Seal(often, often_for_numbers, ids_of, crew);
   for (ItemUse& item : items_) item.column = places_[item.column];
 }
 

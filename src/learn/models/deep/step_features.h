@@ -27,7 +27,7 @@ class StepFeatures {
   // among the first `rows`.
   void FoldColumns(size_t rows, float repeats);
   // These five are as in GroupedIds.
-  void Seal(uint32_t often, uint32_t often_for_numbers);
+  void Seal(uint32_t often, uint32_t often_for_numbers, Crew* crew = nullptr);
   std::span<const Key> keys() const { return groups_.keys(); }
   std::span<const uint32_t> counts() const { return groups_.counts(); }
   uint32_t frequent() const { return groups_.frequent(); }
