@@ -17,6 +17,11 @@ constexpr size_t kUsualEmbeddingWidth = 16;
   __builtin_prefetch(row + width);
 }
 
+[[gnu::always_inline]] inline size_t RowsAhead(const EmbeddedRows& e) {
+  constexpr size_t kEmbeddingsAhead = 64;
+  return kEmbeddingsAhead / (e.columns + 1) + 1;
+}
+
 [[gnu::always_inline]] inline uint32_t LaterItem(const EmbeddedRows& e, const uint32_t* id) {
   constexpr size_t kItemsAhead = 24;
   return e.item_ids[std::min(id - e.item_ids + kItemsAhead, e.items.size() - 1)];
@@ -35,9 +40,10 @@ constexpr size_t kUsualEmbeddingWidth = 16;
 
 [[gnu::always_inline]] inline void GatherOfWidth(size_t width, const EmbeddedRows e, Grid& inputs,
                                                  float* margins) {
+  const size_t ahead = RowsAhead(e);
   for (size_t row = 0; row < e.rows; ++row) {
     float* const first = inputs.row(row);
-    const size_t next = row + 1 < e.rows ? row + 1 : row;
+    const size_t next = std::min(row + ahead, e.rows - 1);
     // Each column's ids are a stream, and there are more than the processor can follow.
     for (size_t column = row % kGridLanes; column < e.columns; column += kGridLanes) {
       Prefetch(e.ids + column * e.column_step + row, 2 * kGridLanes);
@@ -85,8 +91,9 @@ constexpr size_t kUsualEmbeddingWidth = 16;
             to[1 + at + i] = kept * to[1 + at + i] + share * from[at + i];
         });
   };
+  const size_t ahead = RowsAhead(e);
   for (size_t row = 0; row < e.rows; ++row) {
-    const size_t next = row + 1 < e.rows ? row + 1 : row;
+    const size_t next = std::min(row + ahead, e.rows - 1);
     for (size_t column = 0; column < e.columns; ++column) {
       const uint32_t* ids = e.ids + column * e.column_step;
       PrefetchEmbedding(targets[int{ids[next] < repeated}] + ids[next] * (1 + width), width);

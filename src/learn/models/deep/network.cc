@@ -112,7 +112,7 @@ NJ_VECTORIZED void RetreatFromFurther(float slope, std::span<const float> weight
   }
 }
 
-constexpr size_t kPassesInPile = 4;
+constexpr size_t kPassesInPile = 2;
 
 }  // namespace
 

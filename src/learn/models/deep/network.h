@@ -65,7 +65,7 @@ class DeepNetwork {
 class NetworkPass {
  public:
   // A whole number of blocks, and few enough that their values stay in cache.
-  static constexpr size_t kMostRows = 96;
+  static constexpr size_t kMostRows = 192;
 
   explicit NetworkPass(const DeepNetwork& network);
 
