@@ -355,6 +355,7 @@ TEST(FoldedColumns, ChangeNoScoreOrGradientWhetherSomeOrAllAreFolded) {
 }
 
 TEST(FoldedColumns, HalvesHardlyChangeTheGradients) {
+  if (!HasByteMultiplier()) GTEST_SKIP() << "this processor does not train in bytes";
   const std::vector<uint64_t> values = {3, 1'000'000, 40, 300, 1, 500};
   for (const DeepCase& shape : {DeepCase{16, {70, 1}, 1601}, DeepCase{21, {2, 1}, 45}}) {
     const std::vector<float> plain = LearnFromCategories(values, shape, INFINITY, 1);

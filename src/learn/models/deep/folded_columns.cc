@@ -18,6 +18,11 @@ float ScaleOfHalves(float size) {
 
 float LargerOrNan(float a, float b) { return a < b || std::isnan(b) ? b : a; }
 
+// Then a strip's products with any halves still add up within 32 bits.
+float ScaleOfWeights(float length) { return (length + kSmallestSize) / 1000; }
+
+constexpr size_t WordsOfHalves(size_t count) { return (count + 1) / 2; }
+
 }  // namespace
 
 void FoldedWeights::LoadForward(ListedRows weights, size_t width, std::span<const float> biases) {
@@ -25,17 +30,20 @@ void FoldedWeights::LoadForward(ListedRows weights, size_t width, std::span<cons
   biases_.resize(PadTo(strip(), biases.size()), 0.0F);
   std::ranges::copy(biases, biases_.begin());
   forward_.resize(biases_.size() * inputs);
-  longest_.assign(inputs / width, 0);
+  forward_lengths_.clear();
   for (size_t unit = 0; unit < weights.columns; unit += strip()) {
-    float* const rows = &forward_[unit * inputs];
     const size_t count = std::min(strip(), weights.columns - unit);
-    for (size_t input = 0; input < inputs; ++input) {
-      float* const to = rows + input * strip();
-      std::fill(std::copy_n(weights.rows[input] + unit, count, to), to + strip(), 0.0F);
-      if (words_ == StripWords::kFloats || (input + 1) % width != 0) continue;
-      float& longest = longest_[input / width];
-      longest =
-          LargerOrNan(longest, LongestColumn({to - (width - 1) * strip(), width, count, strip()}));
+    for (size_t first = 0; first < inputs; first += width) {
+      float* const to = &forward_[unit * inputs + first * strip()];
+      for (size_t i = 0; i < width; ++i) {
+        std::fill(std::copy_n(weights.rows[first + i] + unit, count, to + i * strip()),
+                  to + (i + 1) * strip(), 0.0F);
+      }
+      if (words_ == StripWords::kFloats) continue;
+      const GridView block{to, width, strip(), strip()};
+      const float length = forward_lengths_.emplace_back(LongestColumn(block));
+      JoinHalves(block, Along::kRows, WordsOfHalves(width), 1 / ScaleOfWeights(length), to,
+                 strip());
     }
   }
 }
@@ -44,12 +52,18 @@ void FoldedWeights::LoadBackward(ListedRows weights, size_t width) {
   const size_t step = PadTo(kGridLanes, width);
   const size_t columns = weights.rows.size() / width;
   backward_.resize(PadTo(strip(), weights.columns) * columns * step, 0.0F);
+  backward_lengths_.clear();
   std::vector<const float*> rows(width);
-  for (size_t column = 0; column < columns; ++column) {
-    for (size_t unit = 0; unit < weights.columns; unit += strip()) {
+  for (size_t unit = 0; unit < weights.columns; unit += strip()) {
+    const size_t count = std::min(strip(), weights.columns - unit);
+    for (size_t column = 0; column < columns; ++column) {
+      float* const to = &backward_[(unit * columns + column * strip()) * step];
       for (size_t i = 0; i < width; ++i) rows[i] = weights.rows[column * width + i] + unit;
-      TransposeFloats({rows, std::min(strip(), weights.columns - unit)},
-                      &backward_[(unit * columns + column * strip()) * step], step);
+      TransposeFloats({rows, count}, to, step);
+      if (words_ == StripWords::kFloats) continue;
+      const GridView block{to, count, width, step};
+      const float length = backward_lengths_.emplace_back(LongestColumn(block));
+      JoinHalves(block, Along::kRows, kGridBlock, 1 / ScaleOfWeights(length), to, step);
     }
   }
 }
@@ -102,15 +116,51 @@ StripUses FoldedColumns::UsesOfBand(size_t first_column, size_t end_column, size
           .row_strips = RowStrips(unit)};
 }
 
-// No product of two vectors exceeds that of their lengths.
-float FoldedColumns::LargestSum() const {
-  float sum = 0;
+// Also sets the scale of the sums: no product of two vectors exceeds that of their lengths.
+void FoldedColumns::RoundEmbeddings() {
+  const size_t width = distinct_.width;
+  joined_values_.Reshape(distinct_.rows, WordsOfHalves(width));
+  joined_ids_.Reshape(distinct_.rows, width);
+  embedding_scales_.clear();
+  float largest_sum = 0;
   for (size_t column = 0; column < columns(); ++column) {
-    sum += weights_.longest_[column] *
-           LongestRow({embeddings_.row(starts_[column]), starts_[column + 1] - starts_[column],
-                       distinct_.width, embeddings_.step()});
+    const size_t first = starts_[column];
+    const GridView own{embeddings_.row(first), CountOf(column), width, embeddings_.step()};
+    const float length = LongestRow(own);
+    const float factor = 1 / embedding_scales_.emplace_back(ScaleOfHalves(length));
+    JoinHalves(own, Along::kColumns, WordsOfHalves(width), factor, joined_values_.row(first),
+               joined_values_.step());
+    JoinHalves(own, Along::kRows, WordsOfHalves(own.rows), factor, joined_ids_.row(first),
+               joined_ids_.step());
+    float longest = 0;
+    for (size_t unit = 0; unit < units_; unit += strip()) {
+      longest = LargerOrNan(longest, weights_.forward_lengths_[StripOfColumn(column, unit)]);
+    }
+    largest_sum += length * longest;
   }
-  return sum;
+  scale_ = ScaleOfHalves(largest_sum);
+}
+
+void FoldedColumns::MultiplyForth(size_t column, size_t unit, float* products) {
+  const Grid& embeddings = has_halves() ? joined_values_ : embeddings_;
+  FloatProduct product{
+      .rows = CountOf(column),
+      .depth = distinct_.width,
+      .columns = strip(),
+      .left = embeddings.row(starts_[column]),
+      .left_row_step = embeddings.step(),
+      .right = &weights_.forward_[StripOfColumn(column, unit) * distinct_.width * strip()],
+      .right_step = strip(),
+      .out = products,
+      .out_step = strip()};
+  if (!has_halves()) return MultiplyFloats(product);
+  product.depth = WordsOfHalves(product.depth);
+  product.out = wide_strips_.data();
+  product.scale_of_halves = embedding_scales_[column] *
+                            ScaleOfWeights(weights_.forward_lengths_[StripOfColumn(column, unit)]);
+  MultiplyFloats(product);
+  JoinHalves({product.out, product.rows, strip(), strip()}, Along::kColumns, kGridBlock, 1 / scale_,
+             products, kGridBlock);
 }
 
 void FoldedColumns::Forward(const EmbeddedRows& group, uint32_t repeated, float* margins) {
@@ -125,9 +175,9 @@ void FoldedColumns::Forward(const EmbeddedRows& group, uint32_t repeated, float*
   }
 
   row_strips_.resize(PadTo(strip(), units_) / strip() * rows_ * kGridBlock);
-  strips_.resize(distinct_.rows * kGridBlock);
+  strips_.resize((distinct_.rows + 1) * kGridBlock);
   if (has_halves()) {
-    scale_ = ScaleOfHalves(LargestSum());
+    RoundEmbeddings();
     slope_sizes_.assign(PadTo(strip(), units_), 0.0F);
     wide_strips_.resize(rows_ * strip());
   }
@@ -135,19 +185,7 @@ void FoldedColumns::Forward(const EmbeddedRows& group, uint32_t repeated, float*
     for (size_t first = 0, end = 0; first < columns(); first = end) {
       end = EndOfBand(first);
       for (size_t column = first; column < end; ++column) {
-        const size_t count = starts_[column + 1] - starts_[column];
-        float* const products = &strips_[(starts_[column] - starts_[first]) * kGridBlock];
-        MultiplyFloats({.rows = count,
-                        .depth = width,
-                        .columns = strip(),
-                        .left = embeddings_.row(starts_[column]),
-                        .left_row_step = embeddings_.step(),
-                        .right = &weights_.forward_[unit * inputs() + column * width * strip()],
-                        .right_step = strip(),
-                        .out = has_halves() ? wide_strips_.data() : products,
-                        .out_step = strip()});
-        if (!has_halves()) continue;
-        NarrowToHalves({wide_strips_.data(), count, strip(), strip()}, 1 / scale_, products);
+        MultiplyForth(column, unit, &strips_[(starts_[column] - starts_[first]) * kGridBlock]);
       }
       AddStripsToRows(UsesOfBand(first, end, unit), /*adds=*/first > 0);
     }
@@ -179,39 +217,47 @@ void FoldedColumns::TakeSlopes(size_t first, GridView slopes) {
   }
 }
 
-// `summed` has a strip of floats for each of the column's ids.
 void FoldedColumns::MultiplyBack(size_t column, size_t unit, const float* summed) {
   const size_t width = distinct_.width;
   const size_t padded = PadTo(kGridLanes, width);
-  const size_t count = starts_[column + 1] - starts_[column];
-  float* const gradients = &gradients_[unit * inputs() + column * width * strip()];
-  MultiplyFloats({.rows = width,
-                  .depth = count,
-                  .columns = strip(),
-                  .left = embeddings_.row(starts_[column]),
-                  .left_depth_step = embeddings_.step(),
-                  .right = summed,
-                  .right_step = strip(),
-                  .start = has_gradients_ ? gradients : nullptr,
-                  .start_step = strip(),
-                  .out = gradients,
-                  .out_step = strip()});
+  const size_t block = StripOfColumn(column, unit);
+  const Grid& embeddings = has_halves() ? joined_ids_ : embeddings_;
+  float* const gradients = &gradients_[block * width * strip()];
+  FloatProduct by_weights{.rows = width,
+                          .depth = CountOf(column),
+                          .columns = strip(),
+                          .left = embeddings.row(starts_[column]),
+                          .left_depth_step = embeddings.step(),
+                          .right = summed,
+                          .right_step = strip(),
+                          .start = has_gradients_ ? gradients : nullptr,
+                          .start_step = strip(),
+                          .out = gradients,
+                          .out_step = strip()};
   float* const slopes = slopes_.row(starts_[column]);
-  MultiplyFloats({.rows = count,
-                  .depth = std::min(strip(), units_ - unit),
-                  .columns = width,
-                  .left = summed,
-                  .left_row_step = strip(),
-                  .right = &weights_.backward_[(unit * columns() + column * strip()) * padded],
-                  .right_step = padded,
-                  .start = unit > 0 ? slopes : nullptr,
-                  .start_step = slopes_.step(),
-                  .out = slopes,
-                  .out_step = slopes_.step()});
+  FloatProduct by_embeddings{.rows = CountOf(column),
+                             .depth = std::min(kGridBlock, units_ - unit),
+                             .columns = width,
+                             .left = summed,
+                             .left_row_step = kGridBlock,
+                             .right = &weights_.backward_[block * strip() * padded],
+                             .right_step = padded,
+                             .start = unit > 0 ? slopes : nullptr,
+                             .start_step = slopes_.step(),
+                             .out = slopes,
+                             .out_step = slopes_.step()};
+  if (has_halves()) {
+    JoinStrips(summed, CountOf(column), wide_strips_.data());
+    by_weights.depth = WordsOfHalves(CountOf(column));
+    by_weights.right = wide_strips_.data();
+    by_weights.scale_of_halves = scale_ * embedding_scales_[column];
+    by_embeddings.scale_of_halves = scale_ * ScaleOfWeights(weights_.backward_lengths_[block]);
+  }
+  MultiplyFloats(by_weights);
+  MultiplyFloats(by_embeddings);
 }
 
 void FoldedColumns::Backward(const float* margin_slopes, uint32_t repeated, float* id_sums) {
-  alignas(64) static constexpr float kZeros[UnitsOfStrip(StripWords::kHalves)] = {};
   const size_t width = distinct_.width;
   slopes_.Reshape(distinct_.rows, width);
   gradients_.resize(weights_.forward_.size());
@@ -226,14 +272,7 @@ void FoldedColumns::Backward(const float* margin_slopes, uint32_t repeated, floa
       std::fill_n(strips_.data(), (starts_[end] - starts_[first]) * kGridBlock, 0.0F);
       AddRowsToStrips(UsesOfBand(first, end, unit));
       for (size_t column = first; column < end; ++column) {
-        const float* summed = &strips_[(starts_[column] - starts_[first]) * kGridBlock];
-        if (has_halves()) {
-          WidenStrips(StripWords::kHalves,
-                      {summed, starts_[column + 1] - starts_[column], strip(), kGridBlock}, scale_,
-                      kZeros, wide_strips_.data(), strip());
-          summed = wide_strips_.data();
-        }
-        MultiplyBack(column, unit, summed);
+        MultiplyBack(column, unit, &strips_[(starts_[column] - starts_[first]) * kGridBlock]);
       }
     }
   }

@@ -27,9 +27,12 @@ class FoldedWeights {
 
   StripWords words_;
   PlainVector<float> biases_;
-  std::vector<float> longest_;   // By column: the greatest length of a unit's weights.
   PlainVector<float> forward_;   // By strip, input and unit.
   PlainVector<float> backward_;  // By strip, column, unit and place in the padded embedding.
+  // For halves, a column's rows in each strip of those two are joined. These are by strip and
+  // column: the greatest length of the weights that one product adds up, which sets their scale.
+  std::vector<float> forward_lengths_;
+  std::vector<float> backward_lengths_;
 };
 
 // One thread's work on them, a group of rows at a time.
@@ -64,7 +67,13 @@ class FoldedColumns {
   size_t EndOfBand(size_t first_column) const;
   float* RowStrips(size_t unit) { return &row_strips_[unit / strip() * rows_ * kGridBlock]; }
   StripUses UsesOfBand(size_t first_column, size_t end_column, size_t unit);
-  float LargestSum() const;
+  size_t CountOf(size_t column) const { return starts_[column + 1] - starts_[column]; }
+  size_t StripOfColumn(size_t column, size_t unit) const {
+    return unit / strip() * columns() + column;
+  }
+  void RoundEmbeddings();
+  // Both work on a strip for each of the column's ids.
+  void MultiplyForth(size_t column, size_t unit, float* products);
   void MultiplyBack(size_t column, size_t unit, const float* summed);
 
   const FoldedWeights& weights_;
@@ -81,12 +90,16 @@ class FoldedColumns {
   PlainVector<float> strips_;      // For a band's places: a strip of products, or of summed slopes.
   PlainVector<float> row_strips_;  // By strip and row: the sums, and then their slopes.
   Grid sums_;
-  // These three are for halves.
+  PlainVector<float> gradients_;  // As FoldedWeights::forward_ has floats.
+  bool has_gradients_ = false;
+
+  // The rest is for halves.
+  std::vector<float> embedding_scales_;  // By column.
+  Grid joined_values_;                   // `embeddings_` joined along its columns, and its rows.
+  Grid joined_ids_;
   float scale_ = 0;                 // Of the sums, and then of one strip's slopes.
   PlainVector<float> slope_sizes_;  // By unit: the sum of the slopes' magnitudes.
-  PlainVector<float> wide_strips_;  // One column's strips, as floats.
-  PlainVector<float> gradients_;    // As FoldedWeights::forward_.
-  bool has_gradients_ = false;
+  PlainVector<float> wide_strips_;  // One column's strips, with a word for each unit.
 };
 
 }  // namespace nightjar

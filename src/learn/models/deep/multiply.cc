@@ -8,73 +8,101 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "learn/models/deep/whole_lanes.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace nightjar::HWY_NAMESPACE {
 namespace {
-namespace hn = hwy::HWY_NAMESPACE;
 
-using FloatLanes = hn::CappedTag<float, kGridLanes>;
-constexpr size_t kVectorFloats = hn::MaxLanes(FloatLanes());
 // A full tile has 6 rows, and takes three quarters of the registers: AVX-512 has 32, the others 16.
-constexpr size_t kTileVectors = kVectorFloats == 16 ? 4 : 2;
+constexpr size_t kTileVectors = kLaneCount == 16 ? 4 : 2;
 
-template <size_t kRows, size_t kVectors>
+template <bool kHalves, size_t kRows, size_t kVectors>
 HWY_INLINE void MultiplyTile(const FloatProduct& product, size_t row, size_t column) {
-  const FloatLanes d;
   const float* left = product.left + row * product.left_row_step;
   const float* right = product.right + column;
   const auto place = [&](size_t i, size_t step) {
-    return (row + i / kVectors) * step + column + i % kVectors * kVectorFloats;
+    return (row + i / kVectors) * step + column + i % kVectors * kLaneCount;
   };
-  hn::Vec<FloatLanes> sums[kRows][kVectors];
+  const auto start = [&](size_t i) HWY_ATTR __attribute__((always_inline)) {
+    return product.start ? hn::LoadU(kFloats, product.start + place(i, product.start_step))
+                         : hn::Zero(kFloats);
+  };
+  std::conditional_t<kHalves, Words, Floats> sums[kRows * kVectors];
 #pragma GCC unroll 32
   for (size_t i = 0; i < kRows * kVectors; ++i) {
-    sums[i / kVectors][i % kVectors] =
-        product.start ? hn::LoadU(d, product.start + place(i, product.start_step)) : hn::Zero(d);
+    if constexpr (kHalves) {
+      sums[i] = hn::Zero(kWords);
+    } else {
+      sums[i] = start(i);
+    }
   }
 #pragma GCC unroll 2
   for (size_t depth = 0; depth < product.depth; ++depth) {
 #pragma GCC unroll 8
     for (size_t r = 0; r < kRows; ++r) {
-      const auto factor = hn::Set(d, left[r * product.left_row_step]);
+      const Floats x = hn::Set(kFloats, left[r * product.left_row_step]);
 #pragma GCC unroll 4
       for (size_t v = 0; v < kVectors; ++v) {
-        sums[r][v] = hn::MulAdd(factor, hn::LoadU(d, right + v * kVectorFloats), sums[r][v]);
+        const Floats y = hn::LoadU(kFloats, right + v * kLaneCount);
+        auto& sum = sums[r * kVectors + v];
+        if constexpr (kHalves) {
+          sum = AddHalfProducts(sum, hn::BitCast(kWords, x), hn::BitCast(kWords, y));
+        } else {
+          sum = hn::MulAdd(x, y, sum);
+        }
       }
     }
     left += product.left_depth_step;
     right += product.right_step;
   }
+  const Floats scale = hn::Set(kFloats, product.scale_of_halves.value_or(0));
 #pragma GCC unroll 32
   for (size_t i = 0; i < kRows * kVectors; ++i) {
-    hn::StoreU(sums[i / kVectors][i % kVectors], d, product.out + place(i, product.out_step));
+    float* const out = product.out + place(i, product.out_step);
+    if constexpr (kHalves) {
+      hn::StoreU(hn::MulAdd(hn::ConvertTo(kFloats, sums[i]), scale, start(i)), kFloats, out);
+    } else {
+      hn::StoreU(sums[i], kFloats, out);
+    }
   }
 }
 
 // Does the columns from `column` on, for as long as they reach the last of kVectors. A tile of
 // fewer than 8 sums waits for its own results, so narrow ones have 8 rows, and 8 are not 6 and 2.
-template <size_t kVectors>
+template <bool kHalves, size_t kVectors>
 HWY_NOINLINE size_t MultiplyColumns(const FloatProduct product, size_t column) {
   constexpr size_t kRows = kVectors == kTileVectors ? 6 : 8;
-  constexpr size_t kColumns = kVectors * kVectorFloats;
-  for (; column + kColumns - kVectorFloats < product.columns; column += kColumns) {
+  constexpr size_t kColumns = kVectors * kLaneCount;
+  for (; column + kColumns - kLaneCount < product.columns; column += kColumns) {
     size_t row = 0;
     for (; row + kRows <= product.rows && (kRows == 8 || row + 8 != product.rows); row += kRows) {
-      MultiplyTile<kRows, kVectors>(product, row, column);
+      MultiplyTile<kHalves, kRows, kVectors>(product, row, column);
     }
-    for (; row + 4 <= product.rows; row += 4) MultiplyTile<4, kVectors>(product, row, column);
-    for (; row + 2 <= product.rows; row += 2) MultiplyTile<2, kVectors>(product, row, column);
-    if (row < product.rows) MultiplyTile<1, kVectors>(product, row, column);
+    for (; row + 4 <= product.rows; row += 4)
+      MultiplyTile<kHalves, 4, kVectors>(product, row, column);
+    for (; row + 2 <= product.rows; row += 2)
+      MultiplyTile<kHalves, 2, kVectors>(product, row, column);
+    if (row < product.rows) MultiplyTile<kHalves, 1, kVectors>(product, row, column);
   }
   return column;
+}
+
+template <bool kHalves>
+HWY_INLINE void MultiplyAllColumns(const FloatProduct& product) {
+  size_t column = 0;
+  const auto reaches = [&](size_t vectors) {
+    return column + (vectors - 1) * kLaneCount < product.columns;
+  };
+  if (reaches(kTileVectors)) column = MultiplyColumns<kHalves, kTileVectors>(product, column);
+  if (kTileVectors > 2 && reaches(2)) column = MultiplyColumns<kHalves, 2>(product, column);
+  if (reaches(1)) MultiplyColumns<kHalves, 1>(product, column);
 }
 
 }  // namespace
 
 void MultiplyOnTarget(const FloatProduct& product) {
-  size_t column = MultiplyColumns<kTileVectors>(product, 0);
-  if (kTileVectors > 2 && column < product.columns) column = MultiplyColumns<2>(product, column);
-  if (column < product.columns) MultiplyColumns<1>(product, column);
+  product.scale_of_halves ? MultiplyAllColumns<true>(product) : MultiplyAllColumns<false>(product);
 }
 
 }  // namespace nightjar::HWY_NAMESPACE

@@ -1,6 +1,7 @@
 // Products of matrices, in each arithmetic that the processor has.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -77,6 +78,9 @@ struct FloatProduct {
   size_t start_step = 0;
   float* out = nullptr;
   size_t out_step = 0;
+  // If set, each word of both factors is two halves, as in a strip, and `depth` counts words. The
+  // sums must fit 32 bits, and are multiplied by this. It needs what kByteMultiplier needs.
+  std::optional<float> scale_of_halves;
 };
 void MultiplyFloats(const FloatProduct& product);
 

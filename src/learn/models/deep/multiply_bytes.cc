@@ -307,7 +307,7 @@ HWY_EXPORT(MultiplyBytesOnTarget);
 
 const Multiplier kByteMultiplier{
     .name = "bytes",
-    .rows_worth_folding = 6,
+    .rows_worth_folding = 3.5F,
     .pack_right =
         [](ListedRows matrix, Turned turned, Factor& right) {
           HWY_DYNAMIC_DISPATCH(PackRightBytesOnTarget)(matrix, turned, right);

@@ -78,10 +78,11 @@ void VisitAllStrips(const StripUses& uses) {
   VisitAllStrips<StripWords::kFloats, kVisit>(uses);
 }
 
+HWY_INLINE Words LowHalves(Words words) { return hn::And(words, SetWords(0xffff)); }
 HWY_INLINE Words HighHalves(Words words) { return hn::And(words, SetWords(0xffff0000)); }
 
 HWY_INLINE void StoreHalves(Floats low, Floats high, float* to) {
-  const Words words = hn::Or(hn::And(Whole(low), SetWords(0xffff)), hn::ShiftLeft<16>(Whole(high)));
+  const Words words = hn::Or(LowHalves(Whole(low)), hn::ShiftLeft<16>(Whole(high)));
   hn::Store(hn::BitCast(kFloats, words), kFloats, to);
 }
 
@@ -97,13 +98,44 @@ void StripsToRowsOnTarget(const StripUses& uses, bool adds) {
 
 void RowsToStripsOnTarget(const StripUses& uses) { VisitAllStrips<Visit::kAddToStrips>(uses); }
 
-void NarrowOnTarget(GridView floats, float factor, float* strips) {
+void JoinHalvesOnTarget(GridView values, Along along, size_t words, float factor, float* out,
+                        size_t step) {
   const Floats factors = hn::Set(kFloats, factor);
-  for (size_t row = 0; row < floats.rows; ++row, strips += kGridBlock) {
+  const bool of_rows = along == Along::kRows;
+  if (!of_rows && words == kGridBlock && values.columns == 2 * kGridBlock) {  // Whole strips.
+    for (size_t row = 0; row < values.rows; ++row, out += step) {
+      for (size_t at = 0; at < kGridBlock; at += kLaneCount) {
+        const float* const low = values.row(row) + at;
+        StoreHalves(hn::Mul(hn::LoadU(kFloats, low), factors),
+                    hn::Mul(hn::LoadU(kFloats, low + kGridBlock), factors), out + at);
+      }
+    }
+    return;
+  }
+  const size_t rows = of_rows ? std::min(words, values.rows) : values.rows;
+  const size_t columns = of_rows ? values.columns : words;
+  for (size_t row = 0; row < rows; ++row, out += step) {
+    const float* const low = values.row(row);
+    const bool has_high = !of_rows || row + words < values.rows;
+    const float* const high = !has_high ? low : of_rows ? values.row(row + words) : low + words;
+    const size_t high_end = !has_high ? 0 : of_rows ? columns : values.columns - words;
+    for (size_t at = 0; at < columns; at += kLaneCount) {
+      StoreHalves(hn::Mul(LoadBefore(low, at, values.columns), factors),
+                  hn::Mul(LoadBefore(high, at, high_end), factors), out + at);
+    }
+  }
+}
+
+void JoinStripsOnTarget(const float* strips, size_t count, float* out) {
+  const size_t pairs = (count + 1) / 2;
+  for (size_t pair = 0; pair < pairs; ++pair, strips += kGridBlock, out += 2 * kGridBlock) {
     for (size_t at = 0; at < kGridBlock; at += kLaneCount) {
-      const float* const from = floats.row(row) + at;
-      StoreHalves(hn::Mul(hn::Load(kFloats, from), factors),
-                  hn::Mul(hn::Load(kFloats, from + kGridBlock), factors), strips + at);
+      const Words a = LoadWords(strips + at);
+      const Words b = LoadWords(strips + pairs * kGridBlock + at);
+      const Words low = hn::Or(LowHalves(a), hn::ShiftLeft<16>(b));
+      const Words high = hn::Or(LowHalves(hn::ShiftRight<16>(a)), HighHalves(b));
+      hn::Store(hn::BitCast(kFloats, low), kFloats, out + at);
+      hn::Store(hn::BitCast(kFloats, high), kFloats, out + kGridBlock + at);
     }
   }
 }
@@ -141,7 +173,7 @@ void HoldOnTarget(GridView slopes, float* strips, float* sizes) {
     };
 #pragma GCC unroll 32
     for (size_t i = 0; i < kStripPieces; ++i) {
-      const Words low = hn::And(hn::ShiftRight<16>(round(i)), SetWords(0xffff));
+      const Words low = LowHalves(hn::ShiftRight<16>(round(i)));
       hn::Store(hn::BitCast(kFloats, hn::Or(low, HighHalves(round(i + kStripPieces)))), kFloats,
                 strips + i * kLaneCount);
     }
@@ -196,7 +228,8 @@ namespace nightjar {
 
 HWY_EXPORT(StripsToRowsOnTarget);
 HWY_EXPORT(RowsToStripsOnTarget);
-HWY_EXPORT(NarrowOnTarget);
+HWY_EXPORT(JoinHalvesOnTarget);
+HWY_EXPORT(JoinStripsOnTarget);
 HWY_EXPORT(WidenOnTarget);
 HWY_EXPORT(HoldOnTarget);
 HWY_EXPORT(RoundHeldOnTarget);
@@ -209,8 +242,12 @@ void AddStripsToRows(const StripUses& uses, bool adds) {
 
 void AddRowsToStrips(const StripUses& uses) { HWY_DYNAMIC_DISPATCH(RowsToStripsOnTarget)(uses); }
 
-void NarrowToHalves(GridView floats, float factor, float* strips) {
-  HWY_DYNAMIC_DISPATCH(NarrowOnTarget)(floats, factor, strips);
+void JoinHalves(GridView values, Along along, size_t words, float factor, float* out, size_t step) {
+  HWY_DYNAMIC_DISPATCH(JoinHalvesOnTarget)(values, along, words, factor, out, step);
+}
+
+void JoinStrips(const float* strips, size_t count, float* out) {
+  HWY_DYNAMIC_DISPATCH(JoinStripsOnTarget)(strips, count, out);
 }
 
 void WidenStrips(StripWords words, GridView strips, float scale, const float* start, float* out,

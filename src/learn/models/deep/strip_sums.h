@@ -33,8 +33,14 @@ void AddStripsToRows(const StripUses& uses, bool adds);
 // Adds each row's strip to those that it uses.
 void AddRowsToStrips(const StripUses& uses);
 
-// Each row of `floats` is the units of a strip of halves. Rounds their products with `factor`.
-void NarrowToHalves(GridView floats, float factor, float* strips);
+// Rounds values times `factor` to halves, and joins each row's first columns with its last ones, or
+// the first rows with the last ones. The low halves are the first `words` values, and missing high
+// ones are zeros. It writes whole vectors, to rows `step` apart, which may be the given ones.
+enum class Along : bool { kColumns, kRows };
+void JoinHalves(GridView values, Along along, size_t words, float factor, float* out, size_t step);
+// For the first half of `count` strips, rounded up: joins each unit of one with that of its partner
+// in the second half, as JoinHalves does along rows. One more strip than `count` must be readable.
+void JoinStrips(const float* strips, size_t count, float* out);
 // Writes the units of strips, plus `start`, to rows that lie `step` apart. Halves count `scale`
 // times.
 void WidenStrips(StripWords words, GridView strips, float scale, const float* start, float* out,

@@ -80,6 +80,22 @@ HWY_INLINE Words AddHalves(Words a, Words b) {
 #endif
 }
 
+// Adds to each sum the products of the two halves of `x` with those of `y`.
+HWY_INLINE Words AddHalfProducts(Words sums, Words x, Words y) {
+#if NJ_HAS_VNNI
+  asm("vpdpwssd %2, %1, %0" : "+v"(sums.raw) : "v"(x.raw), "v"(y.raw));
+#elif NJ_HAS_AVX2
+  // Left to itself, GCC multiplies a whole tile first, and spills the products.
+  asm volatile("vpaddd %1, %0, %0" : "+x"(sums.raw) : "x"(_mm256_madd_epi16(x.raw, y.raw)));
+#else
+  const auto low = [](Words words)
+                       HWY_ATTR { return hn::ShiftRight<16>(hn::ShiftLeft<16>(words)); };
+  sums = hn::Add(sums, hn::Add(hn::Mul(low(x), low(y)),
+                               hn::Mul(hn::ShiftRight<16>(x), hn::ShiftRight<16>(y))));
+#endif
+  return sums;
+}
+
 // Adds to each sum the products of the four bytes of `x`, which have no sign, with those of `y`.
 HWY_INLINE Words AddByteProducts(Words sums, Words x, Words y) {
 #if NJ_HAS_VNNI
@@ -97,10 +113,7 @@ HWY_INLINE Words AddByteProducts(Words sums, Words x, Words y, Words next_x, Wor
 #if NJ_HAS_AVX2
   const __m256i halves = _mm256_add_epi16(_mm256_maddubs_epi16(x.raw, y.raw),
                                           _mm256_maddubs_epi16(next_x.raw, next_y.raw));
-  const __m256i whole = _mm256_madd_epi16(halves, _mm256_set1_epi16(1));
-  // Left to itself, GCC multiplies a whole tile first, and spills the products.
-  asm volatile("vpaddd %1, %0, %0" : "+x"(sums.raw) : "x"(whole));
-  return sums;
+  return AddHalfProducts(sums, Words{halves}, SetWords(0x00010001));
 #else
   return AddByteProducts(AddByteProducts(sums, x, y), next_x, next_y);
 #endif
