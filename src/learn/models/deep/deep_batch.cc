@@ -133,8 +133,8 @@ void DeepBatch::Forward(Learner& member, size_t first, size_t count,
     const EmbeddedRows part = unfolded.Part(done, NetworkPass::kMostRows);
     std::array<float, NetworkPass::kMostRows> margins{};
     GatherEmbeddings(part, member.pass.inputs(), margins.data());
-    member.pass.Forward({margins.data(), part.rows},
-                        folded.columns > 0 ? member.folded.Sums(done, part.rows) : GridView());
+    if (folded.columns > 0) member.folded.WriteSums(done, part.rows, member.pass.first_sums());
+    member.pass.Forward({margins.data(), part.rows});
     AddFloats({margins.data(), part.rows}, &margins_[part.first_row]);
     FinishOutputs(job_.input(), member.pass, part.rows, &margins_[part.first_row], targets_.size());
     after_pass(part);

@@ -192,14 +192,12 @@ void FoldedColumns::Forward(const EmbeddedRows& group, uint32_t repeated, float*
   }
 }
 
-GridView FoldedColumns::Sums(size_t first, size_t count) {
-  sums_.Reshape(count, PadTo(strip(), units_));
+void FoldedColumns::WriteSums(size_t first, size_t count, Grid& sums) {
   for (size_t unit = 0; unit < units_; unit += strip()) {
-    const float* const strips = RowStrips(unit) + first * kGridBlock;
-    WidenStrips(weights_.words_, {strips, count, strip(), kGridBlock}, scale_,
-                &weights_.biases_[unit], sums_.row(0) + unit, sums_.step());
+    const GridView strips{RowStrips(unit) + first * kGridBlock, count, units_ - unit, kGridBlock};
+    WidenStrips(weights_.words_, strips, scale_, &weights_.biases_[unit], sums.row(0) + unit,
+                sums.step());
   }
-  return sums_.First(count, units_);
 }
 
 void FoldedColumns::TakeSlopes(size_t first, GridView slopes) {

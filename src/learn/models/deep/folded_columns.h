@@ -46,8 +46,8 @@ class FoldedColumns {
   // Sums up the columns' products for each row, and adds their linear weights to the margins. The
   // ids from `repeated` on occur once, and `group` has no items.
   void Forward(const EmbeddedRows& group, uint32_t repeated, float* margins);
-  // Some rows of those sums, with the biases. Valid until the next call.
-  GridView Sums(size_t first, size_t count);
+  // Writes some rows of those sums, with the biases.
+  void WriteSums(size_t first, size_t count, Grid& sums);
   // Replaces rows of them, from `first` on, with the derivatives by them.
   void TakeSlopes(size_t first, GridView slopes);
   // Once all rows have their slopes: adds to the layer's gradients, and treats the embeddings as
@@ -89,8 +89,7 @@ class FoldedColumns {
   std::vector<float> linear_;      // The weight, and then its slope.
   PlainVector<float> strips_;      // For a band's places: a strip of products, or of summed slopes.
   PlainVector<float> row_strips_;  // By strip and row: the sums, and then their slopes.
-  Grid sums_;
-  PlainVector<float> gradients_;  // As FoldedWeights::forward_ has floats.
+  PlainVector<float> gradients_;   // As FoldedWeights::forward_ has floats.
   bool has_gradients_ = false;
 
   // The rest is for halves.

@@ -38,6 +38,13 @@ struct Factor {
 // is a left factor. Setting its depth to 0 empties it.
 inline Factor EmptyPile(size_t room, Turned turned) { return {.room = room, .turned = turned}; }
 
+// What becomes of a product's values on either side of a ReLU.
+enum class Relu : uint8_t {
+  kNone,
+  kForward,   // Negative ones become 0.
+  kBackward,  // One becomes 0 unless the value that it replaces is positive.
+};
+
 struct Multiplier {
   const char* name;
   // A column is cheaper in FoldedColumns once it has this many rows for each distinct id.
@@ -53,6 +60,10 @@ struct Multiplier {
   // are pushed anyway. It takes only turned right factors, and its piles are this one's.
   const Multiplier* coarse = nullptr;
   StripWords folded_words = StripWords::kFloats;  // In which FoldedColumns adds.
+  // As `multiply`, for factors that are no piles, with a start only on the way forward. Without it,
+  // a ReLU takes a pass of its own.
+  void (*multiply_through)(const Factor& left, const Factor& right, GridView start, Relu relu,
+                           Grid& out) = nullptr;
 };
 
 // In float32, on the processor's widest vectors.

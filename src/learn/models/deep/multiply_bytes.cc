@@ -150,6 +150,7 @@ struct ByteProduct {
   const float* right_scales;
   const int32_t* first_sums;
   GridView start;
+  Relu relu;
   float* out;
   size_t out_step;
 };
@@ -187,7 +188,7 @@ HWY_INLINE void MultiplyByteTile(const ByteProduct& p, size_t row, size_t column
     left += kWordsAtOnce * word_step;
     right += kWordsAtOnce * p.right_step;
   }
-  const auto finish = [&](bool starts) HWY_ATTR __attribute__((always_inline)) {
+  const auto finish = [&](bool starts, Relu relu) HWY_ATTR __attribute__((always_inline)) {
     const float* const left_scales = p.left_scales + row;
     const float* const right_scales = p.right_scales + column;
     const GridView start = p.start;
@@ -200,13 +201,21 @@ HWY_INLINE void MultiplyByteTile(const ByteProduct& p, size_t row, size_t column
       const Floats some =
           hn::Mul(hn::ConvertTo(kFloats, sums[i]), hn::Load(kFloats, right_scales + at));
       const Floats scale = hn::Set(kFloats, left_scales[r]);
-      hn::Store(starts
-                    ? hn::MulAdd(some, scale, hn::Load(kFloats, start.row(row + r) + column + at))
-                    : hn::Mul(some, scale),
-                kFloats, out + r * out_step + at);
+      float* const to = out + r * out_step + at;
+      Floats value =
+          starts ? hn::MulAdd(some, scale, hn::Load(kFloats, start.row(row + r) + column + at))
+                 : hn::Mul(some, scale);
+      const Floats zero = hn::Zero(kFloats);
+      if (relu == Relu::kForward) value = hn::IfThenZeroElse(hn::Lt(value, zero), value);
+      if (relu == Relu::kBackward)
+        value = hn::IfThenElseZero(hn::Gt(hn::Load(kFloats, to), zero), value);
+      hn::Store(value, kFloats, to);
     }
   };
-  p.start.values != nullptr ? finish(true) : finish(false);
+  const bool starts = p.start.values != nullptr;
+  if (!kTurned && p.relu == Relu::kForward) return finish(true, Relu::kForward);
+  if (!kTurned && p.relu == Relu::kBackward) return finish(false, Relu::kBackward);
+  starts ? finish(true, Relu::kNone) : finish(false, Relu::kNone);
 }
 
 // Does the columns from `column` on, for as long as they reach the last of kVectors. A tile goes
@@ -274,7 +283,8 @@ void PackLeftBytesOnTarget(GridView matrix, Factor& left, Factor* pile) {
   FindFirstSums(*pile);
 }
 
-void MultiplyBytesOnTarget(const Factor& left, const Factor& right, GridView start, Grid& out) {
+void MultiplyBytesOnTarget(const Factor& left, const Factor& right, GridView start, Relu relu,
+                           Grid& out) {
   if (left.places == 0 || right.places == 0) return;
   absl::InlinedVector<ByteProduct, 8> stretches;
   for (size_t done = 0; const size_t words : right.stretches) {
@@ -283,7 +293,7 @@ void MultiplyBytesOnTarget(const Factor& left, const Factor& right, GridView sta
                          &left.scales[number * PadTo(kGridBlock, left.places)],
                          right.packed.row(done), right.packed.step(),
                          &right.scales[number * PadTo(kGridBlock, right.places)],
-                         &right.first_sums[number * PadTo(kGridBlock, right.places)], start,
+                         &right.first_sums[number * PadTo(kGridBlock, right.places)], start, relu,
                          out.row(0), out.step()});
     start = out.First(left.places, right.places);
     done += words;
@@ -318,9 +328,13 @@ const Multiplier kByteMultiplier{
         },
     .multiply =
         [](const Factor& left, const Factor& right, GridView start, Grid& out) {
-          HWY_DYNAMIC_DISPATCH(MultiplyBytesOnTarget)(left, right, start, out);
+          HWY_DYNAMIC_DISPATCH(MultiplyBytesOnTarget)(left, right, start, Relu::kNone, out);
         },
-    .folded_words = StripWords::kHalves};
+    .folded_words = StripWords::kHalves,
+    .multiply_through =
+        [](const Factor& left, const Factor& right, GridView start, Relu relu, Grid& out) {
+          HWY_DYNAMIC_DISPATCH(MultiplyBytesOnTarget)(left, right, start, relu, out);
+        }};
 
 }  // namespace nightjar
 #endif

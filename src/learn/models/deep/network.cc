@@ -206,18 +206,24 @@ std::span<const float> NetworkPass::LastWeights(size_t output) const {
   return std::span(network_.last_).subspan(output * inputs, inputs);
 }
 
-void NetworkPass::Advance(int matrix, size_t rows, const Grid& values, Grid& outputs,
-                          GridView start) {
+void NetworkPass::Advance(int matrix, size_t rows, const Grid& values, Grid& outputs) {
   const DeepNetwork::Layer& layer = network_.layers_[matrix];
   Stage& stage = stages_[matrix];
   const bool learns = network_.use_ == DeepNetwork::Use::kLearning;
   network_.multiplier_.pack_left(values.First(rows, layer.inputs), left_,
                                  learns ? &stage.piled_values : nullptr);
-  if (layer.folded == 0) start = {.values = layer.biases.data()};
+  const GridView start = layer.folded > 0 ? outputs.First(rows, layer.outputs)
+                                          : GridView{.values = layer.biases.data()};
+  const bool is_hidden = matrix < last_;
+  if (is_hidden && network_.multiplier_.multiply_through != nullptr) {
+    return network_.multiplier_.multiply_through(left_, layer.forward, start, Relu::kForward,
+                                                 outputs);
+  }
   network_.multiplier_.multiply(left_, layer.forward, start, outputs);
+  if (is_hidden) Rectify(rows, outputs);
 }
 
-void NetworkPass::Forward(std::span<float> margins, GridView folded) {
+void NetworkPass::Forward(std::span<float> margins) {
   const size_t rows = margins.size();
   for (int down = last_ + 1; down < matrices_; down += 2) {
     Stage& up = stages_[down + 1];
@@ -228,8 +234,7 @@ void NetworkPass::Forward(std::span<float> margins, GridView folded) {
     AdvanceThroughGates(rows, inputs(), up.gates, before, after);
   }
   for (int matrix = kFirstLayerMatrix; matrix < last_; ++matrix) {
-    Advance(matrix, rows, stages_[matrix].values, stages_[matrix + 1].values, folded);
-    Rectify(rows, stages_[matrix + 1].values);
+    Advance(matrix, rows, stages_[matrix].values, stages_[matrix + 1].values);
   }
   AdvanceToOutput(stages_[last_].values, LastWeights(0), network_.layers_[last_].biases[0],
                   margins);
@@ -273,8 +278,17 @@ void NetworkPass::Retreat(int matrix, size_t rows, const Grid& output_slopes, Gr
   const GridView slopes = output_slopes.First(rows, layer.outputs);
   AddUpRows(slopes, stages_[matrix].bias_gradients.data());
   layer.backward_multiplier->pack_left(slopes, left_, &stages_[matrix].piled_slopes);
-  const GridView start = adds ? input_slopes.First(rows, layer.inputs) : GridView();
-  layer.backward_multiplier->multiply(left_, layer.backward, start, input_slopes);
+  const Multiplier& multiplier = *layer.backward_multiplier;
+  if (matrix == kFirstLayerMatrix || matrix > last_) {  // No ReLU comes before these.
+    const GridView start = adds ? input_slopes.First(rows, layer.inputs) : GridView();
+    return multiplier.multiply(left_, layer.backward, start, input_slopes);
+  }
+  if (multiplier.multiply_through != nullptr) {
+    return multiplier.multiply_through(left_, layer.backward, {}, Relu::kBackward, input_slopes);
+  }
+  spare_slopes_.Reshape(kMostRows, layer.inputs);
+  multiplier.multiply(left_, layer.backward, {}, spare_slopes_);
+  ReplaceActive(rows, spare_slopes_, input_slopes);
 }
 
 GridView NetworkPass::Backward(std::span<const float> slopes) {
@@ -287,9 +301,7 @@ GridView NetworkPass::Backward(std::span<const float> slopes) {
   }
   RetreatFromOutputs(rows, slopes);
   for (int matrix = last_ - 1; matrix > int{kFirstLayerMatrix}; --matrix) {
-    spare_slopes_.Reshape(kMostRows, network_.layers_[matrix].inputs);
-    Retreat(matrix, rows, stages_[matrix + 1].values, spare_slopes_, false);
-    ReplaceActive(rows, spare_slopes_, stages_[matrix].values);
+    Retreat(matrix, rows, stages_[matrix + 1].values, stages_[matrix].values, false);
   }
   const size_t columns = network_.layers_[kFirstLayerMatrix].inputs;
   Grid& by_input = stages_[kFirstLayerMatrix].values;

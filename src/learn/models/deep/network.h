@@ -71,9 +71,10 @@ class NetworkPass {
 
   // To be filled before Forward.
   Grid& inputs() { return stages_[first_].values; }
-  // Adds the network's first output to each row's margin. If the network has folded columns,
-  // `folded` has these rows of their sums.
-  void Forward(std::span<float> margins, GridView folded = {});
+  // Likewise, by FoldedColumns, if the network has folded columns.
+  Grid& first_sums() { return stages_[kFirstLayerMatrix + 1].values; }
+  // Adds the network's first output to each row's margin.
+  void Forward(std::span<float> margins);
   // Between Forward and Backward: sets the rows' margins of an output after the first.
   void FindFurther(int output, std::span<float> margins) const;
   // Follows Forward, with the loss's derivative by each margin, as [output][row]. Adds to the
@@ -99,7 +100,7 @@ class NetworkPass {
     PlainVector<float> bias_gradients;
   };
 
-  void Advance(int matrix, size_t rows, const Grid& values, Grid& outputs, GridView start = {});
+  void Advance(int matrix, size_t rows, const Grid& values, Grid& outputs);
   void Retreat(int matrix, size_t rows, const Grid& output_slopes, Grid& input_slopes, bool adds);
   void RetreatFromOutputs(size_t rows, std::span<const float> slopes);
   std::span<const float> LastWeights(size_t output) const;

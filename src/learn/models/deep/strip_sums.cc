@@ -157,7 +157,7 @@ void WidenOnTarget(StripWords kind, GridView strips, float scale, const float* s
             kFloats, out + unit);
       };
       widen(hn::ShiftLeft<16>(words), at);
-      widen(HighHalves(words), at + kGridBlock);
+      if (strips.columns > kGridBlock) widen(HighHalves(words), at + kGridBlock);
     }
   }
 }

@@ -42,7 +42,7 @@ void JoinHalves(GridView values, Along along, size_t words, float factor, float*
 // in the second half, as JoinHalves does along rows. One more strip than `count` must be readable.
 void JoinStrips(const float* strips, size_t count, float* out);
 // Writes the units of strips, plus `start`, to rows that lie `step` apart. Halves count `scale`
-// times.
+// times, and the high ones are left out unless `strips.columns` reaches them.
 void WidenStrips(StripWords words, GridView strips, float scale, const float* start, float* out,
                  size_t step);
 
