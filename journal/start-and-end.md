@@ -190,3 +190,54 @@ What is left:
 - On agents, the master starts up to half a second after the submission, and `train` learns of the end up to 0.25 s late.
 - One worker compares with the previous model, beside the export, and reads the compared archives three times.
 - If a parent's folder is read-only, the submitter copies all of the parent.
+
+## Very many small files
+
+A web server's index page has no ETags, so every file costs a `HEAD` when it is listed, and another before publishing. With 48 at a time and 20 ms for each, 100,000 files need 42 s at each end.
+
+| Option | Verdict |
+| --- | --- |
+| 400 requests at a time | It needs more connections than a default nginx may have to spare, and still about 90 µs of this machine for each file, or 9 s. Not built. |
+| Take sizes and dates from the index page | Its dates have only minutes, so a rewritten file would pass. |
+| HTTP/2 | Plain `http://` does not negotiate it. |
+| **Pipelining: 100 requests at once on each of the 48 connections** | libcurl has dropped it, so `pipelined_heads.cc` writes the requests itself, on connections that libcurl makes. |
+
+Pipelining was dropped because some servers lose requests, and a response does not say which one it answers. So a batch counts only if it gets exactly one response for each request. Anything but a plain 200 is asked again singly, and so is a file that seems to have changed. A server that cannot do it costs 2 s at most.
+
+`lr` on 100,000 zstd files, behind a relay that delays requests by 20 ms. The job, nginx and the relay shared three cores.
+
+| Two runs each, alternately | 69e350d6 | Pipelined |
+| --- | --: | --: |
+| Planning | 49.8, 50.0 s | 6.8, 7.4 s |
+| Training, with 24 workers | 20.6, 22.8 s | 20.8, 19.5 s |
+| Publishing | 13.0, 13.4 s | 3.4, 3.8 s |
+
+The listing now takes 3 s, bound by those cores. The other 4 s are the samples and the requests to `--out`, one after another.
+
+## The end of the deep night
+
+On 100 real machines the end took 39 s, for a model of 61 GB on 64 storage hosts. The upload alone needs about 6 s.
+
+| Stage, in seconds after the last row | Half | 90% | Last |
+| --- | --: | --: | --: |
+| Scoring | | | 4 |
+| Parts uploaded | 6 | 12 | |
+| Parts read back | 12 | 23 | 38 |
+
+The last was a server that led two shards, and exported them in turn. Three changes follow from that.
+
+**Storage computes the checksum.** Reading every part back moved the model a second time, on one connection for each file, at as little as 25 MB/s.
+
+| Option | Verdict |
+| --- | --- |
+| Read back a sample of ranges | It would miss most damage. |
+| Read back during the upload | A file does not exist until its `PUT` has ended. |
+| Several connections for each file | The busy storage hosts still send 61 GB. |
+| `Want-Repr-Digest` with SHA-256 | It is the standard, but nginx lacks it too. And models hold no such digest, so only the writer could use it. |
+| **The helper of `deploy/storage.sh` hashes the stored file with XXH3** | That is the model's own checksum, so `promote`, `rollback` and a new master gain too. The helper reads the bytes that a `GET` would have sent. |
+
+Only a matching answer counts. With any other answer, or none, the file is read as before. So other web servers and S3 gain nothing.
+
+**A server exports its shards side by side.** Slow machines hand over their lead, so many servers lead two.
+
+**A network is exported while its level is measured.** Exports waited for the level, since `lr` and `fm` add it to a bias on the servers. `deep` keeps it in the report.

@@ -10,6 +10,7 @@
 #include "io/blob/expiry.h"
 #include "io/blob/kept_heads.h"
 #include "io/blob/parallel.h"
+#include "io/blob/pipelined_heads.h"
 #include "io/blob/remote_backend.h"
 
 namespace nightjar {
@@ -81,16 +82,25 @@ std::string BareVersion(const std::string& version) {
   return version.substr(version.starts_with("W/") ? 2 : 0);
 }
 
-absl::Status CheckUnchanged(std::span<const BlobInfo> blobs) {
-  const auto url = [&](size_t index) -> std::string_view { return blobs[index].url; };
-  return ForEachUrlInParallel(blobs.size(), url, [&](size_t index) {
-    const BlobInfo& then = blobs[index];
+absl::Status CheckUnchanged(std::span<const BlobInfo> blobs, size_t most_connections) {
+  const auto is_same = [](const BlobInfo& now, const BlobInfo& then) {
+    return now.size == then.size && BareVersion(now.version) == BareVersion(then.version);
+  };
+  const auto quick = StatByPipelining(
+      blobs.size(), [&](size_t index) -> std::string_view { return blobs[index].url; },
+      most_connections);
+  std::vector<const BlobInfo*> rest;
+  for (size_t index = 0; index < blobs.size(); ++index) {
+    if (!quick[index] || !is_same(*quick[index], blobs[index])) rest.push_back(&blobs[index]);
+  }
+  const auto url = [&](size_t index) -> std::string_view { return rest[index]->url; };
+  const auto check = [&](size_t index) {
+    const BlobInfo& then = *rest[index];
     const absl::StatusOr<BlobInfo> now = StatBlob(then.url);
     if (!now.ok()) return absl::IsNotFound(now.status()) ? absl::OkStatus() : now.status();
-    const bool same =
-        now->size == then.size && BareVersion(now->version) == BareVersion(then.version);
-    return same ? absl::OkStatus() : BlobChanged(then.url);
-  });
+    return is_same(*now, then) ? absl::OkStatus() : BlobChanged(then.url);
+  };
+  return ForEachUrlInParallel(rest.size(), url, check, most_connections);
 }
 
 void SortNaturally(std::vector<BlobInfo>& blobs) {

@@ -76,9 +76,12 @@ std::string AbsoluteUrl(std::string_view url);
 // kNotFound if there is no such file.
 absl::StatusOr<BlobInfo> StatBlob(const std::string& url);
 
+constexpr size_t kThreadsForRequests = 48;  // Keep one core busy at round trips of a few ms.
+
 // kFailedPrecondition if one of the files now has another version. A file that is gone has no
 // other version, and passes. One that is out of reach gives its error.
-absl::Status CheckUnchanged(std::span<const BlobInfo> blobs);
+absl::Status CheckUnchanged(std::span<const BlobInfo> blobs,
+                            size_t most_connections = kThreadsForRequests);
 
 // By URL, with day_2 before day_10.
 void SortNaturally(std::vector<BlobInfo>& blobs);

@@ -144,6 +144,25 @@ absl::Status ExplainHead(HttpRequest request) {
 
 }  // namespace
 
+CURL* NewCurlHandle() {
+  static const CURLcode initialized = curl_global_init(CURL_GLOBAL_DEFAULT);
+  NJ_CHECK(initialized == CURLE_OK);
+  return curl_easy_init();
+}
+
+void ConfigureConnection(CURL* easy, const std::string& url, const std::string& ca_file) {
+  const auto set = [easy](CURLoption option, auto value) { curl_easy_setopt(easy, option, value); };
+  set(CURLOPT_URL, url.c_str());
+  set(CURLOPT_PROTOCOLS_STR, "http,https");
+  set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  set(CURLOPT_NOSIGNAL, 1L);
+  if (!ca_file.empty()) set(CURLOPT_CAINFO, ca_file.c_str());
+  set(
+      CURLOPT_SOCKOPTFUNCTION, +[](void*, curl_socket_t socket, curlsocktype) {
+        return fcntl(socket, F_SETFD, FD_CLOEXEC) == 0 ? CURL_SOCKOPT_OK : CURL_SOCKOPT_ERROR;
+      });
+}
+
 // The multi handle keeps its connections open between transfers.
 struct HttpTransfer::Handles {
   Handles() = default;
@@ -155,7 +174,6 @@ struct HttpTransfer::Handles {
   }
 
   struct Pool {
-    Pool() { NJ_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK); }
     std::mutex mutex;
     std::vector<std::unique_ptr<Handles>> idle;
     pid_t owner = getpid();
@@ -184,8 +202,8 @@ struct HttpTransfer::Handles {
     return *instance;
   }
 
+  CURL* easy = NewCurlHandle();
   CURLM* multi = curl_multi_init();
-  CURL* easy = curl_easy_init();
   std::array<char, CURL_ERROR_SIZE> error{};
   std::string origin;  // Of the last request: its scheme, host and port.
 };
@@ -225,20 +243,16 @@ void HttpTransfer::Configure() {
   const auto set = [this](CURLoption option, auto value) {
     curl_easy_setopt(handles_->easy, option, value);
   };
-  set(CURLOPT_URL, WithLogin(request_.url).c_str());
-  set(CURLOPT_PROTOCOLS_STR, "http,https");
-  set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  ConfigureConnection(handles_->easy, WithLogin(request_.url), request_.ca_file);
   // In an S3 key, "." and ".." are plain names, and resolving them would reach another object.
   // Newer releases of libcurl refuse to sign with this option, so no other key gets it.
   set(CURLOPT_PATH_AS_IS, request_.bucket != nullptr && HasDotSegment(request_.url) ? 1L : 0L);
-  set(CURLOPT_NOSIGNAL, 1L);
   // libcurl silently repeats a request whose pooled connection closes without a reply.
   set(CURLOPT_FRESH_CONNECT, request_.only_once ? 1L : 0L);
   set(CURLOPT_BUFFERSIZE, kBufferBytes);
   set(CURLOPT_ERRORBUFFER, handles_->error.data());
   set(CURLOPT_FOLLOWLOCATION, request_.aws_keys.empty() ? 1L : 0L);
   set(CURLOPT_MAXREDIRS, 8L);
-  if (!request_.ca_file.empty()) set(CURLOPT_CAINFO, request_.ca_file.c_str());
   if (!request_.aws_keys.empty()) {
     set(CURLOPT_AWS_SIGV4, ("aws:amz:" + request_.aws_region + ":s3").c_str());
     set(CURLOPT_USERPWD, request_.aws_keys.c_str());
@@ -247,10 +261,6 @@ void HttpTransfer::Configure() {
     headers_ = curl_slist_append(headers_, line.c_str());
   }
   set(CURLOPT_HTTPHEADER, headers_);
-  set(
-      CURLOPT_SOCKOPTFUNCTION, +[](void*, curl_socket_t socket, curlsocktype) {
-        return fcntl(socket, F_SETFD, FD_CLOEXEC) == 0 ? CURL_SOCKOPT_OK : CURL_SOCKOPT_ERROR;
-      });
   set(CURLOPT_WRITEDATA, this);
   set(
       CURLOPT_WRITEFUNCTION, +[](char* data, size_t, size_t size, void* self) {

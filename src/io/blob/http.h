@@ -54,6 +54,10 @@ struct HttpRequest {
   void SetBody(std::string_view bytes);
 };
 
+CURL* NewCurlHandle();  // The caller owns it.
+// Sets what every connection needs. An empty `ca_file` stands for the system's.
+void ConfigureConnection(CURL* easy, const std::string& url, const std::string& ca_file);
+
 // One try of a request. Runs only inside its calls; in between, the kernel's buffers fill.
 class HttpTransfer {
  public:

@@ -8,6 +8,7 @@
 #include "io/blob/html_links.h"
 #include "io/blob/open_file.h"
 #include "io/blob/parallel.h"
+#include "io/blob/pipelined_heads.h"
 #include "io/blob/put_writer.h"
 #include "io/blob/remote_backend.h"
 #include "io/os/logins.h"
@@ -77,10 +78,12 @@ class Http : public RemoteBackend {
       return listing;
     }
     NJ_RETURN_IF_ERROR(Walk(JoinUrl(url, ""), start, 0, listing));
+    const auto quick = StatByPipelining(
+        blobs.size(), [&](size_t index) -> std::string_view { return blobs[index].url; });
     NJ_RETURN_IF_ERROR(ForEachInParallel(
         blobs.size(),
         [&](size_t index) -> absl::Status {
-          NJ_ASSIGN_OR_RETURN(blobs[index], Stat(blobs[index].url));
+          NJ_ASSIGN_OR_RETURN(blobs[index], quick[index] ? *quick[index] : Stat(blobs[index].url));
           return absl::OkStatus();
         },
         kThreadsForRequests));

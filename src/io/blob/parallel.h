@@ -17,7 +17,6 @@
 namespace nightjar {
 
 constexpr size_t kUsualThreads = 16;
-constexpr size_t kThreadsForRequests = 48;  // Keep one core busy at round trips of a few ms.
 
 // Calls `job` for each index below `count`, from several threads. Stops starting jobs after a
 // failure, and returns the failure with the lowest index. The caller's StoppableStorage applies to
@@ -63,14 +62,15 @@ inline absl::Status ForEachInBatches(size_t count, absl::FunctionRef<absl::Statu
 // otherwise need a new connection for every request.
 inline absl::Status ForEachUrlInParallel(size_t count,
                                          absl::FunctionRef<std::string_view(size_t)> url,
-                                         absl::FunctionRef<absl::Status(size_t)> job) {
+                                         absl::FunctionRef<absl::Status(size_t)> job,
+                                         size_t most_threads = kThreadsForRequests) {
   if (count == 0 || !IsRemoteUrl(url(0))) return ForEachInBatches(count, job);
   std::vector<size_t> order(count);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, url);
   // Each thread has a stretch of its own, so that all hosts are met at once: the first contact with
   // one can take as long as hundreds of requests. Threads that finish help the others.
-  const size_t lanes = std::min(count, kThreadsForRequests);
+  const size_t lanes = std::min(count, most_threads);
   const size_t length = (count + lanes - 1) / lanes;
   std::vector<std::atomic<size_t>> taken(lanes);
   std::atomic<bool> failed = false;

@@ -48,8 +48,7 @@ uint64_t CountUnchangedFiles(const pb::Split& split) {
   const std::stop_source stop;
   auto unchanged = std::async(std::launch::async, [&] {
     const StoppableStorage stoppable(stop.get_token());
-    const auto check = [&](size_t i) { return CheckUnchanged({&(*files)[i], 1}); };
-    return ForEachInParallel(files->size(), check, kThreadsOfACheck).ok();
+    return CheckUnchanged(*files, kThreadsOfACheck).ok();
   });
   if (unchanged.wait_for(kCheckPatience) == std::future_status::timeout) stop.request_stop();
   return unchanged.get() ? files->size() : 0;

@@ -16,6 +16,7 @@
 #include "data/input/parquet/parquet_file.h"
 #include "data/input/plan/managed_folders.h"
 #include "io/blob/parallel.h"
+#include "io/blob/pipelined_heads.h"
 #include "io/os/logins.h"
 
 namespace nightjar {
@@ -317,7 +318,13 @@ absl::StatusOr<BlobListing> ListPaths(const Names& paths, std::vector<ListedRoot
   std::vector<BlobListing> listings(paths.size());
   std::vector<std::vector<ListedRoot>> roots(paths.size());
   const auto path = [&](size_t index) -> std::string_view { return paths[index]; };
+  const std::vector<std::optional<BlobInfo>> quick = StatByPipelining(paths.size(), path);
   NJ_RETURN_IF_ERROR(ForEachUrlInParallel(paths.size(), path, [&](size_t index) -> absl::Status {
+    if (const std::optional<BlobInfo>& file = quick[index]) {
+      listings[index].files.push_back(*file);
+      roots[index].emplace_back(paths[index], listings[index]);
+      return absl::OkStatus();
+    }
     NJ_ASSIGN_OR_RETURN(listings[index], ListPath(AbsoluteUrl(paths[index]), roots[index]));
     return absl::OkStatus();
   }));
