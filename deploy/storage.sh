@@ -13,25 +13,33 @@ mounted=$(findmnt -no FSTYPE,OPTIONS -T "$dir/files/models" | tail -n 1)
 dav='dav_methods PUT DELETE MOVE; create_full_put_path on;'
 # Nightjar writes a model only where a server sends this header.
 promise='add_header Nightjar-Syncs yes always;'
-writes=$dav behind='' sync='' conf=$dir/nginx.conf parent=()
+writes=$dav behind='' sync='' checksums='' conf=$dir/nginx.conf parent=()
+helper=$(dirname "$(realpath "$0")")/sync_writes.py
+# Each start has a folder of its own, so that it cannot disturb a server that is running.
+own=$(mktemp -d "$dir/run.XXXXXX")
+exec 9< "$own"
+sockets=/proc/self/fd/9 # A socket's path must be short.
+if python3 "$helper" "$dir/files" "$sockets/helper.sock"; then
+  conf=$own/nginx.conf parent=(python3 "$helper" "$dir/files" "$sockets/helper.sock")
+  # The helper gives a file's checksum, which spares its writer from reading it back.
+  checksums='if ($wants_checksum) { proxy_pass http://helper; }'
+  behind="
+  map \$request_method:\$http_nightjar_checksum \$wants_checksum { HEAD:xxh3 1; }
+  upstream helper { server unix:$sockets/helper.sock; }
+  proxy_http_version 1.1;
+  proxy_read_timeout 300s;"
+else
+  rm -r "$own"
+fi
 if ! [[ $mounted =~ [\ ,]sync(,|$) ]] &&
   ! { [[ $mounted == ext4\ * ]] && find "$dir/files/models" "$dir/uploads" -type d -exec chattr +S {} +; }; then
   # Otherwise writes go through a second server, whose reply has the first one ask for a sync.
-  syncer=$(dirname "$(realpath "$0")")/sync_writes.py
-  # Each start has a folder of its own, so that it cannot disturb a server that is running.
-  own=$(mktemp -d "$dir/run.XXXXXX")
-  exec 9< "$own"
-  sockets=/proc/self/fd/9 # A socket's path must be short.
-  if python3 "$syncer" "$dir/files" "$sockets/sync.sock"; then
-    conf=$own/nginx.conf parent=(python3 "$syncer" "$dir/files" "$sockets/sync.sock")
+  if [ -n "$behind" ]; then
     writes='if ($request_method !~ ^(GET|HEAD)$) { proxy_pass http://dav; }'
-    behind="
+    behind+="
   upstream dav { server unix:$sockets/dav.sock; }
-  upstream sync { server unix:$sockets/sync.sock; }
-  proxy_http_version 1.1;
   proxy_request_buffering off;
   proxy_ignore_client_abort on;
-  proxy_read_timeout 300s;
   proxy_set_header Host \$http_host;
   server {
     listen unix:$sockets/dav.sock backlog=4096;
@@ -41,13 +49,12 @@ if ! [[ $mounted =~ [\ ,]sync(,|$) ]] &&
   }"
     sync='location = /.sync {
       internal;
-      proxy_pass http://sync;
+      proxy_pass http://helper;
       proxy_pass_request_body off;
       proxy_set_header Content-Length "";
       proxy_set_header Written $request_uri;
     }'
   else
-    rm -r "$own"
     promise=''
     echo "$0: cannot sync writes, so jobs will refuse to write a model here. Install Python 3," \
       "or mount $dir with -o sync" >&2
@@ -88,6 +95,7 @@ http {
     location /models/ {
       $promise
       $redirect
+      $checksums
       $writes
     }
     $sync

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Syncs what nginx has just written, for storage.sh. nginx answers its client only afterwards.
+Also gives a file's XXH3-64 checksum for a HEAD, if the system has libxxhash.
 
 Usage: sync_writes.py ROOT SOCKET [NGINX...]
 
@@ -27,10 +28,31 @@ PR_SET_CHILD_SUBREAPER = 36
 PASSED_ON = (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGUSR1)
 
 
+def path_of(url: str) -> Path:
+    """Relative to the root, and never above it."""
+    name = unquote(urlsplit(url).path, errors="surrogateescape")
+    return Path(os.path.normpath("/" + name).lstrip("/"))
+
+
+def checksum(path: Path) -> int:
+    xxhash = ctypes.CDLL("libxxhash.so.0")
+    xxhash.XXH3_createState.restype = ctypes.c_void_p
+    xxhash.XXH3_64bits_digest.restype = ctypes.c_uint64
+    block = ctypes.create_string_buffer(1 << 20)
+    state = ctypes.c_void_p(xxhash.XXH3_createState())
+    try:
+        xxhash.XXH3_64bits_reset(state)
+        with path.open("rb", buffering=0) as file:
+            while count := file.readinto(block):
+                xxhash.XXH3_64bits_update(state, block, ctypes.c_size_t(count))
+        return int(xxhash.XXH3_64bits_digest(state))
+    finally:
+        xxhash.XXH3_freeState(state)
+
+
 def sync(root: Path, url: str) -> None:
     """The file, and each folder above it, since the request may have made those too."""
-    name = unquote(urlsplit(url).path, errors="surrogateescape")
-    below = Path(os.path.normpath("/" + name).lstrip("/"))
+    below = path_of(url)
     for path in (below, *below.parents):
         try:
             file = os.open(root / path, os.O_RDONLY)
@@ -50,6 +72,13 @@ def listen(root: Path, socket: Path) -> ThreadingUnixStreamServer:
                 if header in self.headers:
                     sync(root, self.headers[header])
             self.send_response_only(204)
+            self.end_headers()
+
+        def do_HEAD(self) -> None:
+            self.send_response_only(204)
+            # Without this header, the client reads the file itself, and finds any fault.
+            with contextlib.suppress(OSError, AttributeError):
+                self.send_header("Nightjar-Checksum", str(checksum(root / path_of(self.path))))
             self.end_headers()
 
     class Server(ThreadingUnixStreamServer):

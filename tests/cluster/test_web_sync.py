@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from functools import partial
 
 import pytest
 from harness import flags, free_ports, wait_until
@@ -65,6 +66,35 @@ def test_the_storage_script_promises_to_sync_only_if_it_can(lab, helper):
         lab.run(*train)
     else:
         assert PROMISE in refusal(lab, *train) and "cannot sync" in server.output
+
+
+@pytest.mark.parametrize("chattr", ["true", "false"])
+def test_the_storage_script_verifies_large_parts_itself(lab, chattr):
+    """With chattr, the script may need its helper for nothing else."""
+    tools = lab.folder / "tools"
+    tools.mkdir()
+    (tools / "chattr").symlink_to(shutil.which(chattr))
+    lab.env["PATH"] = f"{tools}:{os.environ['PATH']}:/usr/sbin"
+    front, home = (f"127.0.0.1:{port}" for port in free_ports(2))
+    for name, *addresses in ("home", home), ("front", front, home):
+        server = lab.start(DEPLOY / "storage.sh", name, *addresses)
+        wait_until(partial(answers, server, f"http://{addresses[0]}"), "nginx")
+    # This server passes on all requests for parts, but for those that would read one.
+    no_reads = "if ($request_method = GET) { return 403; }"
+    deal = f"location ~ [.](weights|state)$ {{ {no_reads} return 307 http://{front}$request_uri; }}"
+    deal += f"location / {{ return 307 http://{front}$request_uri; }}"
+    out = start_nginx(lab, lab.folder / "unused", extra=deal) + "/models/m"
+    lab.run("generate", "ads", *flags(rows=150_000, test_rows=0, out="ads"))
+    options = flags(data="ads/train", format="criteo", model="deep", min_count=1, servers=2)
+    lab.run("train", *options, "--out", out, "--no-publish")
+
+    part = next(lab.folder.glob("home/**/*.state"))
+    sound = part.read_bytes()
+    part.write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
+    done = lab.run("promote", f"http://{front}/models/m", check=False)
+    assert done.returncode != 0 and "checksum is wrong" in done.stderr, done.stderr
+    part.write_bytes(sound)
+    lab.run("promote", out)
 
 
 def test_a_job_is_not_resumed_once_its_server_has_stopped_syncing(lab, counted):

@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -75,6 +76,10 @@ std::string AbsoluteUrl(std::string_view url);
 
 // kNotFound if there is no such file.
 absl::StatusOr<BlobInfo> StatBlob(const std::string& url);
+
+// The XXH3-64 of a whole file, as its web server has just computed it from what it stores. Nothing
+// if that fails, or if the file is anywhere else. deploy/storage.sh can do this.
+std::optional<uint64_t> AskForChecksum(const std::string& url);
 
 constexpr size_t kThreadsForRequests = 48;  // Keep one core busy at round trips of a few ms.
 

@@ -124,6 +124,7 @@ absl::StatusOr<HttpResponse> FetchOnce(const HttpRequest& request, HttpTransfer&
                       .etag = transfer.header("ETag"),
                       .version = VersionOf(transfer),
                       .expiry = transfer.header("x-amz-expiration"),
+                      .checksum = transfer.header("Nightjar-Checksum"),
                       .syncs = transfer.header("Nightjar-Syncs") == "yes"};
 }
 

@@ -148,8 +148,9 @@ struct HttpResponse {
   std::string length;
   std::string etag;
   std::string version;
-  std::string expiry;  // S3's x-amz-expiration.
-  bool syncs = false;  // It has the header of CheckWebServerSyncs.
+  std::string expiry;    // S3's x-amz-expiration.
+  std::string checksum;  // The header of AskForChecksum.
+  bool syncs = false;    // It has the header of CheckWebServerSyncs.
 };
 
 // A whole request with a small response, tried again while it fails transiently. `check`

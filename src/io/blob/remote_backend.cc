@@ -231,6 +231,15 @@ absl::StatusOr<std::string> RemoteBackend::Locate(const std::string& url) {
   return head.final_url;
 }
 
+std::optional<uint64_t> RemoteBackend::Checksum(const std::string& url) {
+  HttpRequest request = MakeRequest(url, "HEAD");
+  request.headers.emplace_back("Nightjar-Checksum: xxh3");
+  request.only_once = true;
+  const std::string text = Fetch(request).value_or(HttpResponse()).checksum;
+  uint64_t checksum = 0;
+  return absl::SimpleAtoi(text, &checksum) ? std::optional(checksum) : std::nullopt;
+}
+
 absl::Status RemoteBackend::CheckSyncs(const std::string& url) {
   NJ_ASSIGN_OR_RETURN(const HttpResponse head, HeadEvenIfAbsent(url));
   if (head.syncs) return absl::OkStatus();

@@ -18,6 +18,7 @@ class RemoteBackend : public BlobBackend {
   absl::Status CheckConditions(const std::string& url);
   absl::StatusOr<std::string> Expiry(const std::string& url);
   absl::StatusOr<std::string> Locate(const std::string& url);
+  std::optional<uint64_t> Checksum(const std::string& url);
   absl::Status CheckSyncs(const std::string& url);
   absl::Status Move(const std::string& from, const std::string& to, bool once_per_name);
   absl::Status Delete(const std::string& url);  // Like Remove, but reports kNotFound.

@@ -360,6 +360,10 @@ absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file) {
 }
 
 absl::Status VerifyPartFile(const PartFile& file, const BlobInfo& blob) {
+  constexpr uint64_t kBytesWorthAsking = 4 << 20;
+  if (blob.size >= kBytesWorthAsking && AskForChecksum(blob.url) == file.checksum) {
+    return absl::OkStatus();
+  }
   NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob));
   Checksum checksum;
   for (std::string buffer(kWriteBytes, '\0');;) {

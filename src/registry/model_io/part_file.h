@@ -93,7 +93,8 @@ bool IsMissingFile(const absl::Status& status);
 // The error names the file if it is missing or has the wrong size.
 absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file);
 
-// Reads the whole file, as FindPartFile found it. DataLoss if its checksum is wrong.
+// Reads the whole file, as FindPartFile found it, unless its web server does that and finds the
+// right checksum. DataLoss if its checksum is wrong.
 absl::Status VerifyPartFile(const PartFile& file, const BlobInfo& blob);
 
 // It sees only rows that suit the job and shard. They are sound only if the whole read succeeds.
