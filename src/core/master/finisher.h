@@ -35,6 +35,8 @@ class Finisher {
   virtual ~Finisher() = default;
 
   virtual bool NeedsSettlement() const = 0;
+  // If it does not, shards export without it, while the settling splits are scored.
+  virtual bool SettlementChangesParts() const { return true; }
   // A worker's EvalResult.sums. Each split's are added once. False if they are malformed.
   virtual bool Add(const std::string& sums) = 0;
   // Makes the settlement of what was added, and forgets that. `totals` has the final counters.

@@ -25,7 +25,7 @@ void DiskLanes::Start(const std::shared_ptr<DiskJob>& job) {
   const size_t lane = LaneOf(job->files);
   ++started_[job->files];
   context_.background.Run(
-      static_cast<uint32_t>(1 + kLanes * shard_ + lane),  // Lane 0 exports.
+      static_cast<uint32_t>(1 + kLanes * shard_ + lane),
       [job, &status = lane_status_[lane], wrote_at = &wrote_at_[lane]] {
         const StoppableStorage watched({}, wrote_at);
         const Spending spending(Activity::kDisk);

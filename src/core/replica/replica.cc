@@ -129,11 +129,13 @@ bool Replica::Poll() {
 
 // Another thread can read the weights, because every task has retired and they no longer change.
 void Replica::Export() {
+  constexpr uint32_t kFirstExportLane = 1U << 30;  // Far from those of disks and of weights.
   exporting_ = storage_.LendWeights();
   export_began_ = context_.now;
   auto part = std::make_shared<absl::StatusOr<std::string>>();
+  // A server may lead several shards, and one upload does not fill its link.
   context_.background.Run(
-      0,
+      kFirstExportLane + storage_.shard().value(),
       [this, part, settlement = export_order_->settlement(),
        keyed = storage_.state().ledger.totals().keyed_counters.Serialize()] {
         *part = context_.setup.export_part({storage_.shard(), *exporting_, settlement, keyed});

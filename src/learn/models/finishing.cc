@@ -17,6 +17,8 @@ class ModelFinisher final : public Finisher {
   explicit ModelFinisher(pb::JobSpec job) : job_(std::move(job)) {}
 
   bool NeedsSettlement() const override { return kind_.NeedsCalibration(job_); }
+  // A network's level lies in the report, and not in a bias on the servers.
+  bool SettlementChangesParts() const override { return job_.model() != pb::JobSpec::DEEP; }
   std::string Sums() const override { return sums_.SerializeAsString(); }
 
   bool Add(const std::string& serialized) override {
@@ -30,7 +32,9 @@ class ModelFinisher final : public Finisher {
     pb::TrainedTotals totals;
     totals.set_rows(report.rows());
     *totals.mutable_labels() = LabelsIn(report.counters());
-    return kind_.Calibrate(job_, std::exchange(sums_, {}), totals).SerializeAsString();
+    const pb::Calibration found = kind_.Calibrate(job_, std::exchange(sums_, {}), totals);
+    NJ_CHECK(SettlementChangesParts() || found.bias_shift() == 0);
+    return found.SerializeAsString();
   }
 
  private:

@@ -29,9 +29,11 @@ Record Unpack(ByteView bytes) {
 // A worker's sums are one double, and the settlement is the total of some.
 class SummingFinisher : public Finisher {
  public:
-  explicit SummingFinisher(bool settles) : settles_(settles) {}
+  SummingFinisher(bool settles, bool changes_parts)
+      : settles_(settles), changes_parts_(changes_parts) {}
 
   bool NeedsSettlement() const override { return settles_; }
+  bool SettlementChangesParts() const override { return changes_parts_; }
   bool Add(const std::string& sums) override {
     total_ += Unpack<double>(sums);
     return sums.size() == sizeof(double);
@@ -43,6 +45,7 @@ class SummingFinisher : public Finisher {
 
  private:
   const bool settles_;
+  const bool changes_parts_;
   double total_ = 0;
 };
 

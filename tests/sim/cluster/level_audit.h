@@ -29,6 +29,8 @@ class LevelAudit {
       if (counts[record] != expected) return "the sample does not hold each row once";
       any |= expected > 0;
     }
+    // Without held-out rows, only the orders to export could have carried the shift.
+    if (shifts_.empty() && !scenario.shifts_parts()) return "";
     if (shifts_.size() != 1) return "the orders differ in their shift";
     return any && shifts_.contains(0) ? "the bias was not shifted" : "";
   }

@@ -137,7 +137,8 @@ class Masters::Host : public Node, public MasterHost {
       replaced_ = static_cast<int>(setup.saved->summary().attempts_replaced());
     }
     master_ = Master::Create(std::move(setup), tunnel_, *this,
-                             std::make_unique<SummingFinisher>(job_.scenario.keeps_sample))
+                             std::make_unique<SummingFinisher>(job_.scenario.keeps_sample,
+                                                               job_.scenario.shifts_parts()))
                   .value();
     front_.emplace(tunnel_, heartbeat_, *master_);
     heartbeat_.OnLoaded(self_.name(), job_.scenario.job.report_interval_ms() * 1ms);

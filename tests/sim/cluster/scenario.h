@@ -150,6 +150,8 @@ struct Scenario {
     return damage == LastingDamage::kUnmounted && offers[id].comes_late;
   }
   std::string Describe() const;
+  // Whether exports must wait for the settlement.
+  bool shifts_parts() const { return job.seed() % 6 != 4; }
   // Another job, for the same machines and weather.
   Scenario ChooseSecondJob() const;
 

@@ -229,9 +229,10 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     const auto create = std::bind_front(CreateAuditedWeights, std::ref(job_->audit));
     const auto exported = std::make_shared<Time>();
     const auto export_part = [&audit = job_->audit, &stage = stage_,
+                              shifts = job_->scenario.shifts_parts(),
                               exported](const FinishedShard& shard) {
       *exported = stage.world.now();
-      audit.level.Shifted(shard.settlement);
+      if (shifts) audit.level.Shifted(shard.settlement);
       return audit.Export(shard.id, shard.weights);
     };
     ServerSetup setup{.job = job_->scenario.job,

@@ -156,11 +156,10 @@ bool Finish::TotalsAgree() {
 void Finish::Send() {
   if (!Exporting(cluster_.saved()) || cluster_.ending()) return;
   if (cluster_.saved().publishing()) return Publish();
-  if (!AwaitsSettlement(cluster_.saved())) {
-    OrderExports();
-  } else if (cluster_.draft.has_settlement()) {
-    return;  // Every later order carries the settlement, so it must be saved first.
-  }
+  const bool awaits = AwaitsSettlement(cluster_.saved());
+  if (!awaits || !finisher_->SettlementChangesParts()) OrderExports();
+  // Every later order for scores carries the settlement, so it must be saved first.
+  if (awaits && cluster_.draft.has_settlement()) return;
   OrderScoring();
 }
 
