@@ -61,6 +61,12 @@ foreach(flaw BEFORE_THE_FENCE ON_ONE_ANSWER BY_THE_CURSOR WITHOUT_SUCCESSOR)
   check_model(${flaw} fails -D${flaw})
 endforeach()
 
+set(model cut)
+check_model(cut holds)
+foreach(flaw NO_HOLD NO_HISTORY_CHECK NO_STEPS_CHECK STATE_FIRST ROWS_DONE)
+  check_model(cut_${flaw} fails -D${flaw})
+endforeach()
+
 set(model continuation)
 check_model(continuation holds)
 foreach(flaw SWAP_WITHOUT_CLAIM PUBLISH_WITHOUT_CLAIM SWAP_WHILE_PUBLISHING START_BEFORE_THE_END

@@ -83,6 +83,39 @@ SAFEGUARDS = {
     "bound on stand-ins": [
         ("src/core/session/stand_ins.cc", "<= had.clock + spare;", "<= had.clock + spare + 1;")
     ],
+    "cut's check": [
+        (
+            "src/core/master/safety/cuts.cc",
+            "cut_->answers)) return Drop(*flaw);",
+            "cut_->answers)) spdlog::info(*flaw);",
+        )
+    ],
+    "check of forgotten steps": [
+        (
+            "src/core/master/safety/cuts.cc",
+            " || mark.oldest_step() > fewest_steps[mark.task()]",
+            "",
+        )
+    ],
+    "check of a part's tasks": [
+        (
+            "src/core/master/safety/cuts.cc",
+            'return absl::StrCat("part ", answer.shard(), " lacks ", *lack);',
+            "",
+        )
+    ],
+    "sparing of named save points": [
+        ("src/core/master/safety/save_point_keeper.cc", "sweep.kept.insert(kept.number());", "")
+    ],
+    "part's checksums": [("src/core/replica/save_part.cc", "!IsIntactRecord(record) || ", "")],
+    "part's header": [("src/core/replica/save_part.cc", "record == header.view()", "true")],
+    "fence of a continuation's tasks": [
+        (
+            "src/core/master/state/save_points.cc",
+            "before.needs_fence() || !task.done()",
+            "before.needs_fence()",
+        )
+    ],
     "read gate": [
         ("src/core/replica/read_service.cc", "return gate_.Allows(s);", "return s.count < ~0U;")
     ],
@@ -131,7 +164,7 @@ def staged_cases(source: pathlib.Path, options: argparse.Namespace) -> collectio
     """For faults that few seeds meet. Only about one rollback in 4,000 needs the second disk."""
     build(source, "master_test", options.jobs)
     run = subprocess.run(
-        [source / "build/src/core/master/master_test", "--gtest_filter=Recovery.*:Fences.*"],
+        [source / "build/src/core/master/master_test", "--gtest_filter=Recovery.*:Fences.*:Cut.*"],
         capture_output=True,
         text=True,
         check=False,
@@ -147,6 +180,7 @@ CHECKS: dict[str, Callable[[pathlib.Path, argparse.Namespace], collections.Count
     "staged cases": staged_cases,
     "simulator": simulator,
     "rollback weather": lambda source, options: simulator(source, options, "--weather=rollback"),
+    "lost rings": lambda source, options: simulator(source, options, "--weather=lost-rings"),
 }
 
 

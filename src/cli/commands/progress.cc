@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/status/status_text.h"
+#include "core/protocol/save_points.h"
 #include "core/protocol/worker_range.h"
 #include "io/blob/blob.h"
 
@@ -82,10 +83,12 @@ void ProgressDisplay::ShowContinuations(const pb::JobRecord& job) {
     const std::string& next = shown_continuations_ < job.continuations_size()
                                   ? job.continuations(shown_continuations_).continues()
                                   : job.continuation_id();
+    const pb::SavePoint* base = NewestSavePoint(shown);
     absl::FPrintF(stderr,
-                  "%sJob %s has failed: %s. Job %s continues it from the beginning, and trains %d "
+                  "%sJob %s has failed: %s. Job %s continues it from %s, and trains %d "
                   "rows again.\n",
                   terminal_ ? kClearLine : "", shown.continues(), shown.cause(), next,
+                  base != nullptr ? absl::StrCat("save point ", base->number()) : "the beginning",
                   shown.rows_trained_again());
   }
 }

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
+#include <filesystem>
 #include <new>
 #include <random>
 
@@ -19,6 +20,7 @@
 #include "job/carried.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/read_back.h"
+#include "registry/model_io/save_points.h"
 #include "registry/model_io/warm_start.h"
 
 namespace nightjar {
@@ -46,8 +48,15 @@ absl::StatusOr<SyncNote*> MapSyncNotes(const Descriptor& file, const pb::Launch&
   return static_cast<SyncNote*>(notes) + size_t{launch.process().id()} * map.shards();
 }
 
-ServerSetup SetupFor(const pb::Launch& launch, std::string address, ReadFrom source,
+uint64_t FreeBytesIn(const std::string& folder) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(folder, error);
+  return error ? 0 : space.available;
+}
+
+ServerSetup SetupFor(const pb::Assignment& assignment, std::string address, ReadFrom source,
                      SyncNote* notes) {
+  const pb::Launch& launch = assignment.launch();
   const pb::JobSpec job = JobOf(launch);
   const pb::ProcessId& self = launch.process();
   const auto resharder = std::make_shared<Resharder>(job, self.id(), Resharder::Limits());
@@ -67,6 +76,9 @@ ServerSetup SetupFor(const pb::Launch& launch, std::string address, ReadFrom sou
             return weights;
           },
       .export_part = std::bind_front(ExportShard, job, self, source),
+      .create_part = std::bind_front(CreateSavePart, job),
+      .read_base = std::bind_front(ReadSavePart, job, launch.job().base().number()),
+      .free_disk_bytes = std::bind_front(FreeBytesIn, assignment.state_dir()),
       .storage_progress = [] { return CurrentStorageProgress().last; },
       .sync_note = [notes](ShardId shard) -> SyncNote& { return notes[shard]; },
       .initial_weights_are_stored = !job.init().empty() || job.has_vectors() || job.has_module(),
@@ -98,7 +110,7 @@ absl::Status Serve() {
   // On one machine, whoever loads the model reads the same cache.
   const ReadFrom source = IsLoopback(address) ? ReadFrom::kCacheOrStorage : ReadFrom::kStorage;
   NJ_ASSIGN_OR_RETURN(SyncNote* const notes, MapSyncNotes(agent->TakeNotes(), assignment.launch()));
-  ServerSetup setup = SetupFor(assignment.launch(), address, source, notes);
+  ServerSetup setup = SetupFor(assignment, address, source, notes);
   if (WantsWeightsThreads(setup.job, DescribeMachine(assignment.state_dir()).cores())) {
     setup.run_beside = RunOnLanesOf(*loop);
   }

@@ -11,6 +11,7 @@
 #include "cluster/records/continuations.h"
 #include "job/shape.h"
 #include "learn/models/finishing.h"
+#include "registry/model_io/save_points.h"
 
 namespace nightjar {
 namespace {
@@ -21,28 +22,36 @@ const absl::Status& StatusOf(const absl::StatusOr<T>& result) {
   return result.status();
 }
 
-// Nightjar cannot tell whether a custom worker may do its steps twice, so the user has to say so.
-ContinuationPolicy PolicyOf(const pb::CurrentJob& job, const pb::JobSpec& spec) {
+// A job on one machine cannot lose a shard's machines and keep the rest, so it makes save points
+// only on request.
+std::optional<Duration> TimeBetweenCuts(const pb::CurrentJob& job, bool is_local) {
+  const uint32_t given_ms = job.save_every_ms();
+  if (given_ms == kNeverSave || (given_ms == 0 && is_local)) return std::nullopt;
+  return given_ms == 0 ? 1min : given_ms * 1ms;
+}
+
+ContinuationPolicy PolicyOf(const pb::CurrentJob& job, const pb::JobSpec& spec, bool is_local) {
   const uint32_t after_ms = job.give_up_after_ms();
-  if (after_ms == kNeverGiveUp || (after_ms == 0 && spec.model() == pb::JobSpec::CUSTOM)) {
+  if (!AllowsContinuations(after_ms, spec)) {
     return {.advice =
                 "If their files can return, the same command resumes the job. Otherwise start over "
                 "with --fresh. With --give-up-after 60s, a job starts over by itself"};
   }
-  if (!MayBeContinued(job)) {
-    return {.advice = absl::StrCat(
-                job.publishing()
-                    ? "It had begun to publish"
-                    : absl::StrCat("It has had ", kMostContinuations, " continuations"),
-                ", so no continuation takes over. The same command tries again")};
-  }
-  return {.allowed = true, .after = after_ms == 0 ? std::optional<Duration>() : after_ms * 1ms};
+  return {.allowed = MayBeContinued(job, /*advanced=*/true),
+          .after = after_ms == 0 ? std::optional<Duration>() : after_ms * 1ms,
+          .advice = absl::StrCat(job.publishing()
+                                     ? "It had begun to publish"
+                                     : absl::StrCat("It has had ", kMostContinuations,
+                                                    " continuations without a new save point"),
+                                 ", so no continuation takes over. The same command tries again"),
+          .is_spent = !MayBeContinued(job, /*advanced=*/false),
+          .save_every = TimeBetweenCuts(job, is_local)};
 }
 
 }  // namespace
 
 template <typename Call>
-auto MasterSeat::Retry(Call call) const {
+auto MasterSeat::Retry(Call call, const char* awaited) const {
   // Its agent's credentials have worked, so they may be in the middle of a rotation. If not, the
   // job must fail with the refusal, which takes several masters that end before they are replaced.
   const Time refusals_end = Time::clock::now() + 8s;
@@ -52,7 +61,7 @@ auto MasterSeat::Retry(Call call) const {
         absl::IsUnavailable(StatusOf(result)) ||
         (absl::IsPermissionDenied(StatusOf(result)) && Time::clock::now() < refusals_end);
     if (!may_pass || leaving_) return result;
-    spdlog::warn("waiting for the store: {}", StatusOf(result).ToString());
+    spdlog::warn("waiting for {}: {}", awaited, StatusOf(result).ToString());
     std::this_thread::sleep_for(200ms);
   }
 }
@@ -77,7 +86,12 @@ absl::StatusOr<MasterSetup> MasterSeat::TakeOver() {
     setup.job.set_start_timeout_ms(own->start_timeout_ms());
     setup.agents = own->agents();
     setup.run = own->run();
-    setup.continuation = PolicyOf(*own, job_record_.spec());
+    setup.continuation = PolicyOf(*own, job_record_.spec(), local_.has_value());
+  }
+  if (!job_record_.continuations().empty()) setup.origin = *job_record_.continuations().rbegin();
+  if (const pb::SavePoint* base = NewestSavePoint(setup.origin); base != nullptr && !setup.saved) {
+    setup.manifest = Retry([&] { return ReadSaveManifest(job_record_.spec(), *base); }, "--out");
+    if (absl::IsUnavailable(setup.manifest.status())) return setup.manifest.status();
   }
   // The wall clock may have been set back since.
   const double saved_seconds = setup.saved ? setup.saved->summary().seconds() : 0;
@@ -134,7 +148,9 @@ absl::Status MasterSeat::Continue(const pb::Continuation& continuation,
       has_ended = next > NewestJob(current);
       if (!has_ended) return;
       end(own);
-      if (MayBeContinued(own)) StartContinuation(current, job_, next, continuation.agents());
+      if (MayBeContinued(own, continuation.advanced())) {
+        StartContinuation(current, job_, next, continuation);
+      }
     }));
   }
   return absl::OkStatus();

@@ -45,7 +45,7 @@ class MasterSeat {
 
  private:
   template <typename Call>
-  auto Retry(Call call) const;
+  auto Retry(Call call, const char* awaited = "the store") const;
   absl::Status Fence();
   // Swaps the cluster's record, if this master still holds the claim of its job, `own`.
   absl::Status UnderClaim(

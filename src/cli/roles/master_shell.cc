@@ -23,15 +23,25 @@
 #include "job/carried.h"
 #include "learn/models/finishing.h"
 #include "registry/gate/gate.h"
+#include "registry/model_io/cleaning.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/probe.h"
 #include "registry/model_io/read_back.h"
+#include "registry/model_io/save_points.h"
 #include "registry/model_io/versions.h"
 
 namespace nightjar {
 namespace {
 
-enum Lane : uint32_t { kSaveLane, kBeatLane, kPublishLane, kJobListLane };
+enum Lane : uint32_t {
+  kSaveLane,
+  kBeatLane,
+  kPublishLane,
+  kJobListLane,
+  kManifestLane,
+  kSearchLane,
+  kSweepLane
+};
 
 Report MakeReport(const pb::JobRecord& job, const InputWatch& input,
                   const pb::Publication& publication, Duration age, GateResults& gate) {
@@ -98,6 +108,7 @@ class MasterShell : public Node, public MasterHost {
     loop_->Drive(*this);
     page_.reset();
     seat_.Leave();
+    leaving_.request_stop();
     loop_->StopBackground();
     if (!absl::IsAborted(result_)) return result_;
     spdlog::info("another master has taken over, or the job was ended");
@@ -148,6 +159,26 @@ class MasterShell : public Node, public MasterHost {
   bool HearsAgents(Time now) const override { return heartbeat_.HearsAgents(now); }
   void SetStranded(bool stranded) override { heartbeat_.SetStranded(stranded); }
   void SetExposed(bool exposed) override { heartbeat_.SetExposed(exposed); }
+
+  void WriteManifest(const pb::SavePointManifest& manifest, Done done) override {
+    OnSavePoints(
+        kManifestLane, [=](const pb::JobSpec& job) { return WriteSaveManifest(job, manifest); },
+        std::move(done));
+  }
+
+  void FindSavePoint(const pb::SavePoint& save_point, Done done) override {
+    OnSavePoints(
+        kSearchLane, [=](const pb::JobSpec& job) { return FindSavePointFiles(job, save_point); },
+        std::move(done));
+  }
+
+  void RemoveSavePoints(const SavePointSweep& sweep, std::function<void()> done) override {
+    const auto remove = [=](const pb::JobSpec& job) {
+      SweepSavePoints(job, sweep);
+      return absl::OkStatus();
+    };
+    OnSavePoints(kSweepLane, remove, [done = std::move(done)](const absl::Status&) { done(); });
+  }
 
   void Publish(const pb::JobResults& results, std::function<void(absl::Status)> done) override {
     InBackground(
@@ -229,6 +260,15 @@ class MasterShell : public Node, public MasterHost {
     loop_->Run(
         lane, [status, work = std::move(work)] { *status = work(); },
         [status, done = std::move(done)] { done(*status); });
+  }
+
+  // A master that leaves does not wait for such work.
+  void OnSavePoints(Lane lane, std::function<absl::Status(const pb::JobSpec&)> work, Done done) {
+    const auto stoppable_work = [this, work = std::move(work)] {
+      const StoppableStorage stoppable(leaving_.get_token());
+      return work(seat_.job_record().spec());
+    };
+    InBackground(lane, stoppable_work, std::move(done));
   }
 
   void Finish(const absl::Status& status) {
@@ -327,6 +367,7 @@ class MasterShell : public Node, public MasterHost {
   const std::unique_ptr<EventLoop> loop_;
   Tunnel tunnel_{*loop_};
   MasterSeat seat_;
+  std::stop_source leaving_;
   Descriptor page_socket_;
   std::unique_ptr<Master> master_;  // Null while loading.
   std::optional<MasterFront> front_;

@@ -208,6 +208,15 @@ absl::Status SetGiveUpAfter(const std::string& text, JobRequest& request) {
       absl::StrCat("must be like 90s, 10m or 2h, from 10s to 1000h, or never, not '", text, "'"));
 }
 
+absl::Status SetSaveEvery(const std::string& text, JobRequest& request) {
+  request.save_every_ms = kNeverSave;
+  if (text == "never" || Timeout(&JobRequest::save_every_ms)(text, request).ok()) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrCat("must be like 90s, 10m or 2h, from 1s to 1000h, or never, not '", text, "'"));
+}
+
 // A key that is given both ways is a secret, since secrets are added last.
 absl::Status AddParam(bool is_secret, const std::string& text, JobRequest& request) {
   constexpr size_t kMostBytes = 16 << 10;  // They travel with every launch.
@@ -345,9 +354,11 @@ std::vector<OptionInfo> MakeTable() {
       {kWhereGroup, "deadline", "TIME",
        "Fail if not done in this time, such as 3h, waiting included", kValue, SetDeadline},
       {kWhereGroup, "give-up-after", "TIME|never",
-       "Wait so long for a lost shard, and then start the job over (60s or 5m; with a custom "
+       "Wait so long for a lost shard, and then go on from a save point (60s or 5m; with a custom "
        "worker, never)",
        kValue, SetGiveUpAfter},
+      {kWhereGroup, "save-every", "TIME|never",
+       "The least time between save points (1m with --store, else never)", kValue, SetSaveEvery},
       {kWhereGroup, "fresh", "", "Discard your unfinished job instead of resuming it", kFlag,
        SetFresh},
       {kWhereGroup, "keep-code", "",

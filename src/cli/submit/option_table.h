@@ -38,6 +38,7 @@ struct JobRequest {
   uint32_t step_timeout_ms = 0;  // 0: the default.
   uint32_t start_timeout_ms = 0;
   uint32_t give_up_after_ms = 0;  // As in CurrentJob.
+  uint32_t save_every_ms = 0;     // As in CurrentJob.
   uint32_t agents = 0;
   bool fresh = false;
   bool keep_code = false;

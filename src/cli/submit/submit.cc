@@ -159,8 +159,10 @@ class Submitter {
       std::cerr << "The running job keeps its timeouts. To change them, cancel it and repeat this "
                    "command.\n";
     }
-    if (request_.give_up_after_ms != own_->give_up_after_ms()) {
-      std::cerr << "The running job keeps its --give-up-after. To change that, cancel the job and "
+    if (request_.give_up_after_ms != own_->give_up_after_ms() ||
+        request_.save_every_ms != own_->save_every_ms()) {
+      std::cerr << "The running job keeps its --give-up-after and --save-every. To change them, "
+                   "cancel it and "
                    "repeat this command.\n";
     }
     if (request_.max_cores != own_->max_cores() || request_.priority != own_->priority()) {
@@ -397,9 +399,19 @@ class Submitter {
     return job;
   }
 
+  absl::Status CheckSaveEvery(const pb::JobSpec& job) const {
+    if (request_.save_every_ms == 0 || request_.save_every_ms == kNeverSave ||
+        AllowsContinuations(request_.give_up_after_ms, job)) {
+      return absl::OkStatus();
+    }
+    return absl::InvalidArgumentError(
+        "--save-every needs --give-up-after TIME here, since only a continuation uses save points");
+  }
+
   absl::StatusOr<Submission> SubmitNew() {
     NJ_ASSIGN_OR_RETURN(const Offer offer, FindMachines());
     NJ_ASSIGN_OR_RETURN(pb::JobSpec job, MakeSpec(offer));
+    NJ_RETURN_IF_ERROR(CheckSaveEvery(job));
     pb::InputPlan plan;
     if (!request_.job.data.empty()) {
       RemoveRestartFiles(job);
@@ -508,6 +520,7 @@ class Submitter {
     next.set_step_timeout_ms(request_.step_timeout_ms);
     next.set_start_timeout_ms(request_.start_timeout_ms);
     next.set_give_up_after_ms(request_.give_up_after_ms);
+    next.set_save_every_ms(request_.save_every_ms);
     const pb::CurrentJob& seen = current_.record;
     // Planning may have taken minutes, and this asks for the agents again.
     if (!local_) NJ_RETURN_IF_ERROR(place_->room().FindObstacle(seen).status());

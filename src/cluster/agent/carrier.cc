@@ -31,7 +31,9 @@ void Carrier::OnFrame(Time now, ConnectionId link, FrameType type, ByteView payl
   // A worker runs its user's code, and may speak only as itself.
   const bool is_server = from.process.role() == pb::ProcessId::SERVER;
   const bool is_report = is_server ? message.has_server_report() : message.has_worker_report();
-  if (!is_report && !(is_server ? message.has_fence() : message.has_eval_result())) {
+  const bool is_answer =
+      is_server ? message.has_fence() || message.has_cut_answer() : message.has_eval_result();
+  if (!is_report && !is_answer) {
     network_.Close(link);
     return OnClosed(link);
   }

@@ -5,16 +5,17 @@
 namespace nightjar {
 
 // A job that was allowed to publish may have a write on its way to --out.
-bool MayBeContinued(const pb::CurrentJob& job) {
-  return job.give_up_after_ms() != kNeverGiveUp && job.continuations() < kMostContinuations &&
-         !job.publishing();
+bool MayBeContinued(const pb::CurrentJob& job, bool advanced) {
+  return job.give_up_after_ms() != kNeverGiveUp &&
+         (advanced || job.continuations() < kMostContinuations) && !job.publishing();
 }
 
 void StartContinuation(pb::CurrentJob& current, const std::string& ended, const std::string& next,
-                       uint32_t agents) {
+                       const pb::Continuation& continuation) {
   pb::CurrentJob* before = FindJobRecord(current, ended);
   NJ_CHECK(before != nullptr && before->ended() && before->abandoned().empty());
-  NJ_CHECK(MayBeContinued(*before) && before->continued_by().empty() && next > NewestJob(current));
+  NJ_CHECK(MayBeContinued(*before, continuation.advanced()));
+  NJ_CHECK(before->continued_by().empty() && next > NewestJob(current));
 
   // The continuation keeps what the command gave: the owner, logins, deadline, limits and loans.
   // It also keeps the run, by which a note in --out bars a cancelled chain from publishing.
@@ -25,8 +26,8 @@ void StartContinuation(pb::CurrentJob& current, const std::string& ended, const 
   after.set_job(next);
   after.set_first_job(FirstJobOf(*before));
   after.set_continues(ended);
-  after.set_continuations(before->continuations() + 1);
-  after.set_agents(agents);
+  after.set_continuations(continuation.advanced() ? 1 : before->continuations() + 1);
+  after.set_agents(continuation.agents());
 
   // Its replicas can never be used again, and the continuation needs their room.
   before->set_continued_by(next);

@@ -11,19 +11,27 @@
 
 namespace nightjar {
 
-// The most continuations that one command gets. Each starts over, so more might never end.
+// The most continuations in a row that start without a new save point. More might never end.
 inline constexpr uint32_t kMostContinuations = 3;
 
 // As CurrentJob.give_up_after_ms.
 inline constexpr uint32_t kNeverGiveUp = UINT32_MAX;
+// As CurrentJob.save_every_ms.
+inline constexpr uint32_t kNeverSave = UINT32_MAX;
 
-// Whether the job's master may leave it to a continuation.
-bool MayBeContinued(const pb::CurrentJob& job);
+// Nightjar cannot tell whether a custom worker may do its steps twice, so the user has to say so.
+inline bool AllowsContinuations(uint32_t give_up_after_ms, const pb::JobSpec& job) {
+  return give_up_after_ms == 0 ? job.model() != pb::JobSpec::CUSTOM
+                               : give_up_after_ms != kNeverGiveUp;
+}
+
+// Whether the job's master may leave it to a continuation. `advanced` is as in pb::Continuation.
+bool MayBeContinued(const pb::CurrentJob& job, bool advanced);
 
 // Puts a job with the id `next` in the place of `ended`, whose master holds the claim and has just
-// ended it. The id must be above NewestJob. `agents` is how many are left.
+// ended it. The id must be above NewestJob.
 void StartContinuation(pb::CurrentJob& current, const std::string& ended, const std::string& next,
-                       uint32_t agents);
+                       const pb::Continuation& continuation);
 
 // The record of the last job in the chain that has this job. Null if the cluster has forgotten it.
 const pb::CurrentJob* FindEndOfChain(const pb::CurrentJob& current, const std::string& job);

@@ -37,6 +37,8 @@ void AddJob(const pb::JobStatus& status, Exposition& out) {
   }
   out.Single("cpu_seconds_total", "CPU time of all the job's processes.", status.cpu_seconds());
   out.Single("longest_stall_seconds", "The longest stall so far.", status.longest_stall_seconds());
+  out.Single("save_point_age_seconds", "The age of the newest save point, or else of the job.",
+             UnsavedSeconds(status));
   out.Single("master_attempt", "The master's attempt number.", status.master().attempt());
   out.Family("attempts_replaced_total", "Worker and server attempts that were replaced.");
   for (int cause = 0; cause < status.replaced_by_cause_size(); ++cause) {

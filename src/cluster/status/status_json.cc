@@ -9,6 +9,7 @@
 #include "cluster/status/output_status.h"
 #include "cluster/status/status_text.h"
 #include "cluster/status/times.h"
+#include "core/protocol/save_points.h"
 #include "core/protocol/step_times.h"
 
 namespace nightjar {
@@ -66,6 +67,15 @@ Json PaceSetterJson(const pb::JobStatus& status) {
           {"detail", setter.detail()}};
 }
 
+Json SavePointJson(const pb::SavePoint* save_point) {
+  if (save_point == nullptr) return {};
+  return {{"number", save_point->number()},
+          {"job", save_point->job()},
+          {"seconds", save_point->seconds()},
+          {"rows", save_point->rows()},
+          {"bytes", save_point->bytes()}};
+}
+
 Json StepTimesJson(const pb::JobStatus& status) {
   Json buckets = Json::array();
   for (int bucket = 0; bucket < status.step_times_size(); ++bucket) {
@@ -104,11 +114,15 @@ Json CommonJson(const pb::JobStatus& status) {
   for (const auto& [label, rows, mean, loss] : OutputsIn(status)) {
     outputs.push_back({{"label", label}, {"rows", rows}, {"mean", mean}, {"loss", loss}});
   }
+  Json save_point = SavePointJson(UsableSavePoint(status));
+  if (!save_point.is_null()) save_point["age_seconds"] = UnsavedSeconds(status);
   return {{"state", StateName(status.state())},
           {"rows_trained", status.rows_trained()},
           {"degraded_shards", status.degraded_shards()},
           {"explanation", status.explanation()},
           {"pace_setter", PaceSetterJson(status)},
+          {"save_point", save_point},
+          {"save_point_failure", status.save_point_failure()},
           {"short_shards", status.short_shards()},
           {"progress", status.progress()},
           {"rows_skipped", DamagedLines(status)},
@@ -190,7 +204,7 @@ Json ContinuationsJson(const pb::JobRecord& job) {
                     {"continues", continuation.continues()},
                     {"seconds", continuation.seconds()},
                     {"cause", continuation.cause()},
-                    {"save_point", nullptr},  // It starts from the job's beginning.
+                    {"save_point", SavePointJson(NewestSavePoint(continuation))},
                     {"rows_trained_again", continuation.rows_trained_again()}});
   }
   return list;

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "cluster/status/output_status.h"
+#include "core/protocol/save_points.h"
 #include "core/protocol/trained_weight.h"
 
 namespace nightjar {
@@ -97,6 +98,15 @@ uint64_t DamagedLines(const pb::JobStatus& status) {
   return status.has_damaged_lines() ? status.damaged_lines() : status.rows_skipped();
 }
 
+const pb::SavePoint* UsableSavePoint(const pb::JobStatus& status) {
+  return status.state() == pb::JobStatus::SUCCEEDED ? nullptr : NewestSavePoint(status);
+}
+
+double UnsavedSeconds(const pb::JobStatus& status) {
+  const pb::SavePoint* newest = NewestSavePoint(status);
+  return std::max(status.seconds() - (newest != nullptr ? newest->seconds() : 0), 0.0);
+}
+
 std::string Abbreviate(double count) {
   if (count >= 1e9) return absl::StrFormat("%.2fG", count / 1e9);
   if (count >= 1e6) return absl::StrFormat("%.2fM", count / 1e6);
@@ -132,6 +142,15 @@ std::string StatusText(const pb::JobStatus& status, const std::string& page_url)
   for (const auto& [label, rows, mean, loss] : OutputsIn(status)) {
     absl::StrAppendFormat(&text, "label %s: loss %.5g and mean %.4g on %d rows\n", label, loss,
                           mean, rows);
+  }
+  if (const pb::SavePoint* newest = UsableSavePoint(status)) {
+    absl::StrAppendFormat(&text, "Save point %d is %s old, and has %s rows\n", newest->number(),
+                          Span(UnsavedSeconds(status)),
+                          Abbreviate(static_cast<double>(newest->rows())));
+  }
+  if (!status.save_point_failure().empty() && status.state() == pb::JobStatus::RUNNING) {
+    absl::StrAppend(&text, "The last try at a save point failed: ", status.save_point_failure(),
+                    "\n");
   }
   if (status.has_pace_setter()) {
     const pb::PaceSetter& setter = status.pace_setter();

@@ -22,6 +22,10 @@ double RecentLoss(const pb::JobStatus& status);
 
 // Each counted once, however many epochs have skipped it.
 uint64_t DamagedLines(const pb::JobStatus& status);
+// The newest save point. Null if there is none, or if the job's success has removed its files.
+const pb::SavePoint* UsableSavePoint(const pb::JobStatus& status);
+// The age of that save point, or of the job if it has none.
+double UnsavedSeconds(const pb::JobStatus& status);
 
 // One line: progress, rows/s, loss, time left, and why the job is stalled if it is.
 std::string ProgressLine(const pb::JobStatus& status);

@@ -138,6 +138,10 @@ class FakeCluster : private Network, private MasterHost {
   size_t UnsentBytes(ConnectionId /*connection*/) const override { return 0; }
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override;
   void Publish(const pb::JobResults& publication, std::function<void(absl::Status)> done) override;
+  // Its jobs make no save points. The simulator covers those.
+  void WriteManifest(const pb::SavePointManifest&, Done) override { NJ_CHECK(false); }
+  void FindSavePoint(const pb::SavePoint&, Done) override { NJ_CHECK(false); }
+  void RemoveSavePoints(const SavePointSweep&, std::function<void()>) override { NJ_CHECK(false); }
 
   bool IsNewest(const Process& process) const;
   void Step();

@@ -10,10 +10,13 @@
 #include "core/master/reporting/status.h"
 #include "core/master/safety/announcer.h"
 #include "core/master/safety/attempts.h"
+#include "core/master/safety/cuts.h"
 #include "core/master/safety/finish.h"
+#include "core/master/safety/giving_up.h"
 #include "core/master/safety/grants.h"
 #include "core/master/safety/membership.h"
 #include "core/master/safety/recovery.h"
+#include "core/master/safety/save_point_keeper.h"
 #include "core/master/state/reports.h"
 
 namespace nightjar {
@@ -155,6 +158,8 @@ class MasterImpl final : public Master {
     } else if (from.is_server() && message.has_fence()) {
       reports_.CheckEcho(message.fence());
       fences_.OnEcho(from.id, message.fence());
+    } else if (from.is_server() && message.has_cut_answer()) {
+      cuts_.OnAnswer(from.id, std::move(*message.mutable_cut_answer()));
     } else if (!from.is_server() && message.has_eval_result()) {
       finish_.OnEvalResult(from.id, message.eval_result());
     }
@@ -172,6 +177,8 @@ class MasterImpl final : public Master {
     state_.NotePlanned();
     if (cluster_.ending()) return;
     if (cluster_.draft.publishing()) return finish_.WatchPublishing();
+    if (store_.ever_saved()) keeper_.Review(cuts_.underway());
+    if (!ReviewBase(state_)) return;
     for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard)
       UpdateCommitBound(state_, shard);
     attempts_.Replace(finish_.ScorersWanted());
@@ -183,6 +190,7 @@ class MasterImpl final : public Master {
     attempts_.Place();
     attempts_.Resize();
     finish_.Review();
+    cuts_.Review();
   }
 
   void OpenOnceAllShardsServe() {
@@ -254,6 +262,8 @@ class MasterImpl final : public Master {
   Attempts attempts_{state_};
   Fences fences_{state_, outbox_};
   Grants grants_{state_};
+  Cuts cuts_{state_, outbox_, host_};
+  SavePointKeeper keeper_{state_, host_};
   Suspects suspects_{cluster_};
   Chronicle chronicle_{cluster_};
   DecisionLog decisions_{cluster_};
@@ -272,6 +282,7 @@ class MasterImpl final : public Master {
 absl::StatusOr<std::unique_ptr<Master>> Master::Create(MasterSetup setup, Network& network,
                                                        MasterHost& host,
                                                        std::unique_ptr<Finisher> finisher) {
+  if (const pb::SavePoint* base = NewestSavePoint(setup.origin)) *setup.job.mutable_base() = *base;
   NJ_ASSIGN_OR_RETURN(pb::MasterState state, StartingState(setup));
   return std::make_unique<MasterImpl>(std::move(setup), std::move(state), network, host,
                                       std::move(finisher));

@@ -22,6 +22,7 @@
 #include "core/protocol/master_state.pb.h"
 #include "core/protocol/ports.h"
 #include "core/protocol/report_rates.h"
+#include "core/protocol/save_points.h"
 
 namespace nightjar {
 
@@ -30,6 +31,9 @@ struct ContinuationPolicy {
   bool allowed = false;
   std::optional<Duration> after;  // The user's wait for lost machines, in place of the default.
   std::string advice;             // For the failure of a job that may not.
+  // The chain has had its last continuation, unless this job makes a save point.
+  bool is_spent = false;
+  std::optional<Duration> save_every;  // The least time between cuts. Nothing: there are none.
 };
 
 struct MasterSetup {
@@ -44,6 +48,9 @@ struct MasterSetup {
   uint32_t run = 0;      // As in CurrentJob.
   Duration job_age{};    // How long ago the job was submitted.
   ContinuationPolicy continuation;
+  pb::Continuation origin;  // Empty in a chain's first job.
+  // Of the origin's newest save point. It is needed only if there is one, and nothing is saved.
+  absl::StatusOr<pb::SavePointManifest> manifest = absl::UnknownError("it was not read");
   // The simulator lowers this, so that its small clusters report as seldom as large ones.
   uint32_t reports_per_second = kOtherReportsPerSecond;
 };
@@ -61,6 +68,13 @@ class MasterHost {
   // Writes the manifest and the report. A later master may repeat the call with the same parts.
   // An error fails the job with that message. AlreadyExists means that the input repeats rows.
   virtual void Publish(const pb::JobResults& results, std::function<void(absl::Status)> done) = 0;
+  // These three work on save points in storage, and only a job that has cuts calls them. Finding
+  // one may overtake the others. It gives Unavailable if storage cannot tell for now.
+  using Done = std::function<void(absl::Status)>;
+  virtual void WriteManifest(const pb::SavePointManifest& manifest, Done done) = 0;
+  virtual void FindSavePoint(const pb::SavePoint& save_point, Done done) = 0;
+  virtual void RemoveSavePoints(const SavePointSweep& sweep, std::function<void()> done) = 0;
+
   // Changes whenever a call to storage gets somewhere.
   virtual Time LastStorageProgress() const { return {}; }
   // False while what carries the agents' frames is silent, so that their silence means nothing.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "core/replica/save_part.h"
 #include "core/replica/term_history.h"
 
 namespace nightjar {
@@ -46,6 +47,14 @@ absl::StatusOr<std::optional<ReplicaState>> LoadCheckpoints(const ServerSetup& s
   }
   NJ_RETURN_IF_ERROR(files.Remove(covered));
   return std::move(loader.state());
+}
+
+// The state before the log's first entry.
+absl::StatusOr<ReplicaState> FirstState(const ServerSetup& setup, ShardId shard) {
+  if (setup.job.has_base()) return LoadBase(setup, shard);
+  NJ_ASSIGN_OR_RETURN(std::unique_ptr<Weights> weights, setup.initial_weights(shard));
+  weights->SetOffload(setup.offload);
+  return ReplicaState{.ledger = Ledger(setup.job), .weights = WeightsQueue(std::move(weights))};
 }
 
 }  // namespace
@@ -130,10 +139,9 @@ absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId sh
   NJ_ASSIGN_OR_RETURN(std::optional<ReplicaState> state,
                       LoadCheckpoints(setup, shard, checkpoints, progress, bad_blocks, damage));
   if (!state) {
-    auto weights = setup.initial_weights(shard);
-    if (!weights.ok()) return RecoveredState{weights.status()};
-    (*weights)->SetOffload(setup.offload);
-    state = ReplicaState{.ledger = Ledger(setup.job), .weights = WeightsQueue(*std::move(weights))};
+    absl::StatusOr<ReplicaState> first = FirstState(setup, shard);
+    if (!first.ok()) return RecoveredState{first.status()};
+    state = *std::move(first);
   }
   state->block_bytes = log.block_bytes();
   state->StartGeneration();

@@ -54,6 +54,21 @@ void Checkpointer::DemandDelta(LogIndex from) {
   demanded_from_ = std::min(from, demanded_from_.value_or(from));
 }
 
+bool Checkpointer::MayInterrupt() const {
+  return !underway_ || !(hurried_ || finishing() || underway_->wanted_bytes > 0);
+}
+
+void Checkpointer::BeginSnapshotNow(std::function<void()> on_finished) {
+  NJ_CHECK(MayInterrupt());
+  if (underway_) {
+    applied_bytes_at_start_ = std::exchange(underway_, std::nullopt)->applied_bytes_before;
+    ++interruptions_;
+  }
+  DemandSnapshot();
+  Begin();
+  underway_->on_finished = std::move(on_finished);
+}
+
 std::optional<LogIndex> Checkpointer::draft() const {
   if (!underway_ || underway_->name != kTheSnapshot || finishing()) return std::nullopt;
   return underway_->index;
@@ -145,11 +160,12 @@ void Checkpointer::Begin() {
     state_.weights->BeginDelta(state_.generations.Covering(from)->generation);
   } else {
     state_.weights->BeginSnapshot();
+    ++snapshots_begun_;
   }
   state_.StartGeneration();  // For the next delta.
   const uint64_t late_bytes = BacklogBytes() - std::min(BacklogBytes(), budget().OverdueBacklog());
   underway_ = Underway{.name = name, .index = state_.applied(), .late_bytes = late_bytes};
-  applied_bytes_at_start_ = state_.applied_bytes;
+  underway_->applied_bytes_before = std::exchange(applied_bytes_at_start_, state_.applied_bytes);
   hurried_ = demanded_;
   demanded_ = snapshot_demanded_ = false;
   demanded_from_.reset();
@@ -177,8 +193,8 @@ void Checkpointer::EncodePiece(Bytes head) {
         }
         return absl::OkStatus();
       },
-      [this, piece, is_needless] {
-        if (!*is_needless) WritePiece(piece);
+      [this, piece, is_needless, interruptions = interruptions_] {
+        if (!*is_needless && interruptions == interruptions_) WritePiece(piece);
       });
 }
 
@@ -200,7 +216,8 @@ void Checkpointer::WritePiece(std::shared_ptr<Piece> piece) {
         NJ_RETURN_IF_ERROR(files.Write(views));
         return piece->last ? files.Finish(name) : absl::OkStatus();
       },
-      [this, last, bytes = underway_->bytes] {
+      [this, last, bytes = underway_->bytes, interruptions = interruptions_] {
+        if (interruptions != interruptions_) return;
         underway_->written_bytes = bytes;
         ++pieces_written_;
         --underway_->unwritten_pieces;
@@ -212,6 +229,7 @@ void Checkpointer::Finish() {
   const Underway done = *std::exchange(underway_, std::nullopt);
   state_.NoteCheckpoint(done.name, done.index, done.bytes);
   if (done.name == kTheSnapshot) on_snapshot_(done.index);
+  if (done.on_finished) done.on_finished();
 }
 
 }  // namespace nightjar

@@ -31,6 +31,12 @@ class Checkpointer {
   // Asks for a delta of all that changed after entry `from`. If those changes are no longer known,
   // or the disk has no room for them, a snapshot is written instead.
   void DemandDelta(LogIndex from);
+  // The weights have one frozen view, so a snapshot that cannot wait discards the checkpoint under
+  // way. That is allowed only if nobody waits for that one, and its files are not about to change.
+  bool MayInterrupt() const;
+  // Begins a snapshot of what is applied, at full speed. `on_finished` runs once it has its name.
+  void BeginSnapshotNow(std::function<void()> on_finished);
+  uint64_t snapshots_begun() const { return snapshots_begun_; }
 
   // A joiner can be sent a snapshot while that is still being written. If such a draft is under
   // way, this is the last entry that it covers.
@@ -77,6 +83,8 @@ class Checkpointer {
     uint64_t wanted_bytes = 0;
     bool all_queued = false;
     Time next_piece_at;
+    uint64_t applied_bytes_before = 0;  // What applied_bytes_at_start_ was until it began.
+    std::function<void()> on_finished;
     // Pieces are asked for before the last is known. This is set by the work that finds it.
     std::shared_ptr<bool> all_encoded = std::make_shared<bool>();
   };
@@ -109,6 +117,8 @@ class Checkpointer {
   uint64_t memory_bytes_;  // Of the weights, as of a recent generation.
 
   std::optional<Underway> underway_;
+  uint64_t snapshots_begun_ = 0;
+  uint64_t interruptions_ = 0;  // The pieces of an interrupted checkpoint may still come back.
   uint64_t applied_bytes_at_start_ = 0;  // Of the latest checkpoint.
   uint64_t pieces_written_ = 0;          // Of all checkpoints.
   uint64_t pieces_to_match_ = 0;         // What that must reach for HasMatchedLog.

@@ -71,6 +71,7 @@ absl::StatusOr<Ledger> Ledger::Load(const pb::JobShape& job, const pb::SnapshotH
   }
   ledger.totals_.keyed_counters.Add(head.keyed_counters());
   ledger.totals_.kept = head.kept();
+  ledger.inherited_steps_ = head.inherited_steps();
   return ledger;
 }
 
@@ -88,6 +89,7 @@ void Ledger::Save(pb::SnapshotHead& head) const {
   *head.mutable_counters() = totals_.counters;
   head.set_keyed_counters(totals_.keyed_counters.Serialize());
   head.set_kept(totals_.kept);
+  head.set_inherited_steps(inherited_steps_);
 }
 
 std::optional<Ledger::Objection> Ledger::JudgeAttempt(TaskIndex task, AttemptNumber attempt) const {
@@ -257,8 +259,10 @@ void Ledger::FindLowest(MatrixId matrix) {
   lowest_[matrix] = lowest;
 }
 
-bool Ledger::HasSteps() const {
-  return std::ranges::any_of(lines_, [](const Line& line) { return line.steps > 0; });
+StepNumber Ledger::CountSteps() const {
+  StepNumber steps = 0;
+  for (const Line& line : lines_) steps += line.steps;
+  return steps;
 }
 
 pb::Welcome Ledger::Describe(TaskIndex task) const {
@@ -283,6 +287,7 @@ pb::TaskMark Ledger::Mark(TaskIndex task) const {
   mark.set_task(task);
   mark.set_attempt(lines_[task].attempt);
   mark.set_steps(lines_[task].steps);
+  mark.set_oldest_step(lines_[task].first_recent());
   mark.set_retired(lines_[task].retired);
   mark.set_stage(lines_[task].stage);
   // Fast steps train rows of their span's splits before the cursor gets there.

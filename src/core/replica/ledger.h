@@ -106,7 +106,10 @@ class Ledger {
   bool IsBehind(TaskIndex task) const { return IsActive(task) && steps(task) < MeanStepsFor(task); }
   const Totals& totals() const { return totals_; }
 
-  bool HasSteps() const;
+  // For the ledger of a save point: its steps so far are those of an earlier job.
+  void Inherit() { inherited_steps_ = CountSteps(); }
+  // Whether any step has come through this job's log.
+  bool HasSteps() const { return CountSteps() > inherited_steps_; }
   pb::Welcome Describe(TaskIndex task) const;
   pb::TaskMark Mark(TaskIndex task) const;
 
@@ -137,6 +140,7 @@ class Ledger {
   };
 
   void CheckIsNext(const Step& step) const;
+  StepNumber CountSteps() const;
   void Recount();
   void FindLowest(MatrixId matrix);
   void LeaveClock(MatrixId matrix, TaskClock clock);
@@ -146,6 +150,7 @@ class Ledger {
   uint32_t retired_tasks_ = 0;
   uint32_t active_tasks_ = 0;
   StepNumber active_steps_ = 0;  // Summed over the active tasks, with the steps that they missed.
+  StepNumber inherited_steps_ = 0;
   Totals totals_;
 };
 

@@ -213,7 +213,7 @@ ReplyHeader ReadService::HeaderFor(const WorkerSession& session, uint64_t read,
                                    Duration parked) const {
   return {storage_.shard(),
           static_cast<uint32_t>(gate_.waiting()),
-          committed().steps(session.task),
+          std::min(committed().steps(session.task), session.most_acknowledged),
           read,
           static_cast<uint32_t>(std::min<int64_t>(parked / 1us, UINT32_MAX)),
           IsElastic(context_.job()) ? tip_.active_tasks() : context_.job().workers(),

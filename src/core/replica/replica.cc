@@ -106,6 +106,10 @@ void Replica::OnExportOrder(const pb::ExportOrder& order) {
   export_order_ = order;
 }
 
+void Replica::OnCutOrder(ConnectionId master, const pb::CutOrder& order) {
+  if (primary_ && storage_.ready()) primary_->OnCutOrder(master, order);
+}
+
 void Replica::OnClosed(ConnectionId connection) {
   early_hellos_.erase(connection);
   backup_.OnClosed(connection);
@@ -152,6 +156,8 @@ void Replica::Report(pb::ServerReport& report) const {
   replica.set_shard(storage_.shard());
   replica.set_error(storage_.error());
   replica.set_unreadable(storage_.unreadable());
+  replica.set_base_is_damaged(context_.job().has_base() &&
+                              absl::IsDataLoss(storage_.initial_weights()));
   replica.set_other_release(storage_.needs_other_release());
   replica.set_epoch(std::max(config_.epoch(), backup_.term()));
   replica.set_state(storage_.failed()     ? pb::ReplicaReport::FAILED

@@ -22,6 +22,7 @@ class Replica {
   void OnPulse(ConnectionId connection);
   void OnFence(ConnectionId connection, const pb::Fence& fence);
   void OnExportOrder(const pb::ExportOrder& order);
+  void OnCutOrder(ConnectionId master, const pb::CutOrder& order);
   void OnClosed(ConnectionId connection);
   // True if it has more to do at once.
   bool Poll();

@@ -93,7 +93,8 @@ void ReplicaStorage::Load(BadBlocks bad_blocks) {
 
 // A job's first attempts all start from the initial weights, side by side.
 void ReplicaStorage::LoadUnlessEmpty() {
-  if (!context_.setup.initial_weights_are_stored || context_.setup.attempt == 1) return Load();
+  const bool is_stored = context_.setup.initial_weights_are_stored || context_.job().has_base();
+  if (!is_stored || context_.setup.attempt == 1) return Load();
   auto is_empty = std::make_shared<bool>();
   lanes_.Run(
       DiskLanes::kAll,

@@ -197,6 +197,10 @@ class ServerNode final : public Server {
       Replica* replica = Find(message.export_order().shard());
       if (replica == nullptr) return false;
       replica->OnExportOrder(message.export_order());
+    } else if (message.has_cut_order()) {
+      Replica* replica = Find(message.cut_order().shard());
+      if (replica == nullptr) return false;
+      replica->OnCutOrder(master_, message.cut_order());
     } else if (message.has_placement()) {
       OnPlacement(message.placement());
     } else if (message.has_roll_call()) {

@@ -70,6 +70,13 @@ struct ServerSetup {
   std::function<absl::StatusOr<std::unique_ptr<Weights>>(ShardId)> initial_weights;
   // The master stores the result, and hands it over for publication.
   std::function<absl::StatusOr<std::string>(const FinishedShard&)> export_part;
+  // These three are for save points, and run as background work too. The first makes the file for a
+  // part of the save point with that number. Nothing of it shows in storage before its one Sync.
+  std::function<absl::StatusOr<std::unique_ptr<AppendFile>>(uint32_t number, ShardId)> create_part;
+  // Hands over the shard's part of job.base, piece by piece. DataLoss if that is gone.
+  using TakePiece = std::function<absl::Status(ByteView)>;
+  std::function<absl::Status(ShardId, const TakePiece&)> read_base;
+  std::function<uint64_t()> free_disk_bytes;
   // When such work last got anywhere, as in base/storage_progress.h.
   std::function<Time()> storage_progress = [] { return Time(); };
   // Makes the empty weights into which a snapshot is restored.

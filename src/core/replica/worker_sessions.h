@@ -12,6 +12,8 @@ namespace nightjar {
 
 // One worker's use of one connection, from its Hello until it is refused or the connection closes.
 struct WorkerSession {
+  static constexpr StepNumber kAllSteps = UINT64_MAX;
+
   uint64_t id;
   ConnectionId connection;
   TaskIndex task;
@@ -25,6 +27,7 @@ struct WorkerSession {
   size_t partial_frame_bytes = 0;  // At the last round of heartbeats.
   Duration arriving_for{};         // The next request, while it is read and trickles.
   RecentKeys recent_keys;
+  StepNumber most_acknowledged = kAllSteps;  // Lower only during a cut: see part_maker.h.
 };
 
 using WorkerSessions = std::map<ConnectionId, WorkerSession>;

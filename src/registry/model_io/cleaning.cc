@@ -117,8 +117,8 @@ void RemoveFiles(const ModelFolder& folder, const IsDead& is_dead) {
 }
 
 // A server that is killed in mid-export leaves an upload, which S3 bills for but does not list.
-void AbortUploadsOf(const ModelFolder& folder, const IsDead& is_dead) {
-  WarnOfLeftovers(AbortUploads(JoinUrl(folder.url(), kPartsFolder), [&](const std::string& url) {
+void AbortUploadsOf(const std::string& folder, const IsDead& is_dead) {
+  WarnOfLeftovers(AbortUploads(JoinUrl(folder, kPartsFolder), [&](const std::string& url) {
     return MayRemove(NameOf(url), is_dead);
   }));
 }
@@ -195,7 +195,7 @@ void RemoveUnkeptFiles(const ModelFolder& folder) {
     return file.generation <= latest && !kept.contains(name) && !spare;
   });
   // A kept part is whole, so an upload under its name is one whose reply was lost.
-  AbortUploadsOf(folder, [&](const FolderFile& file, const std::string&) {
+  AbortUploadsOf(folder.url(), [&](const FolderFile& file, const std::string&) {
     return file.generation <= latest && !IsSparedByClaim(folder, file.job);
   });
   WarnOfLeftovers(RemoveOldProbes(folder.url(), latest));
@@ -237,7 +237,7 @@ void RemoveScratchOfJob(const ModelFolder& folder, const pb::JobSpec& job) {
   RemoveFiles(folder, [&](const FolderFile& file, const std::string&) {
     return file.IsOf(job) && file.kind == FolderFile::kScratch;
   });
-  AbortUploadsOf(folder, BelongsTo(job));
+  AbortUploadsOf(folder.url(), BelongsTo(job));
 }
 
 absl::StatusOr<std::set<std::string>> ListExports(const pb::JobSpec& job) {
@@ -253,10 +253,23 @@ void RemoveNamedFiles(const ModelFolder& folder, const std::set<std::string>& na
               [&](const FolderFile&, const std::string& name) { return names.contains(name); });
 }
 
+void SweepSavePoints(const pb::JobSpec& job, const SavePointSweep& sweep) {
+  const IsDead is_dead = [&](const FolderFile& file, const std::string&) {
+    return file.IsOf(job) && file.save_point > 0 && sweep.Removes(file.save_point);
+  };
+  // Their names lead to the hosts over which a web server spreads parts.
+  std::vector<PartFile> samples;
+  for (uint32_t shard = 0; shard < job.servers(); ++shard) {
+    samples.push_back({SavePartUrl(job, sweep.through, shard)});
+  }
+  RemoveFrom(JoinUrl(job.out(), kPartsFolder), samples, is_dead);
+  AbortUploadsOf(job.out(), is_dead);
+}
+
 void RemoveFilesOfJob(const ModelFolder& folder, const pb::JobSpec& job) {
   ReleaseParent(job);
   RemoveFiles(folder, BelongsTo(job));
-  AbortUploadsOf(folder, BelongsTo(job));
+  AbortUploadsOf(folder.url(), BelongsTo(job));
 }
 
 }  // namespace nightjar

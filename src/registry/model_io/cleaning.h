@@ -1,6 +1,7 @@
 // Removes the files that no version needs. A failure only leaves them for the next job to remove.
 #pragma once
 
+#include "core/protocol/save_points.h"
 #include "registry/model_io/model_folder.h"
 
 namespace nightjar {
@@ -28,6 +29,9 @@ void RemoveScratchOfJob(const ModelFolder& folder, const pb::JobSpec& job);
 // The names of the parts and tallies that the job's servers have written, and of their drafts.
 absl::StatusOr<std::set<std::string>> ListExports(const pb::JobSpec& job);
 void RemoveNamedFiles(const ModelFolder& folder, const std::set<std::string>& names);
+
+// Removes those files, drafts and uploads of the job's save points that `sweep` names.
+void SweepSavePoints(const pb::JobSpec& job, const SavePointSweep& sweep);
 
 // Removes the files of a job whose model can never become a version.
 void RemoveFilesOfJob(const ModelFolder& folder, const pb::JobSpec& job);

@@ -59,12 +59,23 @@ std::string ClaimUrl(const pb::JobSpec& job) {
   return InVersions(job.out(), JobPrefix(job) + "candidate.claim");
 }
 
+std::string SavePartUrl(const pb::JobSpec& job, uint32_t number, uint32_t shard) {
+  return JoinUrl(JoinUrl(job.out(), kPartsFolder),
+                 absl::StrCat(JobPrefix(job), "save", number, "-shard", shard, ".snapshot"));
+}
+
+std::string SaveManifestUrl(const pb::JobSpec& job, uint32_t number) {
+  return JoinUrl(JoinUrl(job.out(), kPartsFolder),
+                 absl::StrCat(JobPrefix(job), "save", number, ".manifest"));
+}
+
 std::optional<FolderFile> ParseFolderFile(const std::string& name) {
-  // Groups 3 to 8 are the kinds, in their order.
+  // Groups 3 to 8 are the kinds, in their order. The next is the number of a save point.
   static const std::regex kName(
       R"((\d+)-(\w+)-(?:(shard\d+-server\d+-attempt\d+(?:-[0-9a-f]{16})?\.(?:weights|state)))"
       R"(|(trained\.inputs)|(repeated\.inputs)|from-(\w+)\.hold|run(\d{1,9})\.withdrawn)"
-      R"(|(candidate\.claim)|initial\.values|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
+      R"(|(candidate\.claim)|save(\d{1,9})(?:-shard\d+\.snapshot|\.manifest))"
+      R"(|initial\.values|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
       R"(|from\d+\.pieces?|initial\.vectors|probe|previous|sampled)"
       R"(|parent\d*\.(?:weights|state|json))))");
   constexpr int kFirstKind = 3;
@@ -77,6 +88,7 @@ std::optional<FolderFile> ParseFolderFile(const std::string& name) {
   file.job = match[2];
   file.held_job = match[kFirstKind + FolderFile::kHold];
   std::ignore = absl::SimpleAtoi(match.str(kFirstKind + FolderFile::kWithdrawal), &file.run);
+  std::ignore = absl::SimpleAtoi(match.str(kFirstKind + FolderFile::kScratch), &file.save_point);
   for (int kind = 0; kind < FolderFile::kScratch && whole == name; ++kind) {
     if (match[kFirstKind + kind].matched) file.kind = static_cast<FolderFile::Kind>(kind);
   }

@@ -32,14 +32,18 @@ std::string WithdrawalUrl(const pb::JobSpec& job, uint32_t run);
 
 // See claims.h.
 std::string ClaimUrl(const pb::JobSpec& job);
+// See save_points.h.
+std::string SavePartUrl(const pb::JobSpec& job, uint32_t number, uint32_t shard);
+std::string SaveManifestUrl(const pb::JobSpec& job, uint32_t number);
 
 struct FolderFile {
   enum Kind { kPart, kInputHistory, kVerdict, kHold, kWithdrawal, kClaim, kScratch };
   Kind kind = kScratch;  // An unfinished draft of any of them is scratch.
   uint64_t generation = 0;
   std::string job;
-  std::string held_job;  // For a hold.
-  uint32_t run = 0;      // For a withdrawal.
+  std::string held_job;     // For a hold.
+  uint32_t run = 0;         // For a withdrawal.
+  uint32_t save_point = 0;  // For a file of a save point, which is scratch.
 
   bool IsOf(const pb::JobSpec& spec) const {
     return generation == spec.generation() && job == spec.id();

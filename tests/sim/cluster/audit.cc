@@ -46,6 +46,23 @@ Audit::Audit(World& world, const Scenario& scenario)
   }
 }
 
+void Audit::Inherit(const Heritage& heritage) {
+  has_base_ = true;
+  history_holds_ = heritage.maker->history_holds_;
+  if (IsElastic(scenario_.job)) Stored(heritage.state);
+  for (TaskIndex id = 0; std::cmp_less(id.value(), heritage.state.tasks_size()); ++id) {
+    const Task& before = heritage.maker->tasks_[id];
+    Task& task = tasks_[id];
+    task.finished = TaskIn(heritage.state, id).done();
+    task.ran_blind = before.ran_blind;
+    if (TaskIn(heritage.state, id).stage() == pb::JOINED) task.missed = before.missed;
+    for (ShardId shard = 0; shard < task.lines.size(); ++shard) {
+      task.lines[shard] = {heritage.steps[shard][id], before.lines[shard].applied};
+      task.lines[shard].applied.resize(heritage.steps[shard][id]);
+    }
+  }
+}
+
 void Audit::Stored(const pb::MasterState& state) {
   const auto count = static_cast<uint32_t>(state.tasks_size());
   NJ_CHECK(count <= tasks_.size());
@@ -241,6 +258,7 @@ static Tally FirstTally(const Section& push) {
 void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<const Section> step) {
   if (!history_holds_) return;
   std::vector<uint64_t>& digests = digests_[shard];
+  if (has_base_ && digests.empty()) digests.resize(index);  // No replica applies those again.
   if (index < digests.size()) {
     return Require(digests[index] == digest, "copies agree", "two copies of shard ", shard,
                    " differ after ", index + 1, " steps");

@@ -29,8 +29,18 @@ class Audit {
     StepNumber shown;
   };
 
+  // What a save point holds of the history that its job's audit has seen.
+  struct Heritage {
+    const Audit* maker = nullptr;
+    pb::MasterState state;
+    std::vector<std::vector<StepNumber>> steps;  // [shard][task]
+    std::string flaw;
+  };
+
   Audit(World& world, const Scenario& scenario);
   const Scenario& scenario() const { return scenario_; }
+  // For a continuation that starts from a save point, before anything else.
+  void Inherit(const Heritage& heritage);
 
   // Keeps the first violation, as "check: detail".
   template <typename... Detail>
@@ -144,6 +154,7 @@ class Audit {
   const Audit* faulted_ = this;
   std::string violation_;
   bool history_holds_ = true;
+  bool has_base_ = false;
   bool published_ = false;
   std::vector<Task> tasks_;
   uint32_t numbered_tasks_ = LeastWorkers(scenario_.job);

@@ -33,6 +33,32 @@ bool Chain::HasLostShard() const {
   });
 }
 
+bool Chain::HasDamagedBase() const {
+  const pb::SavePoint* base = NewestSavePoint(last_job().origin);
+  return base != nullptr && stage_.saves.IsDamaged(base->number());
+}
+
+// A continuation may pass over only the damaged ones among the save points that the store has
+// named.
+void Chain::CheckBase(const pb::Continuation& continuation) {
+  Audit& audit = stage_.audit;
+  const pb::SavePoint* base = NewestSavePoint(continuation);
+  const uint32_t number = base != nullptr ? base->number() : 0;
+  const pb::MasterState saved = last_masters().SavedState();
+  for (const uint32_t named : stage_.saves.last_named()) {
+    audit.Require(named <= number || stage_.saves.IsDamaged(named) || !audit.history_holds(),
+                  "the newest save point is used", "it starts from ", number, ", and not ", named);
+    audit.probes.Hit(Probe::kMissingSavePointSkipped,
+                     named > number && saved.base_failure().empty());
+  }
+  const bool advanced = base != nullptr && base->job() == continuation.continues();
+  in_a_row_ = advanced ? 1 : in_a_row_ + 1;
+  audit.probes.Hit(Probe::kContinuedFromSavePoint, base != nullptr);
+  audit.probes.Hit(Probe::kDamagedBaseGivenUp, !saved.base_failure().empty());
+  audit.probes.Hit(Probe::kLostWhileLoading,
+                   !last_job().origin.save_points().empty() && !saved.opened() && HasLostShard());
+}
+
 void Chain::Continue(const pb::Continuation& continuation) {
   Audit& audit = stage_.audit;
   const StagedJob& before = last_job();
@@ -43,8 +69,10 @@ void Chain::Continue(const pb::Continuation& continuation) {
   audit.Require(!before.audit.published() || !audit.history_holds(), "a chain publishes once", id,
                 " has published, and is continued");
   // No fault but the loss of a machine lasts as long as the default patience.
-  audit.Require(HasLostShard() || stage_.scenario.continuation.after || !audit.history_holds(),
+  audit.Require(HasLostShard() || HasDamagedBase() || stage_.scenario.continuation.after ||
+                    !audit.history_holds(),
                 "only a lost shard is given up", continuation.cause());
+  CheckBase(continuation);
   audit.probes.Hit(Probe::kContinued);
   audit.probes.Hit(Probe::kContinuedAgain, !masters_.empty());
   audit.probes.Hit(Probe::kContinuedInExport,
@@ -55,8 +83,12 @@ void Chain::Continue(const pb::Continuation& continuation) {
   const uint32_t first_folder = before.first_folder + ShardMap(scenario.job).servers();
   OtherJob& next = stage_.continuations.emplace_back(
       stage_.world, std::move(scenario), stage_.audit, first_folder, before.name_suffix + "+");
-  masters_.emplace_back(stage_, next.job, machines_);
-  StartContinuation(stage_.store.current.job, id, next.scenario.job.id(), continuation.agents());
+  next.job.origin = continuation;
+  if (const pb::SavePoint* base = NewestSavePoint(continuation)) {
+    if (const auto* heritage = stage_.saves.HeritageOf(*base)) next.audit.Inherit(*heritage);
+  }
+  masters_.emplace_back(stage_, next.job, machines_).TakeAgeFrom(first_);
+  StartContinuation(stage_.store.current.job, id, next.scenario.job.id(), continuation);
   if (masters_.size() == 1) ForwardViolations();
 }
 
@@ -88,7 +120,11 @@ void Chain::DemandSuccess() {
   const pb::JobStatus& status = last_masters().last_answer();
   const bool has_succeeded =
       status.state() == pb::JobStatus::SUCCEEDED && last_job().audit.published();
-  const bool is_spent = masters_.size() == kMostContinuations && HasLostShard();
+  const pb::SavePoint* newest = NewestSavePoint(status);
+  const std::string& id = last_job().scenario.job.id();
+  const bool is_spent = in_a_row_ == kMostContinuations &&
+                        (newest == nullptr || newest->job() != id) &&
+                        (HasLostShard() || HasDamagedBase());
   audit.probes.Hit(Probe::kChainSpent, !has_succeeded && is_spent);
   audit.Require(has_succeeded || is_spent, "job succeeds", status.explanation());
 }

@@ -23,11 +23,14 @@ class Chain {
   void Continue(const pb::Continuation& continuation);
   void ForwardViolations();
   bool HasLostShard() const;
+  bool HasDamagedBase() const;
+  void CheckBase(const pb::Continuation& continuation);
 
   Stage& stage_;
   std::deque<Machine>& machines_;
   Masters& first_;
   std::deque<Masters> masters_;
+  uint32_t in_a_row_ = 0;  // Continuations since the last save point.
 };
 
 }  // namespace nightjar::sim

@@ -11,6 +11,8 @@ constexpr int kProbe = -101;
 constexpr int kInSyncNews = -102;
 
 int KindOf(const pb::Control& message) {
+  // A cut is a round to every primary, as a fence is, and is ambushed likewise.
+  if (message.has_cut_order() || message.has_cut_answer()) return pb::Control::kFence;
   if (message.replication().has_snapshot()) return kSnapshotPiece;
   if (message.replication().has_probe() || message.replication().has_keep_through()) return kProbe;
   for (const pb::ReplicaReport& replica : message.server_report().replicas()) {

@@ -14,6 +14,7 @@ bool AwaitAnyMoment(Stage& stage, const Chain& chain) {
   const Scenario& scenario = stage.scenario;
   const uint64_t rows = random.Below(scenario.records * scenario.job.epochs() + 1);
   const bool in_export = random.OneIn(4);
+  const bool in_loading = !chain.last_job().origin.save_points().empty() && random.OneIn(3);
   const auto is_due = [&] {
     const Audit& audit = chain.last_job().audit;
     const pb::JobStatus& status = chain.last_masters().last_answer();
@@ -21,6 +22,7 @@ bool AwaitAnyMoment(Stage& stage, const Chain& chain) {
     for (TaskIndex task = 0; task < audit.numbered_tasks(); ++task) {
       all_finished &= audit.HasFinished(task);
     }
+    if (in_loading && !status.servers().empty() && !status.servers(0).host().empty()) return true;
     return chain.HasStopped() || all_finished ||
            (!in_export && !status.shards().empty() && status.rows_trained() >= rows);
   };
@@ -61,6 +63,16 @@ void LoseRings(Stage& stage, std::deque<Machine>& machines, const Chain& chain) 
     if (!AwaitAnyMoment(stage, chain)) return;
     const size_t continued = stage.continuations.size();
     const pb::JobStatus status = DescribeJob(chain.last_masters().SavedState());
+    for (const pb::SavePoint& kept : status.save_points()) {
+      if (!random.OneIn(4)) continue;
+      stage.saves.Damage(kept.number());
+      // Servers that have yet to load it will fail.
+      for (const Machine& machine : machines) {
+        if (!chain.last_masters().SavedState().opened()) stage.audit.Struck(machine.id());
+      }
+    }
+    if (!status.save_points().empty() && random.OneIn(4))
+      stage.saves.GoAway(random.Between(0s, 20s));
     std::set<std::string> ring;
     for (const ServerId server : map.ServersOf(random.Below(map.shards()))) {
       ring.insert(status.servers(static_cast<int>(server)).host());

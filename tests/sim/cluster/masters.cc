@@ -11,6 +11,8 @@ constexpr Duration kStoreRetry = 300ms;
 constexpr uint32_t kCallsToTakeOver = 9;
 constexpr uint32_t kCallsToSave = 4;
 constexpr uint32_t kCallsToBeat = 2;
+
+enum HostLane : uint32_t { kPublishLane, kManifestLane, kSearchLane, kSweepLane };
 }  // namespace
 
 class Masters::Host : public Node, public MasterHost {
@@ -76,7 +78,23 @@ class Masters::Host : public Node, public MasterHost {
       job_.audit.Published(publication);
       stage_.on_published(self_);
     };
-    self_.Run(0, publish, [done = std::move(done)] { done(absl::OkStatus()); });
+    self_.Run(kPublishLane, publish, [done = std::move(done)] { done(absl::OkStatus()); });
+  }
+
+  void WriteManifest(const pb::SavePointManifest& manifest, Done done) override {
+    AtStorage(
+        kManifestLane, [=, this] { return stage_.saves.WriteManifest(manifest, job_.audit); },
+        done);
+  }
+
+  void FindSavePoint(const pb::SavePoint& save_point, Done done) override {
+    AtStorage(
+        kSearchLane, [=, this] { return stage_.saves.Find(save_point); }, done);
+  }
+
+  void RemoveSavePoints(const SavePointSweep& sweep, std::function<void()> done) override {
+    self_.Run(
+        kSweepLane, [=, this] { stage_.saves.Remove(sweep); }, std::move(done));
   }
 
   void Query() {
@@ -105,6 +123,12 @@ class Masters::Host : public Node, public MasterHost {
     });
   }
 
+  void AtStorage(HostLane lane, const std::function<absl::Status()>& work, const Done& done) {
+    const auto status = std::make_shared<absl::Status>();
+    self_.Run(
+        lane, [=] { *status = work(); }, [=] { done(*status); });
+  }
+
   // Waits until this machine reaches the store.
   void AtStore(StoreClient& client, uint32_t calls, const std::function<void()>& action,
                Duration wait = 0s) {
@@ -119,19 +143,27 @@ class Masters::Host : public Node, public MasterHost {
   void TakeOver() {
     SavedMaster& store = job_.saved;
     if (store.attempt >= attempt_) return Resign();
+    const pb::SavePoint* base = store.state ? nullptr : NewestSavePoint(job_.origin);
+    if (base != nullptr && absl::IsUnavailable(stage_.saves.ReadManifest(*base).status())) {
+      return self_.Post([this] { TakeOver(); }, kStoreRetry);
+    }
     store.attempt = attempt_;
     version_ = ++store.version;
-    MasterSetup setup{.job = job_.scenario.job,
-                      .plan = job_.scenario.plan,
-                      .host = masters_.machines_[self_.machine()].host(),
-                      .pid = pid_,
-                      .attempt = attempt_,
-                      .job_age = stage_.world.now() - masters_.submitted_,
-                      .reports_per_second = stage_.scenario.reports_per_second};
+    MasterSetup setup;
+    setup.job = job_.scenario.job;
+    setup.plan = job_.scenario.plan;
+    setup.host = masters_.machines_[self_.machine()].host();
+    setup.pid = pid_;
+    setup.attempt = attempt_;
+    setup.job_age = stage_.world.now() - masters_.submitted_;
+    setup.reports_per_second = stage_.scenario.reports_per_second;
     const pb::CurrentJob& record = *FindJobRecord(stage_.store.current.job, setup.job.id());
     setup.agents = record.agents();
     setup.run = record.run();
-    if (MayBeContinued(record)) setup.continuation = job_.scenario.continuation;
+    setup.origin = job_.origin;
+    if (base != nullptr) setup.manifest = stage_.saves.ReadManifest(*base);
+    if (MayBeContinued(record, /*advanced=*/true)) setup.continuation = job_.scenario.continuation;
+    setup.continuation.is_spent = !MayBeContinued(record, /*advanced=*/false);
     if (store.state) {
       setup.saved = masters_.SavedState();
       replaced_ = static_cast<int>(setup.saved->summary().attempts_replaced());
@@ -201,6 +233,7 @@ class Masters::Host : public Node, public MasterHost {
       if (pb::MasterState stored; saved) {
         NJ_CHECK(stored.ParseFromString(state));
         if (IsElastic(job.scenario.job)) job.audit.Stored(stored);
+        stage.saves.CheckNamed(stored, job.audit);
         masters.losses_.OnStored(std::move(stored), decided_after);
       }
       if (stage.scenario.weather != Weather::kCalm && random.OneIn(100)) {

@@ -23,6 +23,8 @@ class Masters {
 
   pb::CurrentJob FirstRecord() const;
   void Submit();
+  // A continuation is as old as its chain.
+  void TakeAgeFrom(const Masters& first) { submitted_ = first.submitted_; }
   Process* newest() const { return hosts_.empty() ? nullptr : hosts_.back().process; }
   pb::MasterState SavedState() const;
   const pb::JobStatus& last_answer() const { return last_answer_; }

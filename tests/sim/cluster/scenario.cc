@@ -141,6 +141,9 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
                                                   : Weather::kStorm);
   continuation.allowed = job.seed() % 17 > 3 || weather >= Weather::kLostRings;
   if (weather == Weather::kLostRings && job.seed() % 17 < 8) continuation.after = 10s;
+  if (continuation.allowed && !trial && weather != Weather::kLasting && job.seed() % 29 < 22) {
+    continuation.save_every = std::array<Duration, 3>{100ms, 1s, 4s}[job.seed() % 29 % 3];
+  }
   if (weather >= Weather::kLostRings) step_time = std::max<Duration>(step_time, 50ms);
   storm_time = random.Between(3s, 50s);
   world.network_delay = random.OneOf<Duration>({100us, 1ms, 10ms});
@@ -219,6 +222,7 @@ Scenario Scenario::ChooseSecondJob() const {
   Scenario second(job.seed(), {.weather = weather, .elastic = IsElastic(job), .two_jobs = true});
   second.job.set_id("simulated too");
   second.max_cores = 0;
+  second.continuation.save_every.reset();
   return second;
 }
 

@@ -153,8 +153,8 @@ class SimAgent : public Node, public AgentHost, public Launcher {
               ? &machine_.TakeFolder(job_->first_folder + id.id(), id.attempt(), process)
               : nullptr;
       std::tie(child->link, child->own_end) = Connection::Pair(stage_.world, self_, process);
-      const auto run = [this, child, id, disk] {
-        disk != nullptr ? RunServer(*child, id, *disk) : RunWorker(*child, id);
+      const auto run = [this, child, id, disk, base = launch.job().base()] {
+        disk != nullptr ? RunServer(*child, id, base, *disk) : RunWorker(*child, id);
       };
       process.Post(run, stage_.world.random().Around(10ms));
     }
@@ -224,7 +224,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     };
   }
 
-  void RunServer(Child& child, const pb::ProcessId& id, SimDisk& disk) {
+  void RunServer(Child& child, const pb::ProcessId& id, const pb::SavePoint& base, SimDisk& disk) {
     Process& process = *child.process;
     const auto create = std::bind_front(CreateAuditedWeights, std::ref(job_->audit));
     const auto exported = std::make_shared<Time>();
@@ -235,21 +235,28 @@ class SimAgent : public Node, public AgentHost, public Launcher {
       if (shifts) audit.level.Shifted(shard.settlement);
       return audit.Export(shard.id, shard.weights);
     };
-    ServerSetup setup{.job = job_->scenario.job,
-                      .id = id.id(),
-                      .attempt = id.attempt(),
-                      .address = process.name(),
-                      .seed = stage_.world.random().Next(),
-                      .initial_weights = std::bind_front(create, std::cref(job_->scenario.job)),
-                      .export_part = export_part,
-                      .storage_progress = [exported] { return *exported; },
-                      .create_weights = create,
-                      .sync_note = [notes = sync_notes_, server = job_->first_folder + id.id()](
-                                       ShardId shard) -> SyncNote& {
-                        return (*notes)[{server, shard}];
-                      },
-                      .initial_weights_are_stored = job_->scenario.has_parent,
-                      .limits = job_->scenario.limits};
+    ServerSetup setup{
+        .job = job_->scenario.job,
+        .id = id.id(),
+        .attempt = id.attempt(),
+        .address = process.name(),
+        .seed = stage_.world.random().Next(),
+        .initial_weights = std::bind_front(create, std::cref(job_->scenario.job)),
+        .export_part = export_part,
+        .create_part = std::bind_front(&SaveStorage::CreatePart, &stage_.saves),
+        .read_base = std::bind_front(&SaveStorage::ReadPart, &stage_.saves, base.number()),
+        .free_disk_bytes =
+            [seed = job_->scenario.job.seed()] { return seed % 2 == 0 ? 0 : UINT64_MAX; },
+        .storage_progress = [exported] { return *exported; },
+        .create_weights = create,
+        .sync_note = [notes = sync_notes_,
+                      server = job_->first_folder + id.id()](ShardId shard) -> SyncNote& {
+          return (*notes)[{server, shard}];
+        },
+        .initial_weights_are_stored = job_->scenario.has_parent,
+        .limits = job_->scenario.limits};
+    if (base.number() > 0) *setup.job.mutable_base() = base;
+    if (stage_.saves.IsDamaged(base.number())) stage_.audit.Struck(process);
     // Now and then a successor cannot read the model that the job started from. If a server's
     // successors all lacked it, the job would rightly fail.
     if (id.attempt() > 1 && stage_.scenario.weather == Weather::kStorm &&

@@ -7,6 +7,7 @@
 #include "cluster/records/cluster_frames.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/finite_store.h"
+#include "sim/cluster/save_storage.h"
 #include "sim/world/process.h"
 
 namespace nightjar::sim {
@@ -51,6 +52,7 @@ struct StagedJob {
   std::string name_suffix;    // Tells its processes from those of other jobs.
   // Makes the process a master. It calls `listens` once its address is in the store.
   std::function<void(Process&, AttemptNumber, std::function<void()> listens)> host_master;
+  pb::Continuation origin;
   std::map<ServerId, int> starts_without_init;
 };
 
@@ -109,6 +111,7 @@ struct Stage {
   bool refuses_snapshots = false;  // As new servers would those of a later release.
   bool workers_hurry = false;      // The rest of a long job shows nothing new.
   SimStore store;
+  SaveStorage saves{world};  // Of the first job and its continuations.
   FiniteStore store_load{world, scenario, store.up};
   StagedJob first{scenario, audit, store};
   std::unique_ptr<OtherJob> second;

@@ -298,6 +298,9 @@ bool CrashedTooOften(const Cluster& cluster, Slot slot, const Verdict& verdict) 
   const bool started = cluster.phase() != pb::JobStatus::STARTING;
   const uint32_t limit = slot.is_server() && started ? kRunningServerCrashLimit : kCrashLimit;
   if (slot.is_server() && CanSpare(cluster, slot.id)) return false;
+  // A damaged save point ends in a continuation from an older one: see safety/giving_up.h.
+  const auto lacks_base = [&](const ShardView& shard) { return shard.lack_base.contains(slot.id); };
+  if (slot.is_server() && std::ranges::any_of(cluster.shards, lacks_base)) return false;
   if (OnlyUnprovenMachinesFailed(cluster, slot) && HasBlamelessMachine(cluster, slot)) return false;
   const bool bad_machine =
       verdict.cause == pb::Replacement::DISK_FAILED ||

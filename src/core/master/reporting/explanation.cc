@@ -272,6 +272,9 @@ std::string ExplainStall(const Cluster& cluster) {
     return absl::StrFormat("the master is publishing the model, and has waited %.0f s for storage",
                            Seconds(idle));
   }
+  if (const std::string& failure = cluster.draft.base_failure(); !failure.empty()) {
+    return absl::StrCat(failure, ". A continuation takes over", DescribeDelay(cluster));
+  }
   if (IsLoading(cluster)) {
     if (std::optional<std::string> loading = DescribeLoading(cluster)) return *loading;
   }

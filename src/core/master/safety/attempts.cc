@@ -289,7 +289,8 @@ void Attempts::Place() {
     if (!slot.is_server() && gathering_) return;
     const pb::AttemptState& attempt = cluster_.attempt(slot);
     // At the start, workers could use up the memory that a server is still to get.
-    if (!slot.is_server() && !servers_placed && attempt.number() == 1 &&
+    const bool is_first = attempt.number() == 1 || cluster_.job.has_base();
+    if (!slot.is_server() && !servers_placed && is_first &&
         cluster_.draft.shards(0).in_sync_disks().empty()) {
       return;
     }

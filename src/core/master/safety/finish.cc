@@ -127,7 +127,7 @@ bool Finish::CollectParts() {
     if (!shard.has_part() && replica != nullptr) {
       if (replica->has_exported()) {
         state_.KeepPart(id, *replica);
-      } else if (!replica->export_error().empty()) {
+      } else if (!replica->export_error().empty() && !MakeRoomForExport()) {
         state_.Fail(
             absl::StrCat("shard ", id, " could not be exported: ", replica->export_error()));
       }
@@ -135,6 +135,18 @@ bool Finish::CollectParts() {
     complete &= shard.has_part();
   }
   return complete;
+}
+
+// Save points may have taken the room that the model needs, and must not cost the job its end. So
+// they go when an export fails. Returns whether the export is still to be tried without them.
+bool Finish::MakeRoomForExport() {
+  for (const pb::SavePoint& kept : std::vector(cluster_.draft.summary().save_points().begin(),
+                                               cluster_.draft.summary().save_points().end())) {
+    if (kept.number() == cluster_.job.base().number()) continue;
+    state_.DropSavePoint(kept.number());
+    room_made_ = cluster_.clock.now();
+  }
+  return room_made_ && cluster_.clock.Since(*room_made_) < kPromise;
 }
 
 bool Finish::TotalsAgree() {

@@ -32,6 +32,7 @@ class Finish {
   bool Settle();
   void CheckDamage(bool final);
   bool CollectParts();
+  bool MakeRoomForExport();
   bool TotalsAgree();
   void OrderExports();
   void RestartOneWorker();
@@ -50,6 +51,7 @@ class Finish {
   std::set<uint32_t> unassigned_;
   std::optional<pb::JobResults> results_;
   Time storage_progress_;
+  std::optional<Moment> room_made_;  // When the save points were dropped for the export.
   const uint32_t earlier_stalls_ = cluster_.draft.publishing_stalls();
 };
 

@@ -1,14 +1,18 @@
 #include "core/master/safety/giving_up.h"
 
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
 #include <algorithm>
 
+#include "core/master/judgement/replacement.h"
 #include "core/master/sizing.h"
 #include "core/protocol/utf8.h"
 
 namespace nightjar {
 namespace {
+
+constexpr Duration kLongestSearch = 45s;  // For the save point, in storage that does not answer.
 
 // When most machines fall silent together, the cause is more likely a power cut or the network than
 // their loss. A machine that had left the job before the shard went down does not count.
@@ -26,27 +30,52 @@ bool MostMachinesReport(const Cluster& cluster, ShardId shard) {
   return reporting > silent;
 }
 
-// A continuation starts from the job's beginning, so it redoes all training up to the loss.
+// A continuation redoes the training from the newest save point up to the loss.
 double SecondsToRedo(const Cluster& cluster, ShardId shard) {
   if (!cluster.draft.opened()) return 0;
   const Duration waited = cluster.clock.Since(cluster.shards[shard].last_present);
-  return cluster.observed.seconds - Seconds(waited) - cluster.draft.summary().milestones().loaded();
+  const pb::JobStatus& summary = cluster.draft.summary();
+  const pb::SavePoint* newest = NewestSavePoint(summary);
+  return cluster.observed.seconds - Seconds(waited) -
+         std::max(summary.milestones().loaded(), newest != nullptr ? newest->seconds() : 0);
 }
 
 bool TakesNewWork(const Cluster& cluster, const MachineView& machine) {
   return cluster.Responsive(machine) && !machine.report.draining();
 }
 
-}  // namespace
-
-Duration PatienceWithLostShard(const Cluster& cluster, ShardId shard) {
-  if (cluster.continuation.after) return *cluster.continuation.after;
-  const bool is_cheap = SecondsToRedo(cluster, shard) < Seconds(kGoneForGood);
-  return is_cheap && MostMachinesReport(cluster, shard) ? kLongerThanAPause : kGoneForGood;
+bool HasOwnSavePoint(const Cluster& cluster) {
+  const pb::SavePoint* newest = NewestSavePoint(cluster.draft.summary());
+  return newest != nullptr && newest->job() == cluster.job.id();
 }
 
-// A continuation begins with tables of their planned size, as any new job does. This errs towards
-// yes: one that is short of room waits for a machine, as its predecessor would have.
+// While storage is away, no continuation could load, and the job's own machines may yet return. But
+// the fault may lie with this machine alone, so that must not keep the job for ever.
+bool AwaitsStorage(const Cluster& cluster) {
+  const pb::SavePoint* newest = NewestSavePoint(cluster.draft.summary());
+  const SavePointSearch& search = cluster.observed.search;
+  if (newest == nullptr) return false;
+  if (search.found == newest->number() && cluster.clock.Since(search.found_at) < kOneFault)
+    return false;
+  return !search.unanswered_since || cluster.clock.Since(*search.unanswered_since) < kLongestSearch;
+}
+
+// One machine may see other storage than the rest, so two servers must have failed to read the
+// part. Any other that reports may yet load it, or have a checkpoint of its own.
+std::optional<std::string> FindDamageToBase(const Cluster& cluster, ShardId shard) {
+  const auto& lack_base = cluster.shards[shard].lack_base;
+  const auto may_have_data = [&](ServerId id) {
+    return !lack_base.contains(id) && cluster.Responsive(cluster.servers[id]);
+  };
+  if (lack_base.size() < 2 || std::ranges::any_of(cluster.map.ServersOf(shard), may_have_data)) {
+    return std::nullopt;
+  }
+  return lack_base.begin()->second;
+}
+
+// Whether the machines that report could hold two replicas of every shard, and the fewest workers.
+// Tables count at their planned size, as in any new job. This errs towards yes: a continuation
+// that is short of room waits for a machine, as its predecessor would have.
 bool ContinuationFits(const Cluster& cluster) {
   const Needs needs(cluster.job);
   uint64_t server_machines = 0;
@@ -74,7 +103,14 @@ pb::Continuation PlanContinuation(const Cluster& cluster, const std::string& cau
   continuation.set_continues(cluster.job.id());
   continuation.set_cause(AsUtf8(cause));
   continuation.set_seconds(cluster.observed.seconds);
-  continuation.set_rows_trained_again(summary.rows_trained());
+  *continuation.mutable_save_points() = summary.save_points();
+  continuation.set_cuts(cluster.draft.cuts());
+  continuation.set_advanced(HasOwnSavePoint(cluster));
+  // The rows of the base count even if no server has loaded them.
+  const uint64_t rows = std::max(summary.rows_trained(), cluster.job.base().rows());
+  const pb::SavePoint* newest = NewestSavePoint(summary);
+  continuation.set_rows_trained_again(rows -
+                                      std::min(rows, newest != nullptr ? newest->rows() : 0));
   continuation.set_cpu_seconds(summary.cpu_seconds());
   continuation.set_longest_stall_seconds(summary.longest_stall_seconds());
   continuation.set_agents(std::ranges::count_if(cluster.machines, [&](const MachineView& machine) {
@@ -83,17 +119,59 @@ pb::Continuation PlanContinuation(const Cluster& cluster, const std::string& cau
   return continuation;
 }
 
+}  // namespace
+
+Duration PatienceWithLostShard(const Cluster& cluster, ShardId shard) {
+  if (cluster.continuation.after) return *cluster.continuation.after;
+  const bool is_cheap = SecondsToRedo(cluster, shard) < Seconds(kGoneForGood);
+  return is_cheap && MostMachinesReport(cluster, shard) ? kLongerThanAPause : kGoneForGood;
+}
+
+bool MayGiveUp(const Cluster& cluster) {
+  return cluster.continuation.allowed &&
+         (!cluster.continuation.is_spent || HasOwnSavePoint(cluster));
+}
+
+void GiveUp(StateEditor& state, const std::string& cause) {
+  const Cluster& cluster = state.view();
+  if (!MayGiveUp(cluster))
+    return state.Fail(absl::StrCat(cause, ". ", cluster.continuation.advice));
+  if (!ContinuationFits(cluster)) return;
+  if (!AwaitsStorage(cluster)) return state.GiveUp(PlanContinuation(cluster, cause));
+  state.search().is_wanted = true;
+}
+
+bool ReviewBase(StateEditor& state) {
+  const Cluster& cluster = state.view();
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    if (!cluster.draft.base_failure().empty()) break;
+    if (const auto damage = FindDamageToBase(cluster, shard)) state.LoseBase(*damage);
+  }
+  if (cluster.draft.base_failure().empty()) return true;
+  state.DropSavePoint(cluster.job.base().number());
+  // The continuation is told how many agents to expect.
+  if (!AgentsAreStillArriving(cluster)) GiveUp(state, cluster.draft.base_failure());
+  return false;
+}
+
+std::string DescribeDelay(const Cluster& cluster) {
+  if (!ContinuationFits(cluster)) {
+    return ", once machines have room for two copies of each shard and for the workers";
+  }
+  return cluster.observed.search.unanswered_since ? ", once storage has shown its save point" : "";
+}
+
 std::string DescribeOutlook(const Cluster& cluster, ShardId shard) {
-  if (!cluster.continuation.allowed) {
+  if (!MayGiveUp(cluster)) {
     return absl::StrFormat("Otherwise the job fails %.0f s after the loss, and needs --fresh",
                            Seconds(kGoneForGood));
   }
-  return absl::StrFormat("Otherwise a continuation starts the job over %.0f s after the loss%s",
-                         Seconds(PatienceWithLostShard(cluster, shard)),
-                         ContinuationFits(cluster)
-                             ? ""
-                             : ", once machines have room for two copies of each shard and for "
-                               "the workers");
+  const pb::SavePoint* newest = NewestSavePoint(cluster.draft.summary());
+  return absl::StrFormat("Otherwise a continuation %s %.0f s after the loss%s",
+                         newest == nullptr
+                             ? "starts the job over"
+                             : absl::StrCat("goes on from save point ", newest->number(), ","),
+                         Seconds(PatienceWithLostShard(cluster, shard)), DescribeDelay(cluster));
 }
 
 }  // namespace nightjar

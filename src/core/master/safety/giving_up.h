@@ -5,19 +5,26 @@
 // no room. docs/reference/continuations.md has the rules, and journal/continuations.md the reasons.
 #pragma once
 
-#include "core/master/state/cluster.h"
+#include "core/master/state/state_editor.h"
 
 namespace nightjar {
 
 // How long the shard's machines may stay silent before a continuation takes over.
 Duration PatienceWithLostShard(const Cluster& cluster, ShardId shard);
 
-// Whether the machines that report could hold two replicas of every shard, and the fewest workers.
-bool ContinuationFits(const Cluster& cluster);
+// Whether a continuation may take over from the job.
+bool MayGiveUp(const Cluster& cluster);
 
-// The record of the continuation that would take over now.
-pb::Continuation PlanContinuation(const Cluster& cluster, const std::string& cause);
+// Fails the job, whose shard has lost its updates. A job that may be continued waits instead while
+// the continuation would have no room, or storage does not answer for its save point.
+void GiveUp(StateEditor& state, const std::string& cause);
 
+// Gives up if the save point that the job starts from is damaged, so that a continuation starts
+// from the one before. Returns false from then on, and the job must do nothing else.
+bool ReviewBase(StateEditor& state);
+
+// For status: a clause that says what a continuation still waits for, if anything.
+std::string DescribeDelay(const Cluster& cluster);
 // For status: a sentence that says what happens if the shard's machines stay away.
 std::string DescribeOutlook(const Cluster& cluster, ShardId shard);
 

@@ -32,23 +32,9 @@ bool StaysUnreadable(const Cluster& cluster, ShardId shard, ServerId server) {
 
 // Names something that the store or a worker knows to be committed, and that the replica lacks.
 std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::ReplicaReport& replica) {
-  std::vector<const pb::TaskMark*> marks(cluster.workers.size(), &pb::TaskMark::default_instance());
-  for (const pb::TaskMark& mark : replica.marks()) {
-    if (mark.task() < marks.size()) marks[mark.task()] = &mark;
-  }
-  for (TaskIndex id = 0; id < marks.size(); ++id) {
-    const pb::TaskState& task = cluster.task(id);
-    const pb::AttemptState& attempt = task.attempt();
-    const AttemptNumber fenced = attempt.needs_fence() ? attempt.shown() : attempt.number();
-    if (marks[id]->steps() <
-            std::max(task.steps(), cluster.shards[replica.shard()].witnessed[id]) ||
-        std::max(marks[id]->attempt(), 1U) < fenced || (task.retired() && !marks[id]->retired())) {
-      return absl::StrCat("all saved steps of task ", id);
-    }
-    const bool is_numbered = id < LeastWorkers(cluster.job) || marks[id]->attempt() > 0;
-    if (IsBefore(is_numbered ? marks[id]->stage() : pb::NUMBERED, StageCommitted(task))) {
-      return absl::StrCat("the first clocks of task ", id);
-    }
+  if (auto lack = FindLackOfTasks(cluster.job, cluster.draft, replica.marks(),
+                                  cluster.shards[replica.shard()].witnessed)) {
+    return lack;
   }
   const uint64_t committed = cluster.shard(replica.shard()).commit_index();
   if (replica.last().index() < committed) return absl::StrCat("its log through entry ", committed);
@@ -200,17 +186,6 @@ bool OtherShardsHeard(const Cluster& cluster) {
   return cluster.StoreIsTrusted() || std::ranges::all_of(cluster.shards, heard);
 }
 
-// Fails the job, whose shard has lost its updates. A job that may be continued waits instead while
-// the continuation would have no room.
-void GiveUp(StateEditor& state, const std::string& cause) {
-  const Cluster& cluster = state.view();
-  if (!cluster.continuation.allowed) {
-    state.Fail(absl::StrCat(cause, ". ", cluster.continuation.advice));
-  } else if (ContinuationFits(cluster)) {
-    state.GiveUp(PlanContinuation(cluster, cause));
-  }
-}
-
 // Returns whether a replica is proven to hold everything committed, so that it will lead.
 bool ChooseLeader(StateEditor& state, ShardId shard, const Census& census) {
   const Cluster& cluster = state.view();
@@ -258,7 +233,7 @@ bool ChooseLeader(StateEditor& state, ShardId shard, const Census& census) {
   if (!census.unreadable.empty()) return wait(absl::StrCat(lack, ": ", census.unreadable));
   // Every disk is back and none qualifies, so no wait can help.
   GiveUp(state, absl::StrCat("all copies of shard ", shard, " are gone: ", lack));
-  return wait(absl::StrCat(lack, ", and a continuation needs more machines"));
+  return wait(absl::StrCat(lack, ", and a continuation takes over", DescribeDelay(cluster)));
 }
 
 // The two disks cannot be read at once: they need one server in two places, or peers in one.
@@ -317,7 +292,7 @@ void EndWaitIfDue(StateEditor& state, ShardId shard) {
   if (census.coming > 0) return state.NoteShardPresent(shard);
   if (census.has_arrival) return;
   const Duration waited = cluster.clock.Since(cluster.shards[shard].last_present);
-  if (cluster.continuation.allowed && census.IsLost()) {
+  if (MayGiveUp(cluster) && census.IsLost()) {
     // Each awaited machine gets the whole time, also one that fell silent after the others.
     const Duration patience = PatienceWithLostShard(cluster, shard);
     if (std::min(waited, census.away_for.value_or(waited)) < patience) return;
@@ -327,12 +302,36 @@ void EndWaitIfDue(StateEditor& state, ShardId shard) {
   if (waited < limit) return;
   // This shard's disks may be unread only because their servers are kept on silent machines, as the
   // last replicas of another shard. That shard's wait ends in a continuation.
-  if (cluster.continuation.allowed && SomeShardNeedsSilentMachine(cluster)) return;
+  if (MayGiveUp(cluster) && SomeShardNeedsSilentMachine(cluster)) return;
   const std::string cause = DescribeLoss(cluster, shard, census, limit);
   census.IsLost() ? GiveUp(state, cause) : state.Fail(cause);
 }
 
 }  // namespace
+
+std::optional<std::string> FindLackOfTasks(
+    const pb::JobShape& job, const pb::MasterState& state,
+    const google::protobuf::RepeatedPtrField<pb::TaskMark>& ledger,
+    std::span<const uint64_t> witnessed) {
+  std::vector<const pb::TaskMark*> marks(state.tasks_size(), &pb::TaskMark::default_instance());
+  for (const pb::TaskMark& mark : ledger) {
+    if (mark.task() < marks.size()) marks[mark.task()] = &mark;
+  }
+  for (TaskIndex id = 0; id < marks.size(); ++id) {
+    const pb::TaskState& task = TaskIn(state, id);
+    const pb::AttemptState& attempt = task.attempt();
+    const AttemptNumber fenced = attempt.needs_fence() ? attempt.shown() : attempt.number();
+    if (marks[id]->steps() < std::max(task.steps(), witnessed.empty() ? 0 : witnessed[id]) ||
+        std::max(marks[id]->attempt(), 1U) < fenced || (task.retired() && !marks[id]->retired())) {
+      return absl::StrCat("all saved steps of task ", id);
+    }
+    const bool is_numbered = id < LeastWorkers(job) || marks[id]->attempt() > 0;
+    if (IsBefore(is_numbered ? marks[id]->stage() : pb::NUMBERED, StageCommitted(task))) {
+      return absl::StrCat("the first clocks of task ", id);
+    }
+  }
+  return std::nullopt;
+}
 
 // Every commit needs each replica that is in sync or withdrawn. So any of them bounds the commits
 // with its report, provided that it can have helped with none since.

@@ -5,6 +5,13 @@
 
 namespace nightjar {
 
+// Names something of a task that the state takes for committed, and that the ledger lacks.
+// `witnessed`, unless it is empty, has the steps that each task says this shard has acknowledged.
+std::optional<std::string> FindLackOfTasks(
+    const pb::JobShape& job, const pb::MasterState& state,
+    const google::protobuf::RepeatedPtrField<pb::TaskMark>& ledger,
+    std::span<const uint64_t> witnessed);
+
 // Notes how far the shard's commits can have gone, if a replica's report shows that.
 void UpdateCommitBound(StateEditor& state, ShardId shard);
 

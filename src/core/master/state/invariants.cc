@@ -63,6 +63,7 @@ void CheckSuccession(const pb::MasterState& saved, const pb::MasterState& next) 
   }
   // No split is dropped, and none is granted to two tasks.
   NJ_CHECK(UnaccountedSplits(next) == UnaccountedSplits(saved));
+  NJ_CHECK(next.cuts() >= saved.cuts());
   NJ_CHECK(next.opened() || !saved.opened());
   if (next.publishing()) {
     NJ_CHECK(std::ranges::all_of(next.tasks(), &pb::TaskState::retired));

@@ -158,6 +158,8 @@ struct ShardView {
   double keys_per_second = 0;
   double sole_wait_seconds = 0;     // Summed over workers: they waited for this shard alone.
   std::vector<uint64_t> witnessed;  // By task: steps that a worker says this shard acknowledged.
+  // The servers that could not read its part of the job's base and have not loaded since, and why.
+  std::map<ServerId, std::string> lack_base;
   Recovery recovery;
   bool yields = false;  // It is down, and another shard gets its disks read first.
 };
@@ -166,6 +168,14 @@ struct ShardView {
 struct PaceSetter {
   Slot slot;
   std::string evidence;
+};
+
+// Before the job gives up, it makes sure that its newest save point is still in storage.
+struct SavePointSearch {
+  bool is_wanted = false;
+  std::optional<Moment> unanswered_since;
+  uint32_t found = 0;  // The number of the last that was.
+  Moment found_at{};
 };
 
 struct Observations {
@@ -204,6 +214,7 @@ struct Observations {
   std::set<MachineId> unordered_trials;         // Their agents have yet to hear of a doubted link.
   Reach reach;
   bool trained_before_reboot = false;  // Some machine had, that has a new agent since.
+  SavePointSearch search;
   std::optional<PaceSetter> pace_setter;
 
   std::vector<Slot> slots;  // Servers, then workers.

@@ -202,6 +202,16 @@ void Outbox::OrderExport(const Route& primary, ShardId shard) {
   Send(primary, std::move(message));
 }
 
+void Outbox::OrderCut(const Route& primary, ShardId shard, const pb::SavePoint& save_point,
+                      pb::CutOrder::Step step) {
+  NJ_CHECK(save_point.number() <= saved_->cuts());
+  pb::Control message;
+  message.mutable_cut_order()->set_shard(shard);
+  *message.mutable_cut_order()->mutable_save_point() = save_point;
+  message.mutable_cut_order()->set_step(step);
+  Send(primary, std::move(message));
+}
+
 void Outbox::OrderScoring(const Route& worker, uint32_t split) {
   pb::Control message;
   message.mutable_eval_order()->set_index(split);

@@ -37,6 +37,9 @@ class Outbox {
   // The task's grants from this sequence number on.
   void Grants(const Route& worker, TaskIndex id, uint64_t first);
   void OrderExport(const Route& primary, ShardId shard);
+  // Its number must be saved.
+  void OrderCut(const Route& primary, ShardId shard, const pb::SavePoint& save_point,
+                pb::CutOrder::Step step);
   void OrderScoring(const Route& worker, uint32_t split);
   void AnswerQuery(ConnectionId to, const pb::JobStatus& status);
   void HangUp(ConnectionId connection) { network_.Close(connection); }

@@ -419,6 +419,9 @@ void Reports::NoteReplica(ServerId server, const pb::ReplicaReport& replica) {
   }
   for (const pb::TaskMark& mark : replica.marks()) CheckMark(mark);
   state_.RaiseCommitIndex(replica.shard(), replica.committed());
+  auto& lack_base = observed_.shards[replica.shard()].lack_base;
+  if (replica.base_is_damaged()) lack_base[server] = replica.error();
+  if (replica.has_last()) lack_base.erase(server);
   if (saved.on_hold() || IsNews(cluster_.ReplicaOf(replica.shard(), server), replica))
     state_.RequestReview();
   // A newer attempt may have an empty disk, so a shard that is down is heard only once its disks

@@ -134,6 +134,39 @@ void StateEditor::GiveUp(pb::Continuation continuation) {
   *summary().mutable_continuation() = std::move(continuation);
 }
 
+uint32_t StateEditor::NumberCut() {
+  draft_.set_cuts(draft_.cuts() + 1);
+  store_.SaveSoon();
+  return draft_.cuts();
+}
+
+void StateEditor::NoteDroppedCut(const std::string& reason) {
+  summary().set_save_point_failure(Shorten(AsUtf8(reason)));
+}
+
+// The one before the newest stays, in case the newest turns out to be damaged.
+void StateEditor::AddSavePoint(const pb::SavePoint& save_point) {
+  if (cluster_.ending()) return;
+  auto& kept = *summary().mutable_save_points();
+  if (kept.size() > 1) kept.DeleteSubrange(0, kept.size() - 1);
+  *kept.Add() = save_point;
+  summary().clear_save_point_failure();
+  store_.SaveSoon();
+}
+
+void StateEditor::DropSavePoint(uint32_t number) {
+  auto& kept = *summary().mutable_save_points();
+  const auto found = std::ranges::find(kept, number, &pb::SavePoint::number);
+  if (found == kept.end() || cluster_.ending()) return;
+  kept.erase(found);
+  store_.SaveSoon();
+}
+
+void StateEditor::LoseBase(const std::string& cause) {
+  draft_.set_base_failure(AsUtf8(cause));
+  store_.SaveSoon();
+}
+
 void StateEditor::RecordReplacement(Slot slot, const Verdict& verdict) {
   pb::JobStatus& summary = this->summary();
   observed_.last_repair = cluster_.clock.now();

@@ -46,6 +46,17 @@ class StateEditor {
   // Fails the job, so that this continuation can take over.
   void GiveUp(pb::Continuation continuation);
 
+  // Save points: see safety/cuts.h.
+
+  uint32_t NumberCut();
+  void PutOffNextCut(double until_seconds) { draft_.set_next_cut_seconds(until_seconds); }
+  void NoteDroppedCut(const std::string& reason);
+  // Also drops those that are no longer needed.
+  void AddSavePoint(const pb::SavePoint& save_point);
+  void DropSavePoint(uint32_t number);
+  void LoseBase(const std::string& cause);
+  SavePointSearch& search() { return observed_.search; }
+
   // Attempts.
 
   // Gives the slot its next attempt number. A task's attempt must be fenced before it is launched.

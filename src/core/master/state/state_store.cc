@@ -6,7 +6,9 @@
 
 #include "core/master/state/invariants.h"
 #include "core/master/state/listening.h"
+#include "core/master/state/save_points.h"
 #include "core/protocol/shard_map.h"
+#include "core/protocol/utf8.h"
 #include "core/protocol/worker_range.h"
 
 namespace nightjar {
@@ -46,6 +48,21 @@ pb::MasterState NewJobState(const pb::JobShape& job) {
       member.set_attempt(1);
     }
     *config.mutable_primary() = config.in_sync(0);
+  }
+  return state;
+}
+
+pb::MasterState FirstState(const MasterSetup& setup) {
+  pb::MasterState state = NewJobState(setup.job);
+  state.set_cuts(setup.origin.cuts());
+  *state.mutable_summary()->mutable_save_points() = setup.origin.save_points();
+  if (!setup.job.has_base()) return state;
+  if (setup.manifest.ok()) {
+    ResumeFromSavePoint(*setup.manifest, state);
+  } else {
+    state.set_base_failure(
+        AsUtf8(absl::StrCat("the manifest of save point ", setup.job.base().number(),
+                            " cannot be read: ", setup.manifest.status().message())));
   }
   return state;
 }
@@ -99,7 +116,7 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
     return absl::InvalidArgumentError(
         "a job needs a worker, two or more copies of each shard, and a server for each copy");
   }
-  pb::MasterState state = setup.saved ? *setup.saved : NewJobState(job);
+  pb::MasterState state = setup.saved ? *setup.saved : FirstState(setup);
   if (state.version() == 1) UpgradeFromVersion1(state);
   NJ_RETURN_IF_ERROR(CheckFits(state, job));
   state.mutable_summary()->mutable_replaced_by_cause()->Resize(pb::Replacement::Cause_ARRAYSIZE, 0);

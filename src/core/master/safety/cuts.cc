@@ -1,0 +1,191 @@
+#include "core/master/safety/cuts.h"
+
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
+
+#include "core/master/safety/recovery.h"
+#include "core/master/state/save_points.h"
+
+namespace nightjar {
+namespace {
+
+// The job rests from save points for nine times as long as the last one took, which bounds their
+// cost: see journal/save-points.md. One that took very long has mostly waited for storage.
+constexpr int kRestPerWork = 9;
+constexpr Duration kLongestRest = 10min;
+constexpr Duration kLongestRestAfterDrop = 1min;
+// After a dropped cut. It doubles with each further one, up to the usual gap.
+constexpr Duration kFirstRetry = 5s;
+
+uint64_t CountSteps(const pb::MasterState& state) {
+  uint64_t steps = 0;
+  for (const pb::TaskState& task : state.tasks()) steps += task.steps();
+  return steps;
+}
+
+}  // namespace
+
+std::optional<std::string> FindFlawInCut(const pb::JobShape& job, const pb::MasterState& state,
+                                         std::span<const pb::CutAnswer> answers) {
+  std::vector<uint64_t> fewest_steps(state.tasks_size(), UINT64_MAX);
+  for (const pb::CutAnswer& answer : answers) {
+    if (const auto lack = FindLackOfTasks(job, state, answer.marks(), /*witnessed=*/{})) {
+      return absl::StrCat("part ", answer.shard(), " lacks ", *lack);
+    }
+    for (int task = 0; task < state.tasks_size(); ++task) {
+      const uint64_t steps = task < answer.marks_size() ? answer.marks(task).steps() : 0;
+      fewest_steps[task] = std::min(fewest_steps[task], steps);
+    }
+  }
+  // A task redoes the steps that some part lacks, from the summaries that another remembers.
+  for (const pb::CutAnswer& answer : answers) {
+    for (const pb::TaskMark& mark : answer.marks()) {
+      if (mark.task() >= fewest_steps.size() || mark.oldest_step() > fewest_steps[mark.task()]) {
+        return absl::StrCat("part ", answer.shard(), " has forgotten steps of task ", mark.task(),
+                            " that another lacks");
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void Cuts::Review() {
+  if (!cut_) {
+    if (!IsDue()) return;
+    cut_.emplace().save_point.set_number(state_.NumberCut());
+    return;
+  }
+  if (cut_->stage == Stage::kWritingManifest) return;
+  // The export needs the servers, the network and the room in storage.
+  if (cluster_.phase() != pb::JobStatus::RUNNING) return Drop("training has ended");
+  if (cut_->stage != Stage::kNumbered) return FollowParts();
+  // Once the number is saved, no other master can write files under it.
+  if (cluster_.saved().cuts() == underway() && ShardsAreReady()) OrderSnapshots();
+}
+
+bool Cuts::IsDue() const {
+  const std::optional<Duration>& gap = cluster_.continuation.save_every;
+  const pb::MasterState& draft = cluster_.draft;
+  if (!gap || cluster_.phase() != pb::JobStatus::RUNNING || !draft.opened()) return false;
+  const double first = draft.summary().milestones().loaded() + Seconds(*gap);
+  return cluster_.observed.seconds >= std::max(first, draft.next_cut_seconds()) &&
+         cluster_.StoreIsTrusted() && CountSteps(draft) > steps_in_last_ && ShardsAreReady();
+}
+
+// A primary would not interrupt a snapshot that a joiner follows.
+bool Cuts::ShardsAreReady() const {
+  for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) {
+    const pb::ReplicaReport* primary = cluster_.PrimaryReport(shard);
+    if (primary == nullptr || !primary->serving() || !MayCommit(cluster_.config(shard)) ||
+        cluster_.RouteToPrimary(shard).agent == 0 ||
+        cluster_.saved_config(shard).term() != cluster_.config(shard).term() ||
+        !cluster_.Responsive(cluster_.servers[cluster_.config(shard).primary().server()]) ||
+        std::ranges::count(primary->catch_up(), pb::CatchUp::SNAPSHOT, &pb::CatchUp::phase) > 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Cuts::OrderSnapshots() {
+  cut_->stage = Stage::kOrdered;
+  cut_->advanced = cluster_.clock.now();
+  cut_->save_point.set_job(cluster_.job.id());
+  cut_->save_point.set_seconds(cluster_.observed.seconds);
+  for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) {
+    cut_->parts.push_back({.term = cluster_.config(shard).term()});
+    Order(shard, pb::CutOrder::SNAPSHOT);
+  }
+}
+
+void Cuts::OnAnswer(ServerId from, pb::CutAnswer answer) {
+  if (!cut_ || cut_->stage != Stage::kOrdered || answer.number() != underway() ||
+      answer.shard() >= cut_->parts.size() ||
+      cluster_.config(answer.shard()).primary().server() != from ||
+      std::ranges::count(cut_->answers, answer.shard(), &pb::CutAnswer::shard) > 0) {
+    return;
+  }
+  cut_->answers.push_back(std::move(answer));
+  if (cut_->answers.size() == cut_->parts.size()) Check();
+}
+
+// The state is copied after every snapshot has begun, so it has each grant that their steps used.
+void Cuts::Check() {
+  cut_->state = StateForSavePoint(cluster_.saved());
+  if (const auto flaw = FindFlawInCut(cluster_.job, cut_->state, cut_->answers)) return Drop(*flaw);
+  cut_->save_point.set_rows(
+      std::ranges::min_element(cut_->answers, {}, &pb::CutAnswer::rows)->rows());
+  cut_->answers.clear();
+  cut_->stage = Stage::kUploading;
+  FollowParts();
+}
+
+void Cuts::FollowParts() {
+  const bool is_uploading = cut_->stage == Stage::kUploading;
+  for (ShardId shard = 0; shard < cut_->parts.size(); ++shard) {
+    Part& part = cut_->parts[shard];
+    if (part.done) continue;
+    const pb::ReplicaReport* primary = cluster_.PrimaryReport(shard);
+    if (primary == nullptr || cluster_.config(shard).term() != part.term) {
+      return Drop(absl::StrCat("shard ", shard, " has lost its primary"));
+    }
+    if (const pb::UploadReport& upload = primary->upload(); upload.number() == underway()) {
+      if (!upload.error().empty()) return Drop(absl::StrCat("part ", shard, ": ", upload.error()));
+      if (std::exchange(part.bytes, upload.bytes()) < upload.bytes()) {
+        cut_->advanced = cluster_.clock.now();
+      }
+      part.done = upload.done();
+    }
+    if (is_uploading && !part.done && part.reminder.Due(cluster_, shard)) {
+      Order(shard, pb::CutOrder::UPLOAD);
+    }
+  }
+  if (is_uploading && std::ranges::all_of(cut_->parts, &Part::done)) return WriteManifest();
+  if (cluster_.clock.Since(cut_->advanced) >= (is_uploading ? kGoneForGood : kStallLimit)) {
+    Drop(is_uploading ? "its uploads get nowhere" : "a primary has not answered");
+  }
+}
+
+void Cuts::WriteManifest() {
+  cut_->stage = Stage::kWritingManifest;
+  pb::SavePoint& save_point = cut_->save_point;
+  for (const Part& part : cut_->parts) save_point.set_bytes(save_point.bytes() + part.bytes);
+  pb::SavePointManifest manifest;
+  *manifest.mutable_save_point() = save_point;
+  *manifest.mutable_state() = cut_->state;
+  host_.WriteManifest(manifest, [this](const absl::Status& status) {
+    if (!status.ok()) return Drop(absl::StrCat("its manifest: ", status.message()));
+    spdlog::info("save point {} has {} rows in {} bytes, and took {:.1f} s", underway(),
+                 cut_->save_point.rows(), cut_->save_point.bytes(),
+                 cluster_.observed.seconds - cut_->save_point.seconds());
+    state_.AddSavePoint(cut_->save_point);
+    steps_in_last_ = CountSteps(cut_->state);
+    dropped_in_a_row_ = 0;
+    End(*cluster_.continuation.save_every, kLongestRest);
+  });
+}
+
+void Cuts::Drop(const std::string& reason) {
+  spdlog::info("cut {} makes no save point: {}", underway(), reason);
+  for (ShardId shard = 0; shard < cut_->parts.size(); ++shard) {
+    if (!cut_->parts[shard].done) Order(shard, pb::CutOrder::DROP);
+  }
+  if (cluster_.phase() == pb::JobStatus::RUNNING) state_.NoteDroppedCut(reason);
+  const Duration retry = kFirstRetry * (1 << std::min(dropped_in_a_row_++, 20U));
+  End(std::min(retry, *cluster_.continuation.save_every), kLongestRestAfterDrop);
+}
+
+void Cuts::Order(ShardId shard, pb::CutOrder::Step step) {
+  const Route primary = cluster_.RouteToPrimary(shard);
+  if (primary.agent != 0) outbox_.OrderCut(primary, shard, cut_->save_point, step);
+}
+
+void Cuts::End(Duration least_gap, Duration longest_rest) {
+  const double now = cluster_.observed.seconds;
+  const double began = cut_->stage == Stage::kNumbered ? now : cut_->save_point.seconds();
+  const double rest = std::min(kRestPerWork * (now - began), Seconds(longest_rest));
+  state_.PutOffNextCut(std::max(began + Seconds(least_gap), now + rest));
+  cut_.reset();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,73 @@
+// Makes save points while training goes on. A *save point* is a state that a power cut could have
+// left: a snapshot of every shard and a copy of the master's state, in storage. A continuation
+// resumes from it as a job does after a power cut, so its tasks redo the steps that some part
+// lacks.
+//
+// Snapshots from arbitrary moments would not do, since a ledger forgets the steps that every shard
+// has acknowledged. So they are taken in a *cut*, which spec/cut.pml models:
+//
+//   1. Each primary begins a snapshot, answers with its ledger, and acknowledges no later step.
+//   2. Once all have answered, the master copies its saved state, and releases them.
+//   3. It drops the cut unless FindFlawInCut accepts it.
+//   4. The primaries upload their parts. The master writes the manifest, and then names the save
+//      point in its state.
+//
+// Safety rests on the check alone. A fence, a failover or a lost master can only spoil one cut.
+#pragma once
+
+#include "core/master/safety/fences.h"
+
+namespace nightjar {
+
+// Why a continuation could not resume from these ledgers and this state. Nothing if it could.
+std::optional<std::string> FindFlawInCut(const pb::JobShape& job, const pb::MasterState& state,
+                                         std::span<const pb::CutAnswer> answers);
+
+class Cuts {
+ public:
+  Cuts(StateEditor& state, Outbox& outbox, MasterHost& host)
+      : state_(state), outbox_(outbox), host_(host) {}
+
+  // Takes the cut under way one stage further, or numbers the next one if that is due.
+  void Review();
+  void OnAnswer(ServerId from, pb::CutAnswer answer);
+  // The number of the cut under way, or 0.
+  uint32_t underway() const { return cut_ ? cut_->save_point.number() : 0; }
+
+ private:
+  enum class Stage { kNumbered, kOrdered, kUploading, kWritingManifest };
+  struct Part {
+    uint64_t term = 0;  // Of the primary that makes it.
+    Reminder reminder;
+    uint64_t bytes = 0;
+    bool done = false;
+  };
+  struct Cut {
+    pb::SavePoint save_point;
+    Stage stage = Stage::kNumbered;
+    Moment advanced{};
+    std::vector<Part> parts;
+    std::vector<pb::CutAnswer> answers;
+    pb::MasterState state;
+  };
+
+  bool IsDue() const;
+  bool ShardsAreReady() const;
+  void OrderSnapshots();
+  void Check();
+  void FollowParts();
+  void WriteManifest();
+  void Drop(const std::string& reason);
+  void Order(ShardId shard, pb::CutOrder::Step step);
+  void End(Duration least_gap, Duration longest_rest);
+
+  StateEditor& state_;
+  const Cluster& cluster_ = state_.view();
+  Outbox& outbox_;
+  MasterHost& host_;
+  std::optional<Cut> cut_;
+  uint32_t dropped_in_a_row_ = 0;
+  uint64_t steps_in_last_ = 0;  // Of all tasks, in the last save point that this master made.
+};
+
+}  // namespace nightjar

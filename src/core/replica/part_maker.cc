@@ -1,0 +1,167 @@
+#include "core/replica/part_maker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/storage_progress.h"
+#include "core/protocol/save_points.h"
+#include "core/protocol/utf8.h"
+#include "core/replica/save_part.h"
+
+namespace nightjar {
+namespace {
+
+// The master repeats its order every few seconds. Without one, that master is gone.
+constexpr Duration kOrderLasts = 20s;
+// Each shard has two lanes here, above those of disk_lanes.h. Storage may block the first.
+constexpr uint32_t kFirstLane = uint32_t{1} << 30;
+
+uint32_t UploadLane(ShardId shard) { return kFirstLane + 2 * shard.value(); }
+
+}  // namespace
+
+template <typename Handler>
+auto PartMaker::WhileOpen(Handler handler) {
+  return [weak = std::weak_ptr(part_), handler](auto... results) {
+    if (!weak.expired()) handler(std::move(results)...);
+  };
+}
+
+void PartMaker::OnOrder(ConnectionId master, const pb::CutOrder& order) {
+  const uint32_t number = order.save_point().number();
+  if (number < report_.number()) return;
+  if (number > report_.number()) {
+    ReleaseAcknowledgements();
+    Close();
+    report_.Clear();
+    report_.set_number(number);
+    if (order.step() != pb::CutOrder::SNAPSHOT) return Abandon("it has no snapshot of that cut");
+    part_ = std::make_shared<Part>(Part{order.save_point(), master, context_.now});
+    return TryToBegin();
+  }
+  if (!part_ || order.step() == pb::CutOrder::SNAPSHOT) return;
+  if (order.step() == pb::CutOrder::DROP || !part_->snapshot) return Abandon("it was dropped");
+  ReleaseAcknowledgements();
+  part_->last_order = context_.now;
+  part_->is_wanted = true;
+  WriteOn();
+}
+
+void PartMaker::Poll() {
+  if (held_until_ && context_.now >= *held_until_) ReleaseAcknowledgements();
+  if (!part_) return;
+  if (context_.now - part_->last_order >= (part_->snapshot ? kOrderLasts : kLongestHold)) {
+    return Abandon(part_->snapshot ? "the master is gone" : "it was busy with a checkpoint");
+  }
+  part_->snapshot ? CheckRoom() : TryToBegin();
+}
+
+void PartMaker::TryToBegin() {
+  if (!storage_.can_checkpoint() || !storage_.checkpointer().MayInterrupt()) return;
+  // The file is opened as soon as it has its name, and so before another snapshot can take that.
+  storage_.checkpointer().BeginSnapshotNow(WhileOpen([this] {
+    part_->source = std::make_shared<ReplicaStorage::OpenFiles>();
+    part_->source->names = {kTheSnapshot};
+    ReadOn();
+  }));
+  part_->snapshot = part_->room_checked_at = storage_.checkpointer().snapshots_begun();
+
+  const Ledger& ledger = storage_.state().ledger;
+  for (auto& [connection, session] : sessions_) {
+    if (session.task < ledger.tasks()) session.most_acknowledged = ledger.steps(session.task);
+  }
+  held_until_ = context_.now + kLongestHold;
+
+  pb::Control message;
+  pb::CutAnswer& answer = *message.mutable_cut_answer();
+  answer.set_shard(storage_.shard());
+  answer.set_number(report_.number());
+  answer.set_rows(ledger.totals().rows);
+  for (TaskIndex task = 0; task < ledger.tasks(); ++task) *answer.add_marks() = ledger.Mark(task);
+  context_.Send(part_->master, message);
+}
+
+// A worker that waits for an acknowledgement may send nothing that would bring it one.
+void PartMaker::ReleaseAcknowledgements() {
+  if (!std::exchange(held_until_, std::nullopt)) return;
+  for (auto& [connection, session] : sessions_) {
+    const StepNumber held = std::exchange(session.most_acknowledged, WorkerSession::kAllSteps);
+    if (held == WorkerSession::kAllSteps || !session.welcomed || session.refused) continue;
+    if (storage_.state().ledger.steps(session.task) > held) reads_.SendBareReply(session);
+  }
+}
+
+void PartMaker::ReadOn() {
+  storage_.ReadCheckpoints(part_->source, context_.setup.limits.disk_read_bytes,
+                           WhileOpen([this](std::optional<ReplicaStorage::CheckpointRun> run) {
+                             if (!run) return Abandon("its snapshot cannot be read back");
+                             part_->unsent = std::move(run);
+                             WriteOn();
+                           }));
+}
+
+void PartMaker::WriteOn() {
+  if (!part_->is_wanted || !part_->unsent) return;
+  const bool last = part_->unsent->last;
+  const SharedBytes records = Share(std::move(std::exchange(part_->unsent, std::nullopt)->records));
+  const auto write = [&setup = context_.setup, shard = storage_.shard(), last, records,
+                      save_point = part_->save_point](Upload& upload) -> absl::Status {
+    if (upload.stop.stop_requested()) return absl::CancelledError();
+    const StoppableStorage stoppable(upload.stop.get_token());
+    if (!upload.file) {
+      NJ_ASSIGN_OR_RETURN(upload.file, setup.create_part(save_point.number(), shard));
+      const Bytes header = PartHeaderRecord(save_point, shard);
+      NJ_RETURN_IF_ERROR(upload.file->Append(std::array{header.view()}));
+    }
+    NJ_RETURN_IF_ERROR(upload.file->Append(std::array{records->view()}));
+    return last ? upload.file->Sync() : absl::OkStatus();
+  };
+  context_.background.Run(
+      UploadLane(storage_.shard()),
+      [write, upload = part_->upload] { upload->status = write(*upload); },
+      WhileOpen([this, last, bytes = records->size()] {
+        const absl::Status status = part_->upload->status;
+        if (!status.ok()) return Abandon(std::string(status.message()));
+        report_.set_bytes(report_.bytes() + bytes);
+        if (!last) return ReadOn();
+        report_.set_done(true);
+        context_.report_soon = true;
+        Close();
+      }));
+}
+
+// The storage budget has room for two snapshots. Once a second one has begun after the part's, the
+// open file is a third, which the disk keeps only if it could hold all replicas' budgets besides.
+void PartMaker::CheckRoom() {
+  const uint64_t begun = storage_.checkpointer().snapshots_begun();
+  if (begun < *part_->snapshot + 2 || std::exchange(part_->room_checked_at, begun) == begun) return;
+  const uint64_t needed =
+      3 * storage_.state().stored_snapshot_bytes * ShardMap(context_.job()).replicas_per_server();
+  const auto has_room = std::make_shared<bool>();
+  context_.background.Run(
+      UploadLane(storage_.shard()) + 1,
+      [&setup = context_.setup, needed, has_room] { *has_room = setup.free_disk_bytes() > needed; },
+      WhileOpen([this, has_room] {
+        if (!*has_room) Abandon("storage is so slow that its disk needs the room");
+      }));
+}
+
+void PartMaker::Abandon(std::string_view reason) {
+  spdlog::info("shard {}: no part of save point {}: {}", storage_.shard(), report_.number(),
+               reason);
+  report_.set_error(AsUtf8(std::string(reason)));
+  context_.report_soon = true;
+  ReleaseAcknowledgements();
+  Close();
+}
+
+// Discarding an unfinished upload calls storage, so that happens on its lane.
+void PartMaker::Close() {
+  const std::shared_ptr<Part> part = std::exchange(part_, nullptr);
+  if (!part) return;
+  storage_.Close(std::move(part->source));
+  part->upload->stop.request_stop();
+  context_.background.Run(
+      UploadLane(storage_.shard()), [upload = part->upload] { upload->file.reset(); }, [] {});
+}
+
+}  // namespace nightjar

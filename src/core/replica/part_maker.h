@@ -1,0 +1,66 @@
+// A primary's share in a cut: see core/master/safety/cuts.h. It begins a snapshot, withholds later
+// acknowledgements for a moment, and uploads the snapshot's file as its part of the save point.
+//
+// The upload reads the file and never the weights, so training does not wait for storage. Whatever
+// goes wrong here only costs that save point.
+#pragma once
+
+#include <stop_token>
+
+#include "core/replica/read_service.h"
+
+namespace nightjar {
+
+class PartMaker {
+ public:
+  PartMaker(ServerContext& context, ReplicaStorage& storage, WorkerSessions& sessions,
+            ReadService& reads)
+      : context_(context), storage_(storage), sessions_(sessions), reads_(reads) {}
+  PartMaker(const PartMaker&) = delete;
+  PartMaker& operator=(const PartMaker&) = delete;
+  ~PartMaker() { Close(); }
+
+  void OnOrder(ConnectionId master, const pb::CutOrder& order);
+  void Poll();
+  const pb::UploadReport& report() const { return report_; }
+
+ private:
+  // What the upload's lane uses.
+  struct Upload {
+    std::stop_source stop;
+    std::unique_ptr<AppendFile> file;
+    absl::Status status;
+  };
+  struct Part {
+    pb::SavePoint save_point;
+    ConnectionId master = 0;
+    Time last_order;
+    std::optional<uint64_t> snapshot;  // As in Checkpointer::snapshots_begun. Nothing until begun.
+    uint64_t room_checked_at = 0;      // Likewise.
+    bool is_wanted = false;            // The cut has passed the master's check.
+    std::shared_ptr<ReplicaStorage::OpenFiles> source;
+    std::optional<ReplicaStorage::CheckpointRun> unsent;
+    std::shared_ptr<Upload> upload = std::make_shared<Upload>();
+  };
+
+  // Wraps a callback, so that it does nothing once the present part has been closed.
+  template <typename Handler>
+  auto WhileOpen(Handler handler);
+  void TryToBegin();
+  void ReleaseAcknowledgements();
+  void ReadOn();
+  void WriteOn();
+  void CheckRoom();
+  void Abandon(std::string_view reason);
+  void Close();
+
+  ServerContext& context_;
+  ReplicaStorage& storage_;
+  WorkerSessions& sessions_;
+  ReadService& reads_;
+  std::shared_ptr<Part> part_;
+  std::optional<Time> held_until_;
+  pb::UploadReport report_;
+};
+
+}  // namespace nightjar

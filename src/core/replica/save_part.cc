@@ -1,0 +1,58 @@
+#include "core/replica/save_part.h"
+
+#include <absl/strings/str_format.h>
+
+#include "core/replica/checkpoint_loader.h"
+
+namespace nightjar {
+namespace {
+
+absl::StatusOr<ReplicaState> ReadBase(const ServerSetup& setup, ShardId shard) {
+  const Bytes header = PartHeaderRecord(setup.job.base(), shard);
+  CheckpointLoader loader(setup, shard);
+  bool has_header = false;
+  const auto is_whole = [&] { return loader.state() && !loader.inside_checkpoint(); };
+  const auto take_record = [&](ByteView record) {
+    if (!IsIntactRecord(record) || is_whole()) return absl::DataLossError("a checksum is wrong");
+    if (std::exchange(has_header, true)) return loader.Take(record);
+    return record == header.view() ? absl::OkStatus() : absl::DataLossError("it is another's");
+  };
+  Bytes partial;  // The start of a record.
+  NJ_RETURN_IF_ERROR(setup.read_base(shard, [&](ByteView piece) -> absl::Status {
+    partial.Append(piece);
+    ByteView rest = partial.view();
+    while (const std::optional<ByteView> record = FirstRecord(rest)) {
+      NJ_RETURN_IF_ERROR(take_record(*record));
+      rest.remove_prefix(record->size());
+    }
+    if (rest.size() > kMaxFrameBytes) return absl::DataLossError("a record's size is wrong");
+    if (rest.size() != partial.size()) partial = Bytes(rest);
+    return absl::OkStatus();
+  }));
+  if (!is_whole() || !partial.empty()) return absl::DataLossError("it is cut short");
+  ReplicaState state{.ledger = std::move(loader.state()->ledger),
+                     .weights = std::move(loader.state()->weights)};
+  state.ledger.Inherit();
+  return state;
+}
+
+}  // namespace
+
+// A store that is restored from a backup gives out a number again, though not at the same time.
+Bytes PartHeaderRecord(const pb::SavePoint& save_point, ShardId shard) {
+  const std::string owner =
+      absl::StrFormat("%s %d %.6f", save_point.job(), save_point.number(), save_point.seconds());
+  return FileOwner(owner, shard).HeaderRecord();
+}
+
+absl::StatusOr<ReplicaState> LoadBase(const ServerSetup& setup, ShardId shard) {
+  absl::StatusOr<ReplicaState> state = ReadBase(setup, shard);
+  // The bytes may have been damaged on their way.
+  if (absl::IsDataLoss(state.status())) state = ReadBase(setup, shard);
+  if (state.ok()) return state;
+  return absl::Status(state.status().code(),
+                      absl::StrFormat("part %d of save point %d cannot be read: %s", shard,
+                                      setup.job.base().number(), state.status().message()));
+}
+
+}  // namespace nightjar

@@ -1,0 +1,28 @@
+// The files of a job's save points, in parts/ of its --out: see core/master/safety/cuts.h. A chain
+// of jobs shares one JobSpec, and so these names. Every call blocks on storage.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "core/protocol/master_state.pb.h"
+#include "core/protocol/ports.h"
+#include "job/job.pb.h"
+
+namespace nightjar {
+
+// Nothing of the part shows in storage before the file's one Sync.
+absl::StatusOr<std::unique_ptr<AppendFile>> CreateSavePart(const pb::JobSpec& job, uint32_t number,
+                                                           ShardId shard);
+// Hands the part to `take` piece by piece, and waits out outages. DataLoss if it is gone.
+absl::Status ReadSavePart(const pb::JobSpec& job, uint32_t number, ShardId shard,
+                          const std::function<absl::Status(ByteView)>& take);
+
+absl::Status WriteSaveManifest(const pb::JobSpec& job, const pb::SavePointManifest& manifest);
+// DataLoss if it is damaged, or that of another save point.
+absl::StatusOr<pb::SavePointManifest> ReadSaveManifest(const pb::JobSpec& job,
+                                                       const pb::SavePoint& save_point);
+
+// Whether the manifest is sound and every part is there. It does not read the parts.
+absl::Status FindSavePointFiles(const pb::JobSpec& job, const pb::SavePoint& save_point);
+
+}  // namespace nightjar
