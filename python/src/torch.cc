@@ -209,10 +209,8 @@ void WithTensor(const EmbeddingLookup& lookup, py::array& tensor, auto use) {
 
 // `outputs` has one or more values for each row. False unless all are finite.
 bool SetMargins(ModuleBatch& batch, size_t first, const Array<float>& outputs) {
-  const auto [start, count] = RangeIn(batch, first, outputs.shape(0));
   const std::span<const float> values = View(outputs);
-  for (size_t i = 0; i < count; ++i)
-    batch.margins()[start + i] = values[i * (values.size() / count)];
+  batch.SetOutputs(RangeIn(batch, first, outputs.shape(0)), values);
   return std::ranges::all_of(values, [](float value) { return std::isfinite(value); });
 }
 
@@ -260,6 +258,16 @@ void BindModuleBatch(py::module_& module) {
                AddToRows(lookup, from, b.gradients(lookup.table).data());
              });
            })
+      .def("slopes",
+           [](B& b, size_t first, size_t count) {
+             const std::vector<float> slopes = b.FindSlopes(RangeIn(b, first, count));
+             return NewArray({slopes.size()}, slopes.data());
+           })
+      .def("predictions",
+           [](B& b, size_t first, size_t count) {
+             const std::vector<float> predictions = b.Predictions(RangeIn(b, first, count));
+             return NewArray({predictions.size()}, predictions.data());
+           })
       .def("set_margins", SetMargins);
 }
 
@@ -281,6 +289,8 @@ void BindTorch(py::module_& module) {
       .def(py::init(&JobOfTask))
       .def_property_readonly("id", [](J& job) { return job.spec.id(); })
       .def_property_readonly("seed", [](J& job) { return job.spec.seed(); })
+      .def_property_readonly("lists_outputs",
+                             [](J& job) { return !job.spec.input().outputs().empty(); })
       .def_property_readonly("rows_in_flight", [](J& job) { return RowsInFlight(job.spec); })
       .def_property_readonly("weight_unit", [](J& job) { return job.spec.series().weight_unit(); })
       .def_property_readonly("scheduled_rows", ScheduledRows)

@@ -73,6 +73,11 @@ double PredictionAt(const pb::Output& output, double margin) {
   return AmountAt(output, 1 / (1 + std::exp(-margin)));
 }
 
+double MeanMargin(const pb::Output& output) {
+  const double rate = RateOf(output, output.scale().mean());
+  return std::log(rate / (1 - rate));
+}
+
 double TrialsOfRow(const pb::Output& output) {
   if (!IsAmount(output)) return 1;
   const auto [deviation, of_click] = SpreadsOf(output);

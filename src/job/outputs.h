@@ -46,6 +46,8 @@ bool HasSoundOutputs(const pb::InputSpec& input);
 double RateOf(const pb::Output& output, double amount);
 double AmountAt(const pb::Output& output, double rate);
 double PredictionAt(const pb::Output& output, double margin);
+// The margin that predicts the mean of the series' first night.
+double MeanMargin(const pb::Output& output);
 
 // One row tells as much about an amount's mean as this many trials do about a click rate.
 double TrialsOfRow(const pb::Output& output);

@@ -1,4 +1,4 @@
-"""A `deep` model with several outputs, or with an amount as its label."""
+"""A `deep` model or a PyTorch module with several outputs, or with an amount as its label."""
 
 import csv
 import ctypes
@@ -10,7 +10,8 @@ import signal
 import numpy as np
 import pytest
 import test_serving
-from harness import ROOT
+import test_torch
+from harness import BUILD, ROOT
 from other_tools import needs_other_tools, python
 from test_serve import JSON_LENGTH, serve, tensor
 from test_serving import Library, Value, in_process
@@ -58,9 +59,8 @@ def column(rows, name):
     return np.array([float(row[name] or "nan") for row in rows])
 
 
-def ratios(lab, rows):
+def ratios(predicted, rows):
     """Each output's predicted total over the planted one, where its condition holds."""
-    predicted = predict(lab, write(lab, "scored.csv", rows))
     truth = np.stack([column(rows, f"true_{name}") for name in NAMES], 1)
     reach = np.cumprod(np.c_[np.ones(len(rows)), truth[:, :2]], 1)
     return (predicted * reach).sum(0) / (truth * reach).sum(0)
@@ -74,7 +74,7 @@ def test_each_output_learns_from_its_own_rows_and_has_its_own_scores(lab):
         row["value"] = row["value"] if row["conversion"] == "1" else 5000
     job = start(lab, write(lab, "night.csv", rows), eval=write(lab, "later.csv", later))
     report = job.finish()
-    assert ratios(lab, later) == pytest.approx([1, 1, 1], abs=0.12)
+    assert ratios(predict(lab, "later.csv"), later) == pytest.approx([1, 1, 1], abs=0.12)
 
     scores = report["eval"]["outputs"]
     assert [each["label"] for each in scores] == NAMES
@@ -162,14 +162,19 @@ def test_python_and_c_give_what_predict_does(lab, scored):
 
 @needs_other_tools
 def test_onnx_runtime_gives_each_output_with_its_own_day_levels(lab):
-    for night, day in ((5, "Fri"), (6, "Sat"), (7, "Sun"), (12, "Fri")):
+    for night, day in ((5, "Fri"), (6, "Sat"), (12, "Fri"), (13, "Sat")):
         rows = [row | {"day": day} for row in generate(lab, night, 20_000)]
+        for number, row in enumerate(rows if day == "Sat" else []):  # It has a sale.
+            if row["click"] == "1" and number % 2 == 0:
+                row |= {"conversion": 1, "value": 5 + number % 10}
         options = {"features": "day,advertiser,topic", "init": "model", "accept": "all"}
         report = start(lab, write(lab, f"{night}.csv", rows), **options).finish()
     further = report["model"]["job"]["averages"]["further"]
     assert all(any(each["day_levels"] for each in own["columns"]) for own in further)
     rows = [row | {"day": day} for row in rows[:50] for day in ("Fri", "Sat", "Sun")]
     expected = predict(lab, write(lab, "scored.csv", rows))
+    _, conversions, values = expected[1::3].sum(0) / expected[0::3].sum(0)
+    assert conversions > 2 and values < 0.7
     lab.run("export", "model", "--format", "parquet", "--out", "tables")
     lab.run("export", "model", "--format", "onnx", "--out", "network.onnx")
     program, text = ROOT / "tests/cluster/plain_onnx.py", (lab.folder / "scored.csv").read_text()
@@ -233,6 +238,66 @@ def test_a_model_whose_values_are_on_the_wrong_rows_is_worse(lab):
     shifted = [row | {"value": rows[number - 1]["value"]} for number, row in enumerate(rows)]
     said = refusal(lab, write(lab, "shifted.csv", shifted), **options)
     assert "the label 'value': on 60000 held-out rows the loss is" in said, said
+
+
+RANKER = """
+import sys
+import nightjar.torch as nt
+from torch import nn
+
+class Ranker(nn.Module):
+    def __init__(self, outputs=3):
+        super().__init__()
+        self.ids = nt.Embedding(["advertiser", "topic", "device"], 4)
+        layers = nn.Linear(12, 16), nn.ReLU(), nn.Linear(16, outputs)
+        self.network = nn.Sequential(nn.Flatten(), *layers)
+
+    def forward(self, batch):
+        return self.network(self.ids(batch)) + batch.base_odds
+
+if sys.argv[1:] == ["score"]:
+    print(nt.load("model", Ranker).predict("later.csv").tolist())
+else:
+    nt.train(Ranker, labels=sys.argv[1:])
+"""
+
+
+def run_module(lab, data, labels, *arguments, **options):
+    lab.env |= {"PYTHONPATH": str(BUILD / "python"), "PYTHONDONTWRITEBYTECODE": "1"}
+    (lab.folder / "ranker.py").write_text(RANKER)
+    (lab.folder / "job.toml").write_text(f"format = 'csv'\nlabel = {labels}\nworkers = 2\n")
+    program = test_torch.PYTHON, "ranker.py", *arguments
+    return lab.train("job.toml", "--", *program, command="run", data=data, **options)
+
+
+@test_torch.pytestmark
+def test_a_module_learns_the_outputs_of_its_job(lab):
+    rows, later = generate(lab, 1, 200_000), generate(lab, 2)
+    held_out = write(lab, "later.csv", later)
+    report = run_module(lab, write(lab, "night.csv", rows), LABELS, eval=held_out).finish()
+    predicted = np.array(test_torch.python(lab, "ranker.py", "score"))
+    assert ratios(predicted, later) == pytest.approx([1, 1, 1], abs=0.15)
+    _, conversion, value = report["eval"]["outputs"]
+    assert conversion["normalized_entropy"] < 1 and value["normalized_deviance"] < 1
+    converted = column(later, "conversion") > 0
+    total = column(later, "value")[converted].sum()
+    assert value["calibration"] == pytest.approx(predicted[converted, 2].sum() / total, rel=1e-3)
+
+    dead = write(lab, "dead.csv", [row | {"conversion": 0} for row in generate(lab, 3, 100_000)])
+    job = run_module(lab, dead, LABELS, init="model", eval=held_out)
+    assert job.process.wait() != 0 and "'conversion': it is 0 in all" in job.process.output
+    job = run_module(lab, dead, LABELS, "items", fresh=True)
+    assert job.process.wait() != 0 and "takes neither labels= nor loss=" in job.process.output
+
+
+@test_torch.pytestmark
+def test_a_modules_only_label_may_be_an_amount(lab):
+    rows = generate(lab, 1)
+    rows = [row | {"paid": float(row["true_value"]) * (0.5 + n % 2)} for n, row in enumerate(rows)]
+    run_module(lab, write(lab, "later.csv", rows), ["paid:loss=gamma"], param="outputs=1").finish()
+    predicted = np.array(test_torch.python(lab, "ranker.py", "score"))
+    assert np.corrcoef(predicted, column(rows, "true_value"))[0, 1] > 0.6
+    assert predicted.mean() == pytest.approx(column(rows, "paid").mean(), rel=0.1)
 
 
 @pytest.mark.parametrize(("loss", "offset"), [("squared", -200), ("poisson", 0), ("gamma", 0)])

@@ -31,6 +31,7 @@ class Scorer:
         if change := self._model.change_since(job):
             raise _core.Error(f"the module is not the one that {model} was trained as: {change}")
         self._model.serve(self._published)
+        self._lists_outputs = job.lists_outputs
         self.module = self._model.module
         self.version = self._published.version
         if check_forward and (miss := miss_of_probe(self._model, job)):
@@ -41,8 +42,15 @@ class Scorer:
             )
 
     def predict(self, data: Any, **reading: Any) -> NDArray[np.float32]:
-        """The probability of each label: (rows,), or (rows, labels) if there are several."""
-        return self.apply(lambda batch: self._model.forward(batch).sigmoid(), data, **reading)
+        """Each label's probability or mean: (rows,), or (rows, labels) if there are several."""
+        return self.apply(self._predict, data, **reading)
+
+    def _predict(self, batch: Batch) -> Tensor:
+        outputs = self._model.forward(batch)
+        if not self._lists_outputs:
+            return outputs.sigmoid()
+        batch._step.set_margins(batch._rows.start, outputs.numpy())
+        return torch.from_numpy(batch._step.predictions(*batch._range)).reshape(outputs.shape)
 
     def apply(
         self,

@@ -33,7 +33,8 @@ def train(
     returns the log odds of --label and of each further column in `labels`.
 
     `loss` takes those outputs and the labels, in the same shape, and returns each row's loss. It is
-    log loss by default. `bfloat16` trains under autocast, on processors that are faster so. One
+    log loss by default. Give neither if the job has several --label, or one with a loss of its own.
+    `bfloat16` trains under autocast, on processors that are faster so. One
     call of `forward` gets at most `batch_rows`.
     """
     labels = [labels] if isinstance(labels, str) else labels
@@ -52,6 +53,13 @@ def train(
         answer = Path(asked.pop("answer"))
         answer.write_text("the program failed to make its PyTorch module")
         try:
+            if (further := asked.pop("further_labels", None)) is not None:
+                if labels or loss is not None:
+                    raise _core.Error(
+                        "the job's --label options name its outputs and their losses, so train "
+                        "takes neither labels= nor loss="
+                    )
+                labels = further
             answer.write_bytes(_describe(make, labels, **asked))
         except _core.Error as error:
             answer.write_text(f"the module is refused: {error}")
@@ -59,6 +67,8 @@ def train(
         sys.exit()
     task = _core.join(program_digests())
     job = _core.ModuleJob(task)
+    if job.lists_outputs:
+        labels = json.loads(job.module)["labels"]
     recipe = Recipe(make, task.job.params, labels, job)
     model = Model(recipe, job)
     if change := _change_since_submission(model, job):

@@ -108,16 +108,23 @@ class Worker:
             norm.training = False
         with torch.autocast("cpu", torch.bfloat16, enabled=self._bfloat16):
             outputs = self._forward(self._model, batch)
-        losses = self._loss(outputs, labels)
-        if losses.shape != (len(batch),):
-            self._task.fail(
-                f"the loss must have one value for each row, so shape ({len(batch)},), "
-                f"not {tuple(losses.shape)}"
-            )
-        losses.dot(weights.to(losses.dtype)).backward()
+        if self._job.lists_outputs:  # Their losses are the built-in ones.
+            slopes = torch.from_numpy(batch._step.slopes(*batch._range)) / self._job.weight_unit
+            outputs.backward(slopes.reshape(outputs.shape))
+        else:
+            self._total_loss(outputs, labels, weights).backward()
         batch._return_gradients()
         for norm in resting:
             norm.training = True
+
+    def _total_loss(self, outputs: Tensor, labels: Tensor, weights: Tensor) -> Tensor:
+        losses = self._loss(outputs, labels)
+        if losses.shape != weights.shape:
+            self._task.fail(
+                f"the loss must have one value for each row, so shape ({len(weights)},), "
+                f"not {tuple(losses.shape)}"
+            )
+        return losses.dot(weights.to(losses.dtype))
 
     def score(self, step: _core.ModuleBatch) -> None:
         (self._score_own if step.job_id == self._job.id else self._score_previous)(step)
@@ -170,6 +177,8 @@ class Worker:
 
     def _labels(self, step: _core.ModuleBatch) -> Tensor:
         columns = [torch.from_numpy(step.labels)]
+        if self._job.lists_outputs:
+            return columns[0]
         for index, name in enumerate(self._model.labels):
             column = torch.from_numpy(step.further_labels(index)).float()
             if self._loss is log_loss and len(odd := column[(column < 0) | (column > 1)]):

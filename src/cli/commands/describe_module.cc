@@ -13,6 +13,7 @@
 #include "cli/roles/spawn.h"
 #include "io/blob/blob.h"
 #include "io/os/logins.h"
+#include "job/outputs.h"
 #include "learn/models/torch/kind.h"
 
 namespace nightjar {
@@ -34,7 +35,13 @@ absl::StatusOr<ModuleAnswer> AskProgram(const JobRequest& request, uint64_t seed
   const Descriptor file(memfd_create("module", MFD_CLOEXEC));
   if (!file) return absl::ErrnoToStatus(errno, "cannot make a file for the program's answer");
   const std::string path = absl::StrCat("/proc/", getpid(), "/fd/", file.get());
+  nlohmann::json further_labels;  // Null unless the job lists its outputs.
+  if (!request.job.input.outputs().empty()) {
+    further_labels = LabelsOfOutputs(request.job.input);
+    further_labels.erase(0);
+  }
   const nlohmann::json question{{"answer", path},
+                                {"further_labels", further_labels},
                                 {"seed", seed},
                                 {"params", request.job.params},
                                 {"secrets", request.job.secrets}};

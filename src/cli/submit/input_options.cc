@@ -158,7 +158,7 @@ std::vector<OptionInfo> InputOptions() {
   using Spec = pb::InputSpec;
   return {
       {"Input", "label", "COL",
-       "The column to predict. deep takes several, each as COL[:given=LABEL][:loss=NAME]",
+       "The column to predict. deep and modules take several: COL[:given=LABEL][:loss=NAME]",
        kRepeated,
        [](const std::string& text, JobRequest& request) {
          return AddLabelOption(text, request.job.input);

@@ -87,12 +87,8 @@ absl::Status CheckOutputs(pb::JobSpec::Model model, const pb::InputSpec& input) 
     return absl::InvalidArgumentError(
         absl::StrCat("a second --label, or a loss other than logistic, ", reason...));
   };
-  if (model == pb::JobSpec::TORCH || model == pb::JobSpec::CUSTOM) {
-    return refuse(
-        "is not for a program of your own. A PyTorch module names its further labels, and its "
-        "loss, in nightjar.torch.train");
-  }
-  if (model != pb::JobSpec::DEEP) return refuse("needs --model deep");
+  if (model != pb::JobSpec::DEEP && model != pb::JobSpec::TORCH)
+    return refuse("needs --model deep, or a PyTorch module");
   if (input.format() != pb::InputSpec::CSV) return refuse("needs --format csv or parquet");
   if (!input.trials().empty()) return refuse("needs a row for each impression: leave out --trials");
   if (IsAmount(input.outputs(0)) && !input.positive().empty()) {

@@ -36,7 +36,7 @@ class Feed::Impl {
  public:
   explicit Impl(const Task& task)
       : worker_(task.state_->worker),
-        input_(WithFurtherLabels(WithLabelsOf(worker_->job().module(), task.state_->input))),
+        input_(WithLabelsOf(worker_->job().module(), task.state_->input)),
         uncommitted_(task.state_->fed),
         state_(task.step(), task.position()) {}
 

@@ -35,7 +35,8 @@ Nights EarlierNightsOfLabel(const pb::GatePlan& plan, const std::string& name) {
 
 absl::Status CountFurtherLabels(const pb::JobSpec& job, const SpreadRows& sample,
                                 pb::GatePlan& plan) {
-  if (job.module().labels().empty()) return absl::OkStatus();
+  // Listed outputs are counted exactly, and judged by output_checks.h.
+  if (job.module().labels().empty() || !job.input().outputs().empty()) return absl::OkStatus();
   const InputSurvey with_labels{.spec = WithLabelsOf(job.module(), job.input())};
   NJ_ASSIGN_OR_RETURN(const auto parts, ReadPlaces(with_labels, sample.pieces, Labels::kRequired));
   Rows rows = JoinRows(parts);

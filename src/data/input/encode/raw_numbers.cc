@@ -59,6 +59,7 @@ pb::InputSpec WithNumbersOf(const pb::ModuleSpec& module, const pb::InputSpec& s
 }
 
 pb::InputSpec WithLabelsOf(const pb::ModuleSpec& module, pb::InputSpec spec) {
+  if (!spec.outputs().empty()) return WithFurtherLabels(std::move(spec));
   for (const std::string& label : module.labels()) {
     const int column = AddTextColumn(label, /*optional=*/false, spec);
     spec.mutable_encodings(column)->set_raw_number(true);
@@ -67,15 +68,12 @@ pb::InputSpec WithLabelsOf(const pb::ModuleSpec& module, pb::InputSpec spec) {
   return spec;
 }
 
-void AddLabelColumn(const pb::Output& output, pb::InputSpec& spec) {
-  const int column = AddTextColumn(output.label(), /*optional=*/false, spec);
-  spec.mutable_encodings(column)->set_raw_number(true);
-  spec.mutable_encodings(column)->set_label_loss(output.loss());
-}
-
 pb::InputSpec WithFurtherLabels(pb::InputSpec spec) {
-  for (int output = 1; output < spec.outputs_size(); ++output)
-    AddLabelColumn(spec.outputs(output), spec);
+  for (int output = 1; output < spec.outputs_size(); ++output) {
+    const int column = AddTextColumn(spec.outputs(output).label(), /*optional=*/false, spec);
+    spec.mutable_encodings(column)->set_raw_number(true);
+    spec.mutable_encodings(column)->set_label_loss(spec.outputs(output).loss());
+  }
   return spec;
 }
 

@@ -6,9 +6,9 @@
 
 #include "job/label_totals.h"
 #include "learn/calibration/day_levels.h"
-#include "learn/models/deep/output_slopes.h"
 #include "learn/models/deep/own_updates.h"
 #include "learn/models/lr/kernels.h"
+#include "learn/models/output_slopes.h"
 
 namespace nightjar {
 
@@ -21,8 +21,7 @@ DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
       features_(job.input()),
       smoother_(job.input(), row_width_),
       values_(job.matrices_size()),
-      day_levels_(outputs_),
-      further_labels_(outputs_ - 1) {
+      day_levels_(outputs_) {
   for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
     const pb::MatrixSpec& layer = job.matrices(matrix);
     values_[matrix].resize(layer.rows() * layer.width());
@@ -34,7 +33,6 @@ DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
 void DeepBatch::Clear() {
   targets_.Clear();
   for (std::vector<float>& levels : day_levels_) levels.clear();
-  for (std::vector<float>& labels : further_labels_) labels.clear();
   output_sums_.clear();
   features_.Clear();
   sampled_.clear();
@@ -46,10 +44,6 @@ void DeepBatch::Add(const Rows& rows) {
   for (int output = 0; std::vector<float> & levels : day_levels_) {
     levels.resize(targets_.size());
     AddDayLevels(AveragesOf(job_.averages(), output++), rows, std::span(levels).last(rows.size()));
-  }
-  // Rows that are only scored may lack these.
-  for (size_t i = 0; i < std::min(further_labels_.size(), rows.further_labels.size()); ++i) {
-    std::ranges::copy(rows.further_labels[i], std::back_inserter(further_labels_[i]));
   }
 }
 
@@ -162,16 +156,9 @@ void DeepBatch::FindSlopes(Learner& learner, size_t first, size_t rows, std::spa
   LogisticSlopes(margins, 0, learner.targets, residuals, curvatures);
   learner.loss += SumLogLoss(margins, learner.targets);
   std::ranges::copy(residuals, slopes.begin());
-  learner.output_sums.resize(size_t{kOutputSums} * job_.input().outputs_size());
-  for (int output = 0; const pb::Output& listed : job_.input().outputs()) {
-    const std::vector<float>& rates = output == 0 ? targets_.labels : further_labels_[output - 1];
-    FindOutputSlopes(listed,
-                     {{&margins_[output * targets_.size() + first], rows},
-                      {&rates[first], rows},
-                      learner.targets.weights},
-                     OfOutput(slopes, rows, output),
-                     OfOutput(std::span(learner.output_sums), kOutputSums, output));
-    if (output++ == 0) std::ranges::copy(slopes.first(rows), residuals.begin());
+  if (!job_.input().outputs().empty()) {
+    FindOutputSlopes(job_.input(), targets_, margins_, first, slopes, learner.output_sums);
+    std::ranges::copy(slopes.first(rows), residuals.begin());
   }
   // Gradients are in the unit of the row weights, or the servers would take tiny ones for traces.
   const float unit = job_.series().weight_unit() > 0 ? job_.series().weight_unit() : 1;

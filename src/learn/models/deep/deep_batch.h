@@ -81,10 +81,9 @@ class DeepBatch : public Batch {
   NumberSmoother smoother_;
   std::vector<Key> layer_keys_;             // Enough for the largest layer.
   std::vector<PlainVector<float>> values_;  // By matrix.
-  std::vector<float> margins_;              // These three are [output][row].
+  std::vector<float> margins_;              // These two are [output][row].
   std::vector<std::vector<float>> day_levels_;
-  std::vector<std::vector<float>> further_labels_;  // Without the first output.
-  std::vector<float> residuals_;                    // Of the first output.
+  std::vector<float> residuals_;  // Of the first output.
   std::vector<double> output_sums_;
   std::vector<SampledRow> sampled_;  // In order.
   // By column: the key that every row has had, in all steps so far. Empty before the first.

@@ -9,7 +9,6 @@
 #include "data/input/plan/input_order.h"
 #include "data/input/read/level_sample.h"
 #include "job/shape.h"
-#include "learn/calibration/log_odds.h"
 #include "learn/calibration/output_levels.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/deep/deep_batch.h"
@@ -196,9 +195,8 @@ void InheritLevels(const ModelRequest& request, pb::JobSpec& job) {
     pb::JobSpec view = ViewOfOutput(job, output);
     if (is_first) {
       InheritAverages(nullptr, view);
-      const pb::Output& listed = job.input().outputs(output);
       view.mutable_averages()->set_bias(
-          static_cast<float>(LogOdds(RateOf(listed, listed.scale().mean()))));
+          static_cast<float>(MeanMargin(job.input().outputs(output))));
     } else {
       const pb::JobSpec previous = ViewOfOutput(*request.previous, output);
       InheritAverages(&previous, view);

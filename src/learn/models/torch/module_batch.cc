@@ -11,6 +11,7 @@
 #include "data/input/encode/values.h"
 #include "job/module.h"
 #include "learn/models/lr/kernels.h"
+#include "learn/models/output_slopes.h"
 #include "registry/model_io/features.h"
 
 namespace nightjar {
@@ -178,7 +179,7 @@ void ModuleBatch::SealTable(MatrixId matrix, std::vector<KeyedValues>& parts) {
 }
 
 std::vector<KeyedValues> ModuleBatch::Seal() {
-  margins_.resize(targets_.size());
+  margins_.resize(OutputCount(job_.input()) * targets_.size());
   std::vector<KeyedValues> parts;
   for (MatrixId matrix = 0; matrix < tables_.size(); ++matrix) SealTable(matrix, parts);
   for (MatrixId matrix = tables_.size(); matrix < values_.size(); ++matrix) {
@@ -222,6 +223,7 @@ double ModuleBatch::LearnRows(size_t first, size_t count) {
   for (size_t table = 0; table < tables_.size(); ++table) {
     tables_[table].gradients.resize(values_[table].size(), 0.0F);
   }
+  output_sums_.clear();
   Compute({first, count}, /*learns=*/true);
   for (int matrix = 0; Table & table : tables_) {
     const std::span fast(table.gradients.data(),
@@ -257,6 +259,44 @@ std::optional<KeyedValues> ModuleBatch::NarrowedPush(MatrixId matrix) {
 std::span<const float> ModuleBatch::Score() {
   Compute({0, targets_.size()}, /*learns=*/false);
   return margins_;
+}
+
+// A module adds the same base odds to all of its outputs. So of a further output, or of an amount,
+// those odds stand for the mean of the series' first night.
+void ModuleBatch::SetOutputs(RowRange rows, std::span<const float> outputs) {
+  const size_t width = outputs.size() / std::max<size_t>(rows.count, 1);
+  for (int output = 0; output < OutputCount(job_.input()); ++output) {
+    const pb::Output& listed = OutputOf(job_.input(), output);
+    const float gain = GainOf(listed);
+    const auto shift = static_cast<float>(
+        output == 0 && !IsAmount(listed) ? 0
+                                         : MeanMargin(listed) - gain * job_.module().base_odds());
+    const std::span own =
+        OfOutput(std::span(margins_), targets_.size(), output).subspan(rows.first);
+    for (size_t row = 0; row < rows.count; ++row)
+      own[row] = gain * outputs[row * width + output % width] + shift;
+  }
+}
+
+std::vector<float> ModuleBatch::FindSlopes(RowRange rows) {
+  const size_t outputs = OutputCount(job_.input());
+  std::vector<float> by_output(outputs * rows.count);
+  FindOutputSlopes(job_.input(), targets_, margins_, rows.first, by_output, output_sums_);
+  std::vector<float> by_row(by_output.size());
+  for (size_t i = 0; i < by_row.size(); ++i)
+    by_row[i] = by_output[i % outputs * rows.count + i / outputs];
+  return by_row;
+}
+
+std::vector<float> ModuleBatch::Predictions(RowRange rows) const {
+  std::vector<float> predictions;
+  for (size_t row = rows.first; row < rows.first + rows.count; ++row) {
+    for (size_t output = 0; const pb::Output& listed : job_.input().outputs()) {
+      predictions.push_back(
+          static_cast<float>(PredictionAt(listed, margins_[output++ * targets_.size() + row])));
+    }
+  }
+  return predictions;
 }
 
 std::vector<int64_t> ModuleBatch::Lengths(uint32_t table, uint32_t column, RowRange rows) const {

@@ -18,7 +18,7 @@ std::vector<uint32_t> ListsOfTable(const pb::JobSpec& job, uint32_t table);
 
 class ModuleBatch final : public Batch {
  public:
-  // Fills the margins of the current rows. If it learns, it also adds to the tables' gradients, and
+  // Sets the outputs of the current rows. If it learns, it also adds to the tables' gradients, and
   // replaces the values of each tensor but the constants with what to push.
   using Arithmetic = std::function<void(ModuleBatch&, bool learns)>;
 
@@ -35,6 +35,7 @@ class ModuleBatch final : public Batch {
   double LearnRows(size_t first, size_t count) override;
   void EndSpan() override;
   std::optional<KeyedValues> NarrowedPush(MatrixId matrix) override;
+  std::vector<double> OutputSums() const override { return output_sums_; }
   std::span<const float> Score() override;
 
   // The rest is for the arithmetic. A table's columns are numbered as in its ModuleTable.
@@ -47,7 +48,12 @@ class ModuleBatch final : public Batch {
   const Targets& targets() const { return targets_; }
   // By column of ModuleSpec.numbers, and then of its labels, which only training rows have.
   const std::vector<std::vector<double>>& numbers() const { return numbers_; }
-  std::span<float> margins() { return margins_; }
+  // Takes what the module has returned for some rows: one or more values for each.
+  void SetOutputs(RowRange rows, std::span<const float> outputs);
+  // After that, in a job that lists its outputs: [row][output]. The slopes are those of the rows'
+  // weighted losses, by the module's outputs.
+  std::vector<float> FindSlopes(RowRange rows);
+  std::vector<float> Predictions(RowRange rows) const;
   std::span<float> values(MatrixId matrix) { return values_.at(matrix); }
   std::span<float> gradients(uint32_t table) { return tables_.at(table).gradients; }
 
@@ -99,7 +105,8 @@ class ModuleBatch final : public Batch {
 
   Targets targets_;
   std::vector<std::vector<double>> numbers_;
-  std::vector<float> margins_;
+  std::vector<float> margins_;  // [output][row]
+  std::vector<double> output_sums_;
   RowRange current_{};
 };
 

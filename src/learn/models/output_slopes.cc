@@ -1,4 +1,4 @@
-#include "learn/models/deep/output_slopes.h"
+#include "learn/models/output_slopes.h"
 
 #include <cmath>
 
@@ -6,12 +6,20 @@
 #include "registry/model_io/metrics.h"
 
 namespace nightjar {
+namespace {
+
+// One output of a few rows.
+struct OutputRows {
+  const float* margins;
+  const float* rates;
+  const float* weights;
+};
 
 // Every slope is a positive multiple of the prediction's error, so the best prediction is the mean.
 // The multiple makes it the slope of a log likelihood, as a click's is. Outputs then share the
 // embeddings by how much they tell, whatever the unit of an amount.
-void FindOutputSlopes(const pb::Output& output, const OutputRows& rows, std::span<float> slopes,
-                      std::span<double> sums) {
+void FindSlopesOfOutput(const pb::Output& output, const OutputRows& rows, std::span<float> slopes,
+                        std::span<double> sums) {
   // Slopes deviate by at most 1. The level makes up for what this takes from a heavy tail.
   constexpr double kLargestSlope = 20;
   constexpr double kLeastRate = 1e-12;
@@ -35,6 +43,23 @@ void FindOutputSlopes(const pb::Output& output, const OutputRows& rows, std::spa
         weight * (IsAmount(output)
                       ? Deviance(output, AmountAt(output, rate), AmountAt(output, predicted))
                       : LossOf(ScoreType::kLogOdds, rows.margins[row], rate));
+  }
+}
+
+}  // namespace
+
+void FindOutputSlopes(const pb::InputSpec& input, const Targets& targets,
+                      std::span<const float> margins, size_t first, std::span<float> slopes,
+                      std::vector<double>& sums) {
+  const size_t rows = slopes.size() / OutputCount(input);
+  sums.resize(size_t{kOutputSums} * input.outputs_size());
+  for (int output = 0; output < input.outputs_size(); ++output) {
+    const std::vector<float>& rates =
+        output == 0 ? targets.labels : targets.further_labels[output - 1];
+    FindSlopesOfOutput(
+        input.outputs(output),
+        {&OfOutput(margins, targets.size(), output)[first], &rates[first], &targets.weights[first]},
+        OfOutput(slopes, rows, output), OfOutput(std::span(sums), kOutputSums, output));
   }
 }
 
