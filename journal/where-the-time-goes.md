@@ -68,3 +68,11 @@ A row took 900 bytes through the machines' links, and 447 to their disks. The st
 - The loss is 0.23% above the best earlier night's.
 
 So machines mostly waited, for one that was full. The cures are, in this order: a server whose loop does little, fewer bytes, workers that do not wait for a late reply, and then less work for a row, since the workers' share alone is 160 s here.
+
+## Questions for an eighth, after the first changes
+
+One machine cannot show real steal, tunnels or storage hosts. Twelve machines can answer these, with the old program in the same loan:
+
+1. What do the weights' threads, shorter frames, stand-ins and the cheaper arithmetic gain together, and what binds then?
+2. Does the loss hold at 1.5 billion rows, where the best was 0.10958?
+3. What do save points cost, and how long does the loss of a whole ring take?
