@@ -5,6 +5,8 @@
 Most columns have few values. In 512 rows of `generate ads`, 22 of the 39 have at most 75 distinct ids, and 830 together. The product of an embedding with its column's rows of the first layer is the same in every row that has the id.
 So a thread takes it once for a group of rows, and each row adds 256 floats in place of 4,096 multiplications. Backward, it first adds the rows' slopes up by id. The gradients are the same, to rounding.
 
+[Whole numbers](whole-numbers.md) have since replaced bfloat16 on vectors, and doubled the groups.
+
 Figures are ns a row for learning, on one thread of the Xeon at a load of 30 to 50, with steps of 4,096 rows of `generate ads`. Each is the least of several runs, since the neighbours only ever add.
 
 | Arithmetic | Before | Folded |

@@ -239,6 +239,15 @@ uint32_t MostThreads(const pb::JobSpec& job, const Capacity& capacity) {
 
 NetworkSteps StepsOfNetwork(const ModelRequest& request, const Capacity& capacity,
                             const pb::JobSpec& job) {
+  // On one machine, turns keep a worker's threads waiting for half of the time. So each core gets
+  // two, but for the cores that parse and serve. See journal/one-machine.md.
+  if (NetworkSteps::HasThreads(job) && capacity.server_machines == 0) {
+    constexpr uint32_t kOtherCores = 2;
+    constexpr uint32_t kMostLocalThreads = 12;
+    const uint32_t threads = 2 * (std::max(capacity.cores, kOtherCores + 1) - kOtherCores);
+    return {NetworkRowsInFlight(request, job), threads,
+            std::min(capacity.cores, kMostLocalThreads)};
+  }
   // A machine's servers run while its worker's threads wait for weights.
   const bool takes_all = NetworkSteps::HasThreads(job) && capacity.worker_cores > 0;
   return {NetworkRowsInFlight(request, job),

@@ -99,6 +99,18 @@ TEST(CompleteJob, ANetworkHasTwoWindowsInFlightAndLongerStepsAsItsJobGrows) {
   EXPECT_EQ(2 * StepsInDenseWindow(ShapeOf(night)) * night.step_rows(), night.rows_in_flight());
 }
 
+TEST(CompleteJob, OneMachineHasMoreThreadsThanCoresIfItsJobCanUseThem) {
+  const auto shape = [](uint32_t cores, uint64_t rows) {
+    const pb::JobSpec job =
+        *Complete({.model = pb::JobSpec::DEEP}, rows, {cores, uint64_t{cores} << 32});
+    return std::pair<int, int>(job.workers(), job.threads());
+  };
+  EXPECT_EQ(shape(32, 40'000'000), std::pair(5, 12));
+  EXPECT_EQ(shape(8, 40'000'000), std::pair(2, 6));
+  EXPECT_EQ(shape(2, 40'000'000), std::pair(2, 1));
+  EXPECT_EQ(shape(32, 1'000'000), std::pair(3, 2));
+}
+
 TEST(CompleteJob, OnlyAJobThatIsShortForItsSeriesGetsTheLowestRates) {
   constexpr uint64_t kNight = 12'000;
   const auto train = [](uint64_t rows, const pb::JobSpec* previous) {
