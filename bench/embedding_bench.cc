@@ -1,5 +1,5 @@
 // Times each stage of an embedding table's pulls and pushes, in nanoseconds of CPU for each id.
-// Ids are drawn evenly, so nearly every one misses the caches.
+// The bytes are those of the log. Ids are drawn evenly, so nearly every one misses the caches.
 #include <absl/strings/str_format.h>
 
 #include <CLI/CLI.hpp>
@@ -21,6 +21,8 @@ struct Settings {
   uint32_t servers = 3;
   float init_scale = 0;
   bool exact = false;
+  bool coarse = false;
+  bool numbers = true;
 };
 
 double ThreadNanos() {
@@ -48,12 +50,17 @@ class EmbeddingBench {
     for (ShardId shard = 0; shard < settings.servers; ++shard)
       shards_.push_back(*Weights::Create(job_, shard));
     std::mt19937 random(1);
-    for (float& gradient : gradients_) gradient = std::normal_distribution<float>()(random);
+    // One row in 32 has a click, and the others' gradients are small.
+    for (size_t i = 0; i < gradients_.size(); ++i) {
+      const float size = Mix64(i / settings.width) % 32 == 0 ? 1 : 0.03F;
+      gradients_[i] = size * std::normal_distribution<float>()(random);
+    }
   }
 
   // Pulls and pushes id_of(0), id_of(1) and so on, each with this count.
   void Run(const char* name, uint32_t count, const std::function<Key(size_t)>& id_of) {
     nanos_.fill(0);
+    pushed_bytes_ = 0;
     std::vector<Key> keys(settings_.step_ids);
     const std::vector<uint32_t> counts(keys.size(), count);
     size_t done = 0;
@@ -97,6 +104,7 @@ class EmbeddingBench {
   void Print(const char* name, size_t done) const {
     absl::PrintF("%-14s", name);
     for (const double nanos : nanos_) absl::PrintF("%7.1f", nanos / static_cast<double>(done));
+    absl::PrintF("%7.1f", static_cast<double>(pushed_bytes_) / static_cast<double>(done));
     const TableUsage usage = shards_[0]->Usage()[0];
     absl::PrintF("%11d%7d\n", usage.rows * shards_.size(),
                  usage.bytes * shards_.size() / 1'000'000);
@@ -108,14 +116,17 @@ class EmbeddingBench {
   }
 
   void Step(std::span<const Key> keys, std::span<const uint32_t> counts) {
-    const Encoding pulled = settings_.exact ? Encoding::kFloat32 : Encoding::kBfloat16;
-    const Encoding pushed = settings_.exact ? Encoding::kFloat32 : Encoding::kInt8;
+    Encoding pulled = settings_.exact ? Encoding::kFloat32 : Encoding::kBfloat16;
+    Encoding pushed = settings_.exact ? Encoding::kFloat32 : Encoding::kInt8;
+    if (settings_.coarse) pulled = pushed = Encoding::kCoarse;
+    std::vector<Bytes> found_ids(shards_.size());
     since_ = ThreadNanos();
     const auto routed = *RouteKeys(job_, 0, keys, counts);
     Charge(kRoute);
     Read read = *Read::Create(job_, {{routed, 0, pulled}}, 0);
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-      const Section section{routed->HeaderFor(shard, 0, pulled), routed->KeysIn(shard)};
+      Section section{routed->HeaderFor(shard, 0, pulled), routed->KeysIn(shard)};
+      if (settings_.coarse && settings_.numbers) section.found_ids = &found_ids[shard];
       Bytes reply;
       shards_[shard]->Read({&section, 1}, reply);
       NJ_CHECK(read.Accept({.shard = shard}, std::move(reply)));
@@ -133,7 +144,11 @@ class EmbeddingBench {
       const ByteView frame = frames[shard].view().substr(sizeof(StepHeader));
       NJ_CHECK(ParseSections(job_, SectionKind::kStep, frame, sections).ok());
       NJ_CHECK(shards_[shard]->Check(sections).ok());
-      pushed_bytes_ += frame.size();
+      if (!found_ids[shard].empty()) {
+        sections[0].form = KeyForm::kNumbered;
+        sections[0].coded_keys = found_ids[shard].view();
+      }
+      pushed_bytes_ += sections[0].wire_keys().size() + sections[0].values.size();
       Charge(kCheck);
       shards_[shard]->Apply(sections, 1);
       Charge(kApply);
@@ -164,11 +179,14 @@ int main(int argc, char** argv) {
   app.add_option("--servers", settings.servers);
   app.add_option("--init-scale", settings.init_scale);
   app.add_flag("--exact", settings.exact, "32-bit floats throughout");
+  app.add_flag("--coarse", settings.coarse, "Rounded as in a deep model's slow lane");
+  app.add_flag("!--no-numbers", settings.numbers, "A coarse push keeps its keys");
   CLI11_PARSE(app, argc, argv);
 
   nightjar::EmbeddingBench bench(settings);
   const size_t rows = settings.rows;
-  absl::PrintF("ids             route   read    get   push  check  apply       rows     MB\n");
+  absl::PrintF(
+      "ids             route   read    get   push  check  apply  bytes       rows     MB\n");
   bench.Run("admitted", 5, [](size_t i) { return i; });
   bench.Run("with a row", 1, [rows](size_t i) { return nightjar::Mix64(i) % rows; });
   bench.Run("first seen", 3, [rows](size_t i) { return rows + i; });

@@ -58,7 +58,9 @@ struct JobInfo {
 
 // How floats travel. kBfloat16 halves their size and keeps 8 significant bits. kInt8 is only for
 // pushes under rowwise-adagrad: a byte for each value, in steps of 1/127 of its row's largest.
-enum class Precision { kFloat32, kBfloat16, kInt8 };
+// kCoarse is for rare ids under that rule: 4 bits for each value, and 1 in a push's small
+// gradients.
+enum class Precision { kFloat32, kBfloat16, kInt8, kCoarse };
 
 // Keys of one matrix, sorted out by server once for any number of pulls and pushes. Values are
 // always in the order in which the keys were given, row after row. Immutable and cheap to copy.

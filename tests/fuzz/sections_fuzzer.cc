@@ -3,6 +3,7 @@
 #include "core/protocol/packed_rows.h"
 #include "core/protocol/recent_keys.h"
 #include "core/protocol/sparse_reply.h"
+#include "core/table/coarse_push.h"
 #include "core/table/testing.h"
 #include "io/blob/blob.h"
 
@@ -81,6 +82,27 @@ Bytes EmbeddingSection() {
   return bytes;
 }
 
+// Forty ids of that table, with gradients of very different sizes.
+Bytes CoarseSection() {
+  const auto matrix = static_cast<uint16_t>(Job().matrices_size() - 1);
+  constexpr uint32_t kIds = 40;
+  Bytes bytes;
+  bytes.Put(SectionHeader{0, kIds, matrix, Encoding::kCoarse});
+  std::vector<uint8_t> marks;
+  std::vector<uint32_t> rows;
+  std::vector<float> gradients;
+  for (Key key = 0; rows.size() < kIds; ++key) {
+    if (ShardMap(Job()).ShardOf(Job().matrices(matrix), key) != 0) continue;
+    bytes.Put(key);
+    marks.push_back(std::array<uint8_t, 3>{kOnlyGradient, 1, kHasGradient | 3}[key % 3]);
+    rows.push_back(rows.size());
+    gradients.insert(gradients.end(), 5, static_cast<float>(key));
+  }
+  CoarsePushWriter(Job().matrices(matrix), gradients).Append(marks, rows, {}, bytes);
+  NJ_CHECK(Accepts(SectionKind::kStep, bytes.view()));
+  return bytes;
+}
+
 // Seven rows in the first region of the dense matrix.
 Bytes PackedSection(SectionKind kind) {
   std::vector<uint32_t> counts(RegionsOf(Job(), 0));
@@ -113,9 +135,10 @@ void WriteSeeds(const std::string& folder) {
   const Bytes packed_step = PackedSection(SectionKind::kStep);
   const Bytes packed_read = PackedSection(SectionKind::kRead);
   const Bytes embeddings = EmbeddingSection();
-  for (int name = 0;
-       const ByteView seed : {step.view(), read.view(), packed_step.view(), packed_read.view(),
-                              embeddings.view(), recalled.view().substr(sizeof(StepHeader))}) {
+  const Bytes coarse = CoarseSection();
+  for (int name = 0; const ByteView seed : {step.view(), read.view(), packed_step.view(),
+                                            packed_read.view(), embeddings.view(), coarse.view(),
+                                            recalled.view().substr(sizeof(StepHeader))}) {
     NJ_CHECK(WriteBlob(JoinUrl(folder, std::to_string(name++)), seed).ok());
   }
 }

@@ -40,7 +40,7 @@ class Frame {
       Section& section = sections_.emplace_back();
       section.count = static_cast<uint32_t>(rows.size());
       section.matrix = static_cast<uint16_t>(part.matrix);
-      if (part.precision == Precision::kBfloat16 && !exact) section.encoding = Encoding::kBfloat16;
+      if (part.precision != Precision::kFloat32 && !exact) section.encoding = Encoding::kBfloat16;
       section.keys =
           held_.emplace_back(sparse ? AsBytes(part.keys) : AsBytes<uint32_t>(rows)).view();
     }

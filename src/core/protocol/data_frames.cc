@@ -1,6 +1,7 @@
 #include "core/protocol/data_frames.h"
 
 #include "core/protocol/embedding_sections.h"
+#include "core/protocol/numbered_ids.h"
 #include "core/protocol/numbered_rows.h"
 #include "core/protocol/packed_rows.h"
 
@@ -16,6 +17,7 @@ bool Suits(const pb::MatrixSpec& matrix, SectionKind kind, Encoding encoding) {
            (matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD || IsEmbedding(matrix));
   }
   if (encoding == Encoding::kInt8) return kind != SectionKind::kRead && IsEmbedding(matrix);
+  if (encoding == Encoding::kCoarse) return IsEmbedding(matrix);
   return encoding == Encoding::kFloat32 || encoding == Encoding::kBfloat16;
 }
 
@@ -34,9 +36,13 @@ std::optional<ByteView> TakeKeys(const pb::JobShape& job, SectionKind kind,
     if (!subset || subset->mask_bytes > kMaxStepBytes) return std::nullopt;
     return reader.TakePadded(sizeof(SubsetReference) + subset->mask_bytes);
   }
-  if (header.form == KeyForm::kNumbered && kind == SectionKind::kLoggedStep) {
+  if (header.form != KeyForm::kNumbered || kind != SectionKind::kLoggedStep) return std::nullopt;
+  if (!IsEmbedding(matrix)) {
     const auto numbering = ByteReader(reader).Take<NumberingHeader>();
     if (numbering) return reader.TakePadded(NumberedRowsBytes(*numbering, header.count));
+  } else if (header.encoding == Encoding::kCoarse) {
+    const auto ids = ByteReader(reader).Take<IdNumbering>();
+    if (ids && ids->numbered <= header.count) return reader.TakePadded(ids->BytesFor(header.count));
   }
   return std::nullopt;
 }
@@ -45,16 +51,24 @@ std::optional<ByteView> TakePushedValues(const pb::JobShape& job, const SectionH
                                          ByteReader& reader) {
   const pb::MatrixSpec& matrix = job.matrices(header.matrix);
   if (!IsEmbedding(matrix) || header.count == 0) return reader.TakePadded(ValuesSize(job, header));
-  const auto head = ByteReader(reader).Take<EmbeddingHead>();
+  ByteReader heads = reader;
+  const auto head = heads.Take<EmbeddingHead>();
   if (!head || head->gradients > header.count) return std::nullopt;
-  return reader.TakePadded(EmbeddingPushBytes(matrix, header, head->gradients));
+  if (header.encoding != Encoding::kCoarse) {
+    return reader.TakePadded(EmbeddingPushBytes(matrix, header, head->gradients));
+  }
+  const auto coarse = heads.Take<CoarseHead>();
+  if (!coarse || coarse->large > head->gradients) return std::nullopt;
+  return reader.TakePadded(sizeof *head + CoarsePushBytes(CoarseShape::Of(matrix), header.count,
+                                                          head->gradients, *coarse));
 }
 
 }  // namespace
 
 size_t MostReplyBytes(const pb::JobShape& job, const SectionHeader& section) {
-  const bool masked = IsEmbedding(job.matrices(section.matrix));
-  return (masked ? MaskBytes(section.count) : 0) + PadTo8(ValuesSize(job, section));
+  const pb::MatrixSpec& matrix = job.matrices(section.matrix);
+  return (IsEmbedding(matrix) ? MaskBytes(section.count) : 0) +
+         PadTo8(section.count * ReplyRowBytes(matrix, section.encoding));
 }
 
 absl::Status ParseSections(const pb::JobShape& job, SectionKind kind, ByteView bytes,

@@ -29,14 +29,16 @@ static_assert(3 * kMaxStepBytes <= kMaxFrameBytes);
 
 // kInt32 is only for pushes, and stands for the same 64-bit integers. kSquares is only for reads,
 // and gives AdaGrad's sums of squared gradients, as 32-bit floats. kInt8 is only for pushes to an
-// embedding table: see embedding_sections.h.
+// embedding table: see embedding_sections.h. kCoarse is only for such a table: see
+// coarse_sections.h.
 enum class Encoding : uint8_t {
   kFloat32 = 0,
   kBfloat16 = 1,
   kInt64 = 2,
   kInt32 = 3,
   kSquares = 4,
-  kInt8 = 5
+  kInt8 = 5,
+  kCoarse = 6
 };
 
 constexpr bool IsInteger(Encoding encoding) {
@@ -48,7 +50,7 @@ enum class KeyForm : uint8_t {
   kPlain = 0,     // 32-bit rows of the shard if the matrix is dense, else 64-bit keys.
   kPacked = 1,    // See packed_rows.h.
   kRecalled = 2,  // A KeyReference, which is never logged. See recent_keys.h.
-  kNumbered = 3,  // Only in the log. See numbered_rows.h.
+  kNumbered = 3,  // Only in the log. See numbered_rows.h, and numbered_ids.h.
   kSubset = 4,    // A SubsetReference, and then its mask. Never logged either.
 };
 
@@ -146,6 +148,7 @@ struct Section : SectionHeader {
   ByteView values;        // count * width of them, or none in a read. Or see embedding_sections.h.
   ByteView coded_keys;    // In any other form.
   bool distinct = false;  // Known to repeat no key, nor one of another section beside it.
+  Bytes* found_ids = nullptr;  // In a read, room for its keys as numbered_ids.h has them.
 
   ByteView wire_keys() const { return form == KeyForm::kPlain ? keys : coded_keys; }
 };

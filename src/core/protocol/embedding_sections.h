@@ -7,11 +7,11 @@
 //
 // A section with no keys has none of this. A gradient under kInt8 is a bfloat16 for each bias
 // value, a bfloat16 scale, and an int8 multiple of that scale for each other value, padded to 2
-// bytes.
+// bytes. Under kCoarse, pushes and rows have forms of their own: see coarse_sections.h.
 #pragma once
 
+#include "core/protocol/coarse_sections.h"
 #include "core/protocol/data_frames.h"
-#include "core/protocol/word_masks.h"
 
 namespace nightjar {
 
@@ -32,6 +32,12 @@ inline EpochPlace PlaceOfSection(const Section& section) {
 // A mark's other bits count the key's occurrences.
 constexpr uint8_t kHasGradient = 0x80;
 constexpr uint8_t kMostOccurrences = kHasGradient - 1;
+constexpr uint8_t kOnlyGradient = kHasGradient;  // A key that has a row needs no count.
+
+inline size_t ReplyRowBytes(const pb::MatrixSpec& matrix, Encoding encoding) {
+  return encoding == Encoding::kCoarse ? CoarseShape::Of(matrix).nibble_row_bytes()
+                                       : matrix.width() * ValueBytes(encoding);
+}
 
 inline size_t GradientBytes(const pb::MatrixSpec& matrix, Encoding encoding) {
   if (encoding != Encoding::kInt8) return matrix.width() * ValueBytes(encoding);
@@ -46,7 +52,27 @@ inline size_t EmbeddingPushBytes(const pb::MatrixSpec& matrix, const SectionHead
          gradients * GradientBytes(matrix, section.encoding);
 }
 
-// The parts of a parsed section that has keys.
+// With a gradient of the longest form for every key.
+inline size_t MostPushBytes(const pb::MatrixSpec& matrix, const SectionHeader& section) {
+  const uint32_t keys = section.count;
+  if (section.encoding != Encoding::kCoarse) return EmbeddingPushBytes(matrix, section, keys);
+  return sizeof(EmbeddingHead) + CoarsePushBytes(CoarseShape::Of(matrix), keys, keys, {keys, keys});
+}
+
+// Whether every row of `row_bytes` begins with this many finite values of bfloat16.
+inline bool RowsBeginFinite(ByteView rows, size_t row_bytes, size_t values) {
+  constexpr uint16_t kExponent = 0x7f80;
+  const auto halves = AsSpan<uint16_t>(rows);
+  uint32_t carries = 0;  // Only the exponent of a value that is not finite overflows.
+  for (size_t value = 0; value < values; ++value) {
+    for (size_t i = value; i < halves.size(); i += row_bytes / sizeof(uint16_t)) {
+      carries |= (halves[i] & kExponent) + 0x80U;
+    }
+  }
+  return carries < 0x8000;
+}
+
+// The parts of a parsed section that has keys, and is not coarse.
 struct EmbeddingPush {
   explicit EmbeddingPush(const Section& section)
       : marks(AsSpan<uint8_t>(section.values.substr(sizeof(EmbeddingHead), section.count))),
@@ -61,9 +87,8 @@ inline std::optional<size_t> EmbeddingReplyBytes(const pb::MatrixSpec& matrix,
                                                  const SectionHeader& section, ByteView reply) {
   if (reply.size() < MaskBytes(section.count)) return std::nullopt;
   const auto mask = AsSpan<uint64_t>(reply.substr(0, MaskBytes(section.count)));
-  if (section.count % 64 != 0 && mask.back() >> section.count % 64 != 0) return std::nullopt;
-  return mask.size_bytes() +
-         PadTo8(CountBits(mask) * matrix.width() * ValueBytes(section.encoding));
+  if (!FitsCount(mask, section.count)) return std::nullopt;
+  return mask.size_bytes() + PadTo8(CountBits(mask) * ReplyRowBytes(matrix, section.encoding));
 }
 
 }  // namespace nightjar

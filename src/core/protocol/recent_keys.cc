@@ -61,8 +61,7 @@ bool TakeSubset(const Section& pulled, Section& section, Bytes& room) {
   const ByteView mask_bytes = section.coded_keys.substr(sizeof(SubsetReference));
   if (mask_bytes.size() != MaskBytes(pulled.count)) return false;
   const auto mask = AsSpan<uint64_t>(mask_bytes);
-  const bool beyond_end = pulled.count % 64 != 0 && mask.back() >> pulled.count % 64 != 0;
-  if (beyond_end || CountBits(mask) != section.count) return false;
+  if (!FitsCount(mask, pulled.count) || CountBits(mask) != section.count) return false;
   room.Resize(0);
   section.form = pulled.form;
   if (pulled.form == KeyForm::kPlain) {
@@ -83,6 +82,16 @@ bool TakeSubset(const Section& pulled, Section& section, Bytes& room) {
 }
 
 }  // namespace
+
+std::vector<Bytes> AskForNumbers(std::span<Section> sections) {
+  std::vector<Bytes> found_ids;
+  for (size_t i = 0; i < sections.size(); ++i) {
+    if (sections[i].encoding != Encoding::kCoarse || sections[i].count == 0) continue;
+    found_ids.resize(sections.size());
+    sections[i].found_ids = &found_ids[i];
+  }
+  return found_ids;
+}
 
 void RecentKeys::Note(const pb::JobShape& job, ByteView read) {
   std::vector<Section> sections;
@@ -109,6 +118,7 @@ void RecentKeys::Note(const pb::JobShape& job, ByteView read, std::span<const Se
   if (same != reads.end()) return;
   KeptRead& kept = reads_[0];
   kept.id = static_cast<uint32_t>(ByteReader(read).Take<ReadHeader>()->id);
+  kept.found_ids.clear();
   kept.bytes.Resize(0);
   kept.bytes.Reserve(read.size());  // Exactly, where growing would double it.
   kept.bytes.Append(read);
@@ -119,6 +129,12 @@ void RecentKeys::Note(const pb::JobShape& job, ByteView read, std::span<const Se
     (section.form == KeyForm::kPlain ? section.keys : section.coded_keys) =
         kept.bytes.view().substr(keys.data() - read.data(), keys.size());
   }
+}
+
+void RecentKeys::NoteNumbers(uint64_t read, std::vector<Bytes> found_ids) {
+  const auto kept = std::ranges::find(reads_, static_cast<uint32_t>(read), &KeptRead::id);
+  if (kept == reads_.end() || kept->sections.size() != found_ids.size()) return;
+  kept->found_ids = std::move(found_ids);
 }
 
 std::optional<KeyReference> RecentKeys::Find(const Section& section) const {
@@ -171,18 +187,15 @@ std::optional<Bytes> RecentKeys::Shorten(const pb::JobShape& job, ByteView step)
   return shorter;
 }
 
-const Section* RecentKeys::Resolve(KeyReference reference) const {
-  const auto read = std::ranges::find(reads_, reference.read, &KeptRead::id);
-  if (read == reads_.end() || reference.section >= read->sections.size()) return nullptr;
-  return &read->sections[reference.section];
-}
-
 bool RecentKeys::Recall(std::span<Section> sections) {
   subsets_.resize(std::ranges::count(sections, KeyForm::kSubset, &Section::form));
   for (auto room = subsets_.begin(); Section & section : sections) {
     if (section.form != KeyForm::kRecalled && section.form != KeyForm::kSubset) continue;
-    const Section* pulled = Resolve(*ByteReader(section.coded_keys).Take<KeyReference>());
-    if (pulled == nullptr || pulled->matrix != section.matrix) return false;
+    const KeyReference reference = *ByteReader(section.coded_keys).Take<KeyReference>();
+    const auto read = std::ranges::find(reads_, reference.read, &KeptRead::id);
+    if (read == reads_.end() || reference.section >= read->sections.size()) return false;
+    const Section* pulled = &read->sections[reference.section];
+    if (pulled->matrix != section.matrix) return false;
     if (section.form == KeyForm::kSubset) {
       if (!TakeSubset(*pulled, section, *room++)) return false;
       continue;
@@ -191,6 +204,11 @@ bool RecentKeys::Recall(std::span<Section> sections) {
     section.form = pulled->form;
     section.keys = pulled->keys;
     section.coded_keys = pulled->coded_keys;
+    if (section.encoding != Encoding::kCoarse || read->found_ids.empty()) continue;
+    if (const Bytes& found = read->found_ids[reference.section]; !found.empty()) {
+      section.form = KeyForm::kNumbered;
+      section.coded_keys = found.view();
+    }
   }
   return true;
 }

@@ -12,6 +12,10 @@
 
 namespace nightjar {
 
+// Makes Weights::Read note which rows it finds for the coarse ones among `sections`. Returns the
+// room for that, by section, which must last until then.
+std::vector<Bytes> AskForNumbers(std::span<Section> sections);
+
 class RecentKeys {
  public:
   // Call with each well-formed read that is sent or received, header included. It keeps neither a
@@ -20,10 +24,14 @@ class RecentKeys {
   // The same, if its sections have been parsed.
   void Note(const pb::JobShape& job, ByteView read, std::span<const Section> sections);
 
+  // On a primary, with what AskForNumbers has yielded for a read that was noted.
+  void NoteNumbers(uint64_t read, std::vector<Bytes> found_ids);
+
   // The step, with references in place of keys. Nothing if that would hardly shorten it.
   std::optional<Bytes> Shorten(const pb::JobShape& job, ByteView step) const;
   // Gives a parsed step its keys back, which last until the next Note or Recall. Gradients of 0
-  // stay out, with their keys. False if a reference is to no such section.
+  // stay out, with their keys. False if a reference is to no such section. A coarse push to the
+  // keys of a coarse read also gets their numbers, in which form it is then logged.
   bool Recall(std::span<Section> sections);
 
  private:
@@ -31,10 +39,10 @@ class RecentKeys {
     uint32_t id = 0;
     Bytes bytes;
     std::vector<Section> sections;  // Point into `bytes`.
+    std::vector<Bytes> found_ids;   // By section, once the read has been answered.
   };
 
   std::optional<KeyReference> Find(const Section& section) const;
-  const Section* Resolve(KeyReference reference) const;
 
   // The newest first. Only spans need more than two: between a slow pull and its push come the fast
   // pulls of three spans, and the next slow one.

@@ -7,6 +7,19 @@ namespace nightjar {
 
 constexpr size_t MaskBytes(size_t words) { return PadTo8((words + 7) / 8); }
 
+// A word of a mask whose first `count` bits are set. `count` is from 1 to 64.
+constexpr uint64_t LowBits(size_t count) { return UINT64_MAX >> (64 - count); }
+// Whether a mask for `count` items has no bit set beyond them.
+inline bool FitsCount(std::span<const uint64_t> mask, size_t count) {
+  return count % 64 == 0 || mask.back() >> count % 64 == 0;
+}
+
+// Visits the positions of the set bits, lowest first.
+template <typename Visit>
+[[gnu::always_inline]] inline void ForEachBit(uint64_t bits, Visit visit) {
+  for (; bits != 0; bits &= bits - 1) visit(static_cast<size_t>(std::countr_zero(bits)));
+}
+
 size_t CountZeros(std::span<const uint16_t> words);
 size_t CountBits(std::span<const uint64_t> mask);
 // Sets the bits of the words that are not 0, and clears all others.

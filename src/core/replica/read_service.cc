@@ -22,6 +22,7 @@ struct ReadService::Reply {
   Bytes keys;
   Bytes values;
   Bytes trailer;  // Follows the values.
+  std::vector<Bytes> found_ids;
 
   // Makes `sections` point into `keys`.
   void KeepKeys() {
@@ -42,6 +43,7 @@ struct ReadService::Reply {
 
   void Build(const pb::JobShape& job, const Weights& weights) {
     const Spending spending(Activity::kReading);
+    found_ids = AskForNumbers(sections);
     weights.Read(sections, values);
     // Wider values seldom have zeros enough to pay for looking at each word. An embedding table's
     // answer has no fixed size, so the worker could not tell that zeros were left out.
@@ -206,6 +208,7 @@ void ReadService::OnReplyBuilt(Reply& reply) {
   replies_.OnSent(reply.connection, reply.values.size());
   bytes_read_ += reply.values.size();
   session->read_at = context_.now;
+  session->recent_keys.NoteNumbers(reply.header.read, std::move(reply.found_ids));
   SendReply(*session, reply.header, Share(std::move(reply.values)));
 }
 

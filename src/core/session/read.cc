@@ -6,7 +6,7 @@
 
 #include "core/protocol/embedding_sections.h"
 #include "core/protocol/sparse_reply.h"
-#include "core/table/key_index.h"
+#include "core/table/coarse_rows.h"
 #include "core/table/noise.h"
 #include "core/table/row_kernels.h"
 #include "core/table/rowwise_adagrad.h"
@@ -117,14 +117,16 @@ const char* Read::AnswerTo(size_t part, ShardId shard) const {
 
 void Read::NoteMissingRows() const {
   for (size_t part = 0; part < parts_.size(); ++part) {
-    const uint32_t min_count = SpecOf(parts_[part]).min_count();
-    for (ShardId shard = 0; min_count > 1 && shard < shards_.size(); ++shard) {
+    const pb::MatrixSpec& spec = SpecOf(parts_[part]);
+    const uint32_t min_count = spec.min_count() > 1 ? spec.min_count() : 0;
+    for (ShardId shard = 0; IsEmbedding(spec) && shard < shards_.size(); ++shard) {
       const auto* held = reinterpret_cast<const uint64_t*>(AnswerTo(part, shard));
       const std::span<uint8_t> marks = parts_[part].keys->MarksIn(shard);
       for (size_t i = 0; i < marks.size(); ++i) {
         const uint32_t count = marks[i] & kMostOccurrences;
+        const uint32_t has_row = held[i / 64] >> i % 64 & 1;
         marks[i] =
-            count | ((held[i / 64] >> i % 64 & 1) | uint64_t{count >= min_count}) * kHasGradient;
+            (count & (has_row - 1)) | (has_row | uint32_t{count >= min_count}) * kHasGradient;
       }
     }
   }
@@ -139,7 +141,7 @@ void Read::DecodeEmbeddings(size_t part, float* rows) const {
     return reinterpret_cast<const uint64_t*>(AnswerTo(part, shard));
   };
   // The caller's rows are the larger, so they are written in their order.
-  const size_t row_bytes = width * ValueBytes(parts_[part].encoding);
+  const size_t row_bytes = ReplyRowBytes(spec, parts_[part].encoding);
   std::vector<char> zeros(row_bytes);
   std::vector<char*> sources(keys.sent(), zeros.data());
   for (ShardId shard = 0; shard < shards_.size(); ++shard) {
@@ -151,7 +153,9 @@ void Read::DecodeEmbeddings(size_t part, float* rows) const {
       });
     }
   }
-  if (parts_[part].encoding == Encoding::kBfloat16) {
+  if (parts_[part].encoding == Encoding::kCoarse) {
+    DecodeNibbleRows(CoarseShape::Of(spec), sources, rows);
+  } else if (parts_[part].encoding == Encoding::kBfloat16) {
     WidenRows(sources, width, rows);
   } else {
     GatherRows({sources}, width, rows);

@@ -44,7 +44,7 @@ class Read {
   absl::Status Get(size_t part, std::span<float> values) const;
   absl::Status Get(size_t part, std::span<int64_t> values) const;
   // Once answered: spares later pushes to its key sets the gradients of ids that have no row, and
-  // whose count in one push would not earn them one.
+  // whose count in one push would not earn them one, and the counts of ids that have a row.
   void NoteMissingRows() const;
 
   const std::vector<ReadPart>& parts() const { return parts_; }

@@ -270,9 +270,10 @@ absl::Status CheckShape(const pb::JobShape& job, const RoutedKeys& keys, Encodin
     return absl::InvalidArgumentError(
         absl::StrCat("matrix '", spec.name(), "' holds ", integer ? "64-bit integers" : "floats"));
   }
-  if (encoding == Encoding::kInt8 && !IsEmbedding(spec)) {
-    return absl::InvalidArgumentError(absl::StrCat(
-        "matrix '", spec.name(), "' takes no 8-bit values: its rule is not rowwise-adagrad"));
+  if ((encoding == Encoding::kInt8 || encoding == Encoding::kCoarse) && !IsEmbedding(spec)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("matrix '", spec.name(),
+                     "' takes no 8-bit or coarse values: its rule is not rowwise-adagrad"));
   }
   if (values != keys.size() * spec.width()) {
     return absl::InvalidArgumentError(absl::StrCat(keys.size(), " keys of matrix '", spec.name(),

@@ -7,6 +7,7 @@
 
 #include "base/vectorize.h"
 #include "core/session/repeated_keys.h"
+#include "core/table/coarse_push.h"
 #include "core/table/row_kernels.h"
 #include "core/table/rowwise_adagrad.h"
 
@@ -130,21 +131,26 @@ absl::Status StepBuilder::AddEmbeddings(const RoutedKeys& keys, std::span<const 
   // As if every key had a row, or a step could be refused only once the table has filled.
   for (ShardId shard = 0; shard < frames_.size(); ++shard) {
     const SectionHeader header = keys.HeaderFor(shard, 0, encoding);
-    NJ_RETURN_IF_ERROR(CheckRoom(
-        shard, keys.KeysIn(shard).size() + EmbeddingPushBytes(spec, header, header.count)));
+    NJ_RETURN_IF_ERROR(CheckRoom(shard, keys.KeysIn(shard).size() + MostPushBytes(spec, header)));
   }
+  std::optional<CoarsePushWriter> coarse;
+  if (encoding == Encoding::kCoarse) coarse.emplace(spec, values);
   const auto chosen = std::make_unique_for_overwrite<uint32_t[]>(keys.sent());
   for (ShardId shard = 0; shard < frames_.size(); ++shard) {
     AddHeader(shard, keys.HeaderFor(shard, 0, encoding));
     const std::span<const uint8_t> marks = keys.MarksIn(shard);
     if (marks.empty()) continue;
+    Bytes& frame = frames_[shard];
+    frame.AppendPadded(keys.KeysIn(shard));
+    if (coarse) {
+      coarse->Append(marks, keys.OriginsIn(shard), keys.place, frame);
+      continue;
+    }
     uint32_t gradients = 0;
     for (const uint8_t* mark = marks.data(); const uint32_t origin : keys.OriginsIn(shard)) {
       chosen[gradients] = origin;
       gradients += *mark++ / kHasGradient;
     }
-    Bytes& frame = frames_[shard];
-    frame.AppendPadded(keys.KeysIn(shard));
     frame.Put(EmbeddingHead{gradients, keys.place});
     frame.AppendPadded(AsBytes(marks));
     char* const wire = frame.ExtendPadded(gradients * GradientBytes(spec, encoding));

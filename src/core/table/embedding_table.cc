@@ -2,7 +2,8 @@
 //
 // There is no window: each push is one update, made where the row lies. The log holds the pushes as
 // they came, and every replica counts and admits for itself, from the same counts to the same end.
-// Rows are dropped only between jobs. See journal/embedding-table.md.
+// Rows are dropped only between jobs, so a coarse push can name them by number. See
+// journal/embedding-table.md.
 //
 // A table may restart in each epoch. Tasks cross from one epoch to the next at different times, so
 // each row restarts by itself. Every read and push names its epoch, and a row's age tells the epoch
@@ -11,12 +12,15 @@
 // row ends with exactly those of the last epoch, beside a trace of its values if its id is
 // frequent. See journal/epochs-of-deep.md.
 
+#include "core/table/coarse_push.h"
+#include "core/table/coarse_rows.h"
 #include "core/table/id_counts.h"
 #include "core/table/key_index.h"
 #include "core/table/noise.h"
 #include "core/table/position_order.h"
 #include "core/table/rate_schedule.h"
 #include "core/table/row_kernels.h"
+#include "core/table/row_order.h"
 #include "core/table/rowwise_adagrad.h"
 
 namespace nightjar {
@@ -48,9 +52,17 @@ class EmbeddingTable final : public Table {
 
   void Apply(const Section& section) override {
     if (restarts_) EnterEpoch(PlaceOfSection(section));
-    UpdateRows(section);
+    const KeyedPush push =
+        section.encoding == Encoding::kCoarse ? UpdateNumberedRows(section) : KeyedPushOf(section);
+    UpdateRows(push);
     CountNewcomers();
-    AddNewcomers(section);
+    AddNewcomers(push);
+    order_.Follow(index_.keys());
+  }
+
+  bool BeginsWith(const IdNumbering& ids) const override {
+    return ids.known <= index_.size() &&
+           order_.DigestOf(index_.keys().first(ids.known)) == ids.order;
   }
 
   void Read(const Section& section, char* out) const override {
@@ -58,13 +70,23 @@ class EmbeddingTable final : public Table {
     out += MaskBytes(section.count);
     Bytes unconverted;
     const uint16_t epochs_left = PlaceOfSection(section).epochs_left;
-    Search(section, value_bytes_, [&](const KeyIndex::Search& search) {
+    const size_t row_bytes = ReplyRowBytes(spec_, section.encoding);
+    std::optional<NumberedIdsWriter> found;
+    if (section.found_ids != nullptr) {
+      found.emplace(index_.size(), order_.DigestOf(index_.keys()), section.count,
+                    *section.found_ids);
+    }
+    Search(KeysOf(section), value_bytes_, [&](const KeyIndex::Search& search) {
       const uint64_t held = HeldIn(search, std::equal_to(), epochs_left);
       mask[search.first / kBatch] = held;
+      if (found) found->Add({search.keys, search.count}, held, search.places);
       char* rows[kBatch];
       size_t count = 0;
       ForEachBit(held, [&](size_t i) { rows[count++] = index_.RowAt(search.places[i]); });
-      char* const values = std::exchange(out, out + count * width_ * ValueBytes(section.encoding));
+      char* const values = std::exchange(out, out + count * row_bytes);
+      if (section.encoding == Encoding::kCoarse) {
+        return EncodeNibbleRows(CoarseShape::Of(spec_), {rows, count}, spec_.bfloat16(), values);
+      }
       if (section.encoding == stored_) return GatherBytes({{rows, count}}, value_bytes_, values);
       if (section.encoding == Encoding::kSquares) return ReadSquares({rows, count}, values);
       unconverted.Resize(count * value_bytes_);
@@ -76,6 +98,7 @@ class EmbeddingTable final : public Table {
                      values);
       }
     });
+    if (found) found->Finish();
   }
 
   void CloseWindow() override {}
@@ -181,6 +204,7 @@ class EmbeddingTable final : public Table {
   void EndImport() override {
     index_.DropRowsIf([&](char* row) { return HasExpired(spec_, StateOf(row).age); });
     tracked_.Shrink(index_.size());
+    order_ = {};
   }
 
   void ReadImported(std::span<const Key> keys, std::span<float> values) override {
@@ -193,8 +217,19 @@ class EmbeddingTable final : public Table {
   static constexpr size_t kBatch = KeyIndex::Search::kMostKeys;
   static_assert(kBatch == 64, "a batch fills one word of a reply's mask");
   static_assert(kBatch <= RowwiseAdagrad::kMostUpdates);
+  static_assert(kBatch == CoarsePushReader::kBatch);
   static constexpr size_t kAhead = 32;
   static constexpr size_t kCachedNewcomers = 4096;
+
+  // A push, or the part of it whose rows must be looked up.
+  struct KeyedPush {
+    std::span<const Key> keys;
+    const uint8_t* marks;
+    const char* gradients;  // One for each mark that says so.
+    Encoding encoding;      // Never kCoarse.
+    TaskClock clock;
+    Key drawn_bits;  // Those of a key that Update::key gets.
+  };
 
   // A batch of a section's keys that have rows. Those with gradients come first.
   struct FoundRows {
@@ -212,6 +247,15 @@ class EmbeddingTable final : public Table {
     std::vector<uint8_t> marks;
     std::vector<uint32_t> gradients;  // Offsets, where the mark says that there is one.
   };
+
+  static std::span<const Key> KeysOf(const Section& section) {
+    return AsSpan<Key>(section.keys).first(section.count);
+  }
+  static KeyedPush KeyedPushOf(const Section& section) {
+    const EmbeddingPush push(section);
+    return {KeysOf(section),  push.marks.data(), push.gradients.data(),
+            section.encoding, section.clock,     ~Key{0}};
+  }
 
   EmbeddingState& StateOf(char* row) const {
     return *reinterpret_cast<EmbeddingState*>(row + value_bytes_);
@@ -242,7 +286,7 @@ class EmbeddingTable final : public Table {
   // A bit for each key that has a row. If the table restarts in each epoch, only for the rows with
   // `compare(EpochsLeftAt(row), epochs_left)`.
   uint64_t HeldIn(const KeyIndex::Search& search, auto compare, uint16_t epochs_left) const {
-    const uint64_t held = ~search.absent & UINT64_MAX >> (kBatch - search.count);
+    const uint64_t held = ~search.absent & LowBits(search.count);
     if (!restarts_) return held;
     uint64_t chosen = 0;
     ForEachBit(held, [&](size_t i) {
@@ -253,29 +297,87 @@ class EmbeddingTable final : public Table {
   }
 
   template <typename Visit>
-  void Search(const Section& section, size_t bytes, Visit visit) const {
-    index_.ForEachSearch(AsSpan<Key>(section.keys).first(section.count), kBatch, bytes,
-                         [&](KeyIndex::Search& search) {
-                           index_.Find(search);
-                           visit(search);
-                         });
+  void Search(std::span<const Key> keys, size_t bytes, Visit visit) const {
+    index_.ForEachSearch(keys, kBatch, bytes, [&](KeyIndex::Search& search) {
+      index_.Find(search);
+      visit(search);
+    });
+  }
+
+  // Applies a coarse push to the rows that it names by number, if any. Returns the rest, widened.
+  KeyedPush UpdateNumberedRows(const Section& section) {
+    std::optional<NumberedIds> ids;
+    if (section.form == KeyForm::kNumbered) ids.emplace(section.coded_keys, section.count);
+    const std::span<const Key> keys = ids ? ids->keys : KeysOf(section);
+    const size_t gradient_bytes = GradientBytes(spec_, Encoding::kInt8);
+    widened_.Resize(0);
+    widened_.Resize(PadTo8(keys.size()) + keys.size() * gradient_bytes);
+    auto* mark = reinterpret_cast<uint8_t*>(widened_.data());
+    char* gradient = widened_.data() + PadTo8(keys.size());
+    const KeyedPush rest{keys, mark, gradient, Encoding::kInt8, section.clock, /*drawn_bits=*/0};
+
+    CoarsePushReader reader(spec_, section);
+    size_t next_number = 0;
+    for (size_t first = 0; first < section.count; first += kBatch) {
+      const uint64_t with_gradient = reader.Next();
+      const uint64_t numbered = ids ? ids->mask[first / kBatch] : 0;
+      const uint64_t keyed = LowBits(std::min<size_t>(kBatch, section.count - first)) & ~numbered;
+      ForEachBit(keyed, [&](size_t i) { *mark++ = reader.MarkOf(i); });
+      ForEachBit(keyed & with_gradient, [&](size_t i) {
+        gradient = std::copy_n(reader.GradientOf(i), gradient_bytes, gradient);
+      });
+      if (numbered == 0) continue;
+      FoundRows found;
+      Locate(*ids, next_number, numbered, with_gradient, reader, found);
+      next_number += std::popcount(numbered);
+      Update(rest, found);
+    }
+    return rest;
+  }
+
+  // Finds a batch's numbered rows, from ids.NumberAt(next) on, and asks for the memory of as many
+  // later ones.
+  void Locate(const NumberedIds& ids, size_t next, uint64_t numbered, uint64_t with_gradient,
+              const CoarsePushReader& reader, FoundRows& found) const {
+    char* const first_row = index_.RowAt(0);
+    const size_t row_bytes = row_bytes_;
+    KeyIndex::Place places[kBatch];
+    uint64_t current = numbered;
+    ForEachBit(numbered, [&](size_t i) {
+      const size_t later = ids.NumberAt(std::min<size_t>(next + kBatch, ids.numbered - 1));
+      PrefetchFar(first_row + later * row_bytes);
+      PrefetchFar(first_row + (later + 1) * row_bytes - 1);
+      tracked_.Prefetch(later);
+      places[i] = ids.NumberAt(next++);
+      if (restarts_ && EpochsLeftAt(first_row + places[i] * row_bytes) < epochs_left_) {
+        current ^= uint64_t{1} << i;
+      }
+    });
+    size_t count = 0;
+    const auto note = [&](size_t i) {
+      found.places[count] = places[i];
+      found.updates[count++] = {first_row + places[i] * row_bytes, reader.GradientOf(i), 0};
+    };
+    ForEachBit(current & with_gradient, note);
+    found.gradients = count;
+    ForEachBit(current & ~with_gradient, note);
+    found.count = count;
   }
 
   // Applies the pushes to keys that have rows, and lists the others in `newcomers_`.
-  void UpdateRows(const Section& section) {
-    const EmbeddingPush push(section);
-    const auto gradient_bytes = static_cast<uint32_t>(GradientBytes(spec_, section.encoding));
+  void UpdateRows(const KeyedPush& push) {
+    const auto gradient_bytes = static_cast<uint32_t>(GradientBytes(spec_, push.encoding));
     newcomers_.count = newcomers_.admitted = 0;
-    if (newcomers_.keys.size() < section.count) {
-      newcomers_.keys.resize(section.count);
-      newcomers_.marks.resize(section.count);
-      newcomers_.gradients.resize(section.count);
+    if (newcomers_.keys.size() < push.keys.size()) {
+      newcomers_.keys.resize(push.keys.size());
+      newcomers_.marks.resize(push.keys.size());
+      newcomers_.gradients.resize(push.keys.size());
     }
     uint32_t next = 0;
     // Each batch is updated during the next one's turn, when its checkpoint stamps have arrived.
     FoundRows found;
-    Search(section, row_bytes_, [&](const KeyIndex::Search& search) {
-      Update(section, found);
+    Search(push.keys, row_bytes_, [&](const KeyIndex::Search& search) {
+      Update(push, found);
       const uint8_t* const marks = &push.marks[search.first];
       nightjar::Prefetch(marks, 2 * kBatch);
       uint32_t offsets[kBatch];
@@ -291,9 +393,9 @@ class EmbeddingTable final : public Table {
       const auto note = [&, first_row = index_.RowAt(0), row_bytes = row_bytes_](size_t i) {
         const KeyIndex::Place place = found.places[count] = search.places[i];
         tracked_.Prefetch(place);
-        __builtin_prefetch(push.gradients.data() + offsets[i]);
-        found.updates[count++] = {first_row + place * row_bytes, push.gradients.data() + offsets[i],
-                                  search.keys[i]};
+        __builtin_prefetch(push.gradients + offsets[i]);
+        found.updates[count++] = {first_row + place * row_bytes, push.gradients + offsets[i],
+                                  search.keys[i] & push.drawn_bits};
       };
       const uint64_t held = HeldIn(search, std::greater_equal(), epochs_left_);
       ForEachBit(held & with_gradient, note);
@@ -311,7 +413,7 @@ class EmbeddingTable final : public Table {
       newcomers_.count = key - newcomers_.keys.data();
       if (newcomers_.count - newcomers_.admitted >= kCachedNewcomers) CountNewcomers();
     });
-    Update(section, found);
+    Update(push, found);
   }
 
   void CountNewcomers() {
@@ -330,19 +432,18 @@ class EmbeddingTable final : public Table {
     newcomers_.admitted = newcomers_.count;
   }
 
-  void Update(const Section& section, const FoundRows& found) {
+  void Update(const KeyedPush& push, const FoundRows& found) {
     for (size_t i = 0, count = found.count; i < count; ++i) {
       char* const row = found.updates[i].row;
       tracked_.BeforeChange(found.places[i], row);
       if (restarts_ && EpochsLeftAt(row) != epochs_left_) RestartRow(found.places[i]);
       StateOf(row).age = AgeOfPush();
     }
-    rule_.Apply({found.updates, found.gradients}, section.encoding, section.clock);
+    rule_.Apply({found.updates, found.gradients}, push.encoding, push.clock);
   }
 
   // Gives the admitted ones their rows, and applies their pushes.
-  void AddNewcomers(const Section& section) {
-    const EmbeddingPush push(section);
+  void AddNewcomers(const KeyedPush& push) {
     const std::span<const Key> keys(newcomers_.keys.data(), newcomers_.admitted);
     index_.ForEachSearch(keys, kBatch, 0, [&](KeyIndex::Search& search) {
       index_.FindOrAdd(search);
@@ -354,9 +455,10 @@ class EmbeddingTable final : public Table {
         const size_t newcomer = search.first + i;
         if ((newcomers_.marks[newcomer] & kHasGradient) == 0) continue;
         updates[count++] = {index_.RowAt(search.places[i]),
-                            push.gradients.data() + newcomers_.gradients[newcomer], search.keys[i]};
+                            push.gradients + newcomers_.gradients[newcomer],
+                            search.keys[i] & push.drawn_bits};
       }
-      rule_.Apply({updates, count}, section.encoding, section.clock);
+      rule_.Apply({updates, count}, push.encoding, push.clock);
     });
   }
 
@@ -430,8 +532,10 @@ class EmbeddingTable final : public Table {
   KeyIndex index_;
   TrackedRows tracked_;
   IdCounts counts_;
+  RowOrder order_;
 
-  Newcomers newcomers_;             // These three are scratch space.
+  Bytes widened_;  // These four are scratch space.
+  Newcomers newcomers_;
   std::vector<uint32_t> admitted_;  // Indexes among those counted.
   std::vector<float> fresh_;
 };

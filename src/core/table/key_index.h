@@ -12,16 +12,11 @@
 #include <vector>
 
 #include "base/numbers.h"
+#include "core/protocol/word_masks.h"
 #include "core/table/zeroed_memory.h"
 #include "nightjar/types.h"
 
 namespace nightjar {
-
-// Visits the positions of the set bits, lowest first.
-template <typename Visit>
-[[gnu::always_inline]] inline void ForEachBit(uint64_t bits, Visit visit) {
-  for (; bits != 0; bits &= bits - 1) visit(static_cast<size_t>(std::countr_zero(bits)));
-}
 
 // Asks for the first `bytes` of some rows of `array`, which starts a cache line.
 void PrefetchRows(const char* array, size_t row_bytes, std::span<const uint32_t> rows,

@@ -55,6 +55,9 @@ class RowStore {
     order_ = OrderOf(0, index_.keys());
   }
 
+  // The share of some neighbouring rows in NumberingHeader::order.
+  static uint64_t OrderOf(uint64_t first_place, std::span<const Key> keys);
+
   // See Weights and Table. These are for an indexed store.
   void Number(Section& section, Bytes& numbers);
   void CancelNumbers();
@@ -133,7 +136,6 @@ class RowStore {
   static uint64_t OrderOf(uint64_t place, Key key) {
     return Mix64(key + place * 0x9e3779b97f4a7c15);
   }
-  static uint64_t OrderOf(uint64_t first_place, std::span<const Key> keys);
   uint64_t ReservedIn(const LocatedRows& batch) const;
 
   Key KeyIn(const Section& section, size_t i) const {

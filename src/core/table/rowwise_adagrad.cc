@@ -6,6 +6,7 @@
 #include "base/prefetch.h"
 #include "base/vectorize.h"
 #include "core/table/arithmetic.h"
+#include "core/table/coarse_push.h"
 
 namespace nightjar {
 namespace {
@@ -313,21 +314,14 @@ NJ_VECTORIZED void WidenRows(std::span<char* const> rows, size_t width, float* t
 }
 
 NJ_VECTORIZED bool IsSoundPush(const pb::MatrixSpec& matrix, const Section& section) {
+  if (section.encoding == Encoding::kCoarse) return CoarsePushReader(matrix, section).IsSound();
   const EmbeddingPush push(section);
   uint32_t gradients = 0;
   for (const uint8_t mark : push.marks) gradients += mark / kHasGradient;
   const size_t row_bytes = GradientBytes(matrix, section.encoding);
   if (gradients * row_bytes != push.gradients.size()) return false;
   if (section.encoding != Encoding::kInt8) return AllFinite(section.encoding, push.gradients);
-  constexpr uint16_t kExponent = 0x7f80;
-  const auto halves = AsSpan<uint16_t>(push.gradients);
-  const size_t stride = row_bytes / sizeof(uint16_t);
-  const size_t scale_at = matrix.bias_values();
-  uint32_t carries = 0;  // Only the exponent of a value that is not finite overflows.
-  for (size_t i = 0; i < halves.size(); i += stride) {
-    carries |= ((halves[i] & kExponent) + 0x80U) | ((halves[i + scale_at] & kExponent) + 0x80U);
-  }
-  return carries < 0x8000;
+  return RowsBeginFinite(push.gradients, row_bytes, matrix.bias_values() + 1);
 }
 
 }  // namespace nightjar

@@ -30,7 +30,7 @@ class RowwiseAdagrad {
   struct Update {
     char* row;
     const char* gradient;
-    Key key;
+    Key key;  // Only for the draw, and 0 in a coarse push: its rows may be known only by number.
   };
 
   static constexpr size_t kMostUpdates = 64;  // In one call. A row may have several.

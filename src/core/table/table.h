@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "core/protocol/numbered_ids.h"
 #include "core/protocol/numbered_rows.h"
 #include "core/table/arithmetic.h"
 #include "core/table/row_block.h"
@@ -62,6 +63,8 @@ class Table {
   virtual void Number(Section& /*section*/, Bytes& /*numbers*/) {}
   virtual void CancelNumbers() {}
   virtual bool IsNext(const NumberingHeader& /*numbering*/) const { return false; }
+  // Whether an embedding table's first rows are those from which these numbers were taken.
+  virtual bool BeginsWith(const IdNumbering& /*ids*/) const { return false; }
   // Must precede Read. A replica that only applies numbered rows has no other use for an index.
   virtual void CompleteIndex() {}
 

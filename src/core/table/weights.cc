@@ -97,8 +97,10 @@ class ShardWeights final : public Weights {
     for (const Section& section : sections) {
       const Slice& slice = slices_[section.matrix];
       if (section.count == 0) continue;
-      if (section.form == KeyForm::kNumbered) {
-        if (!FollowsOn(section, std::exchange(last_numbered, &section))) {
+      // A worker's section that has got numbers from its read still has its keys.
+      if (section.form == KeyForm::kNumbered && section.keys.empty()) {
+        if (IsEmbedding(slice.spec) ? !NamesKnownRows(section)
+                                    : !FollowsOn(section, std::exchange(last_numbered, &section))) {
           return absl::DataLossError("the rows of matrix " + slice.spec.name() +
                                      " were numbered differently");
         }
@@ -154,7 +156,7 @@ class ShardWeights final : public Weights {
     CompleteIndexes(sections);
     ForEachSection(sections, [&](const Table& table, const Section& section) {
       const pb::MatrixSpec& spec = slices_[section.matrix].spec;
-      const size_t row_bytes = spec.width() * ValueBytes(section.encoding);
+      const size_t row_bytes = ReplyRowBytes(spec, section.encoding);
       if (!IsEmbedding(spec))
         return table.Read(section, out.ExtendPadded(section.count * row_bytes));
       const size_t start = out.size();
@@ -317,6 +319,12 @@ class ShardWeights final : public Weights {
   void CompleteIndexes(std::span<const Section> sections) const {
     const std::lock_guard lock(settling_);
     for (const Section& section : sections) tables_[section.matrix]->CompleteIndex();
+  }
+
+  bool NamesKnownRows(const Section& section) const {
+    const NumberedIds ids(section.coded_keys, section.count);
+    return ids.IsSound() && slices_[section.matrix].HoldsAll(ids.keys) &&
+           tables_[section.matrix]->BeginsWith(ids);
   }
 
   // `before` is the step's last numbered section before this one, if any.

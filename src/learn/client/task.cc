@@ -42,6 +42,7 @@ JobInfo Describe(const pb::JobSpec& job) {
 
 Encoding EncodingOf(Precision precision) {
   if (precision == Precision::kInt8) return Encoding::kInt8;
+  if (precision == Precision::kCoarse) return Encoding::kCoarse;
   return precision == Precision::kBfloat16 ? Encoding::kBfloat16 : Encoding::kFloat32;
 }
 

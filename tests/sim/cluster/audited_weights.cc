@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "core/protocol/numbered_ids.h"
+
 namespace nightjar::sim {
 namespace {
 
@@ -21,7 +23,8 @@ class AuditedWeights : public Weights {
     for (const Section& section : sections) Mix(section.values);
     Mix(Floats().view());
     MixEmbeddings(sections);
-    if (history_.steps % 32 == 0) MixAllRows();  // Shows a row that a delta has left out.
+    if (history_.steps % 32 == 0)
+      MixPlane(Plane::kValues);  // Shows a row that a delta has left out.
     audit_.Applied(shard_, history_.steps++, history_.digest, sections);
   }
 
@@ -109,29 +112,29 @@ class AuditedWeights : public Weights {
   void MixEmbeddings(std::span<const Section> sections) {
     for (Section section : sections) {
       if (!IsEmbedding(job_.matrices(section.matrix))) continue;
+      if (section.form == KeyForm::kNumbered) {
+        const NumberedIds ids(section.coded_keys, section.count);
+        audit_.probes.Hit(Probe::kIdsNumbered, ids.numbered > 0);
+        audit_.probes.Hit(Probe::kIdsNumberedAfterDelta, ids.numbered > 0 && has_delta_);
+        MixPlane(Plane::kValues, section.matrix);
+        continue;
+      }
       section.encoding = Encoding::kFloat32;
       Bytes values;
       real_->Read({&section, 1}, values);
       Mix(values.view());
       if (history_.steps % 32 != 0) continue;
-      for (const Plane plane : {Plane::kRowState, Plane::kCounts}) {
-        const auto mix = [this](const RowBatch& rows) {
-          Mix(AsBytes(rows.keys));
-          Mix(rows.values);
-          return absl::OkStatus();
-        };
-        NJ_CHECK(real_->ExportRows(plane, section.matrix, mix).ok());
-      }
+      for (const Plane plane : {Plane::kRowState, Plane::kCounts}) MixPlane(plane, section.matrix);
     }
   }
 
-  void MixAllRows() {
+  void MixPlane(Plane plane, std::optional<MatrixId> only = std::nullopt) {
     const auto mix = [this](const RowBatch& rows) {
       Mix(AsBytes(rows.keys));
       Mix(rows.values);
       return absl::OkStatus();
     };
-    NJ_CHECK(real_->Export(Plane::kValues, mix).ok());
+    NJ_CHECK(real_->ExportRows(plane, only, mix).ok());
   }
 
   Bytes Floats() const {

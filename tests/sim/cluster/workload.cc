@@ -161,7 +161,8 @@ Workload::OpenRead Workload::PlanRead() {
     // They are pushed to as well, but only records count.
     read.ids =
         *RouteKeys(scenario_.job, scenario_.embeddings(), ids, std::vector<uint32_t>(ids.size()));
-    read.parts.push_back({read.ids, 0, Encoding::kBfloat16});
+    read.parts.push_back(
+        {read.ids, 0, next_read_ % 4 == 1 ? Encoding::kBfloat16 : Encoding::kCoarse});
   }
   return read;
 }
@@ -349,7 +350,9 @@ void Workload::PushEmbeddings(StepNumber step, const PlannedStep& planned) {
     std::vector<float> gradients(keys->size() *
                                  scenario_.job.matrices(static_cast<int>(matrix)).width());
     for (float& gradient : gradients) gradient = static_cast<float>(random_.Below(1000)) / 300 - 1;
-    constexpr std::array kEncodings = {Encoding::kInt8, Encoding::kBfloat16, Encoding::kFloat32};
+    // After a coarse pull, a coarse push is logged with row numbers.
+    constexpr std::array kEncodings = {Encoding::kCoarse,   Encoding::kInt8,   Encoding::kCoarse,
+                                       Encoding::kBfloat16, Encoding::kCoarse, Encoding::kFloat32};
     NJ_CHECK(step_.Push(*keys, gradients, kEncodings[step % kEncodings.size()]).ok());
   }
 }

@@ -64,9 +64,13 @@ std::vector<KeyedValues> DeepBatch::Seal() {
   embeddings.resize(features_.keys().size() * row_width_);
   std::vector<KeyedValues> parts;
   const auto add_ids = [&](size_t first, size_t count, bool slow) {
-    parts.push_back({kEmbeddingMatrix, Precision::kBfloat16, features_.keys().subspan(first, count),
+    // Coarse rows come in runs of 16 values, so a narrow embedding would gain nothing.
+    const bool coarse = slow && job_.span_steps() > 1 && row_width_ > 8;
+    parts.push_back({kEmbeddingMatrix, coarse ? Precision::kCoarse : Precision::kBfloat16,
+                     features_.keys().subspan(first, count),
                      std::span(embeddings).subspan(first * row_width_, count * row_width_),
-                     features_.counts().subspan(first, count), Precision::kInt8, slow});
+                     features_.counts().subspan(first, count),
+                     coarse ? Precision::kCoarse : Precision::kInt8, slow});
   };
   const size_t frequent = features_.frequent();
   add_ids(frequent, features_.keys().size() - frequent, /*slow=*/true);

@@ -1,0 +1,277 @@
+#include "core/table/coarse_rows.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "base/numbers.h"
+#include "base/prefetch.h"
+
+// Highway compiles this file once for each instruction set.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "core/table/coarse_rows.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "base/mask_bits-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nightjar::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr size_t kRun = CoarseShape::kRun;
+constexpr size_t kHalfRun = kRun / 2;
+constexpr size_t kRowsAtOnce = 64;
+
+using Floats = hn::CappedTag<float, kHalfRun>;
+using Integers = hn::RebindToSigned<Floats>;
+using Octets = hn::Rebind<uint8_t, Floats>;
+
+HWY_INLINE hn::Vec<Floats> LoadValues(const float* from) { return hn::LoadU(Floats(), from); }
+HWY_INLINE hn::Vec<Floats> LoadValues(const uint16_t* from) {
+  const auto narrow = hn::LoadU(hn::Rebind<uint16_t, Floats>(), from);
+  return hn::BitCast(Floats(), hn::ShiftLeft<16>(hn::PromoteTo(Integers(), narrow)));
+}
+HWY_INLINE uint16_t AsBfloat16(float value) { return ToBfloat16(value); }
+HWY_INLINE uint16_t AsBfloat16(uint16_t value) { return value; }
+
+// Gives a row's values after its biases as whole runs, with zeros at their end if need be.
+template <typename Value>
+class WholeRuns {
+ public:
+  HWY_INLINE explicit WholeRuns(CoarseShape shape)
+      : shape_(shape), padded_(shape.others % kRun == 0 ? 0 : shape.runs() * kRun) {}
+
+  HWY_INLINE const Value* Of(const Value* row) {
+    if (shape_.others % kRun == 0) return row + shape_.biases;
+    std::copy_n(row + shape_.biases, shape_.others, padded_.data());
+    return padded_.data();
+  }
+
+ private:
+  const CoarseShape shape_;
+  std::vector<Value> padded_;
+};
+
+// The nibble of the nearest odd multiple. `inverse` is that of twice the scale.
+HWY_INLINE hn::Vec<Integers> NibblesOf(hn::Vec<Floats> values, float inverse) {
+  const auto halves = hn::Mul(values, hn::Set(Floats(), inverse));
+  return hn::ConvertTo(Integers(), hn::Add(halves, hn::Set(Floats(), 8.0F)));
+}
+
+template <typename Value>
+HWY_INLINE void EncodeNibblesAs(CoarseShape shape, std::span<char* const> rows, char* out) {
+  constexpr float kSmallestScale = 1e-30F;  // Its inverse is finite.
+  WholeRuns<Value> runs(shape);
+  for (const char* const address : rows) {
+    const auto* row = reinterpret_cast<const Value*>(address);
+    const Value* const values = runs.Of(row);
+    auto largest = hn::Zero(Floats());
+    for (size_t i = 0; i < shape.runs() * kRun; i += hn::Lanes(Floats())) {
+      largest = hn::Max(largest, hn::Abs(LoadValues(values + i)));
+    }
+    // Rounded down, so that 15 times it is finite. The largest value is still below 16 times it.
+    const float exact = hn::GetLane(hn::MaxOfLanes(Floats(), largest)) * (1.0F / 15);
+    const auto scale = static_cast<uint16_t>(std::bit_cast<uint32_t>(exact) >> 16);
+    const float inverse = 0.5F / std::max(FromBfloat16(scale), kSmallestScale);
+
+    auto* const halves = reinterpret_cast<uint16_t*>(out);
+    for (size_t i = 0; i < shape.biases; ++i) halves[i] = AsBfloat16(row[i]);
+    halves[shape.biases] = scale;
+    auto* const nibbles = reinterpret_cast<uint8_t*>(halves + shape.biases + 1);
+    for (size_t run = 0; run < shape.runs(); ++run) {
+      for (size_t i = 0; i < kHalfRun; i += hn::Lanes(Floats())) {
+        const auto low = NibblesOf(LoadValues(values + run * kRun + i), inverse);
+        const auto high = NibblesOf(LoadValues(values + run * kRun + kHalfRun + i), inverse);
+        hn::StoreU(hn::DemoteTo(Octets(), hn::Or(low, hn::ShiftLeft<4>(high))), Octets(),
+                   nibbles + run * kHalfRun + i);
+      }
+    }
+    out += shape.nibble_row_bytes();
+  }
+}
+
+void EncodeNibbleRowsKernel(CoarseShape shape, std::span<char* const> rows, bool bfloat16,
+                            char* out) {
+  if (shape == kUsualShape) {
+    return bfloat16 ? EncodeNibblesAs<uint16_t>(kUsualShape, rows, out)
+                    : EncodeNibblesAs<float>(kUsualShape, rows, out);
+  }
+  bfloat16 ? EncodeNibblesAs<uint16_t>(shape, rows, out) : EncodeNibblesAs<float>(shape, rows, out);
+}
+
+HWY_INLINE hn::Vec<Floats> ValuesOf(hn::Vec<Integers> nibbles, float scale) {
+  const auto odd = hn::Sub(hn::Add(nibbles, nibbles), hn::Set(Integers(), 15));
+  return hn::Mul(hn::ConvertTo(Floats(), odd), hn::Set(Floats(), scale));
+}
+
+HWY_INLINE void DecodeNibblesAs(CoarseShape shape, std::span<char* const> rows, float* out) {
+  const bool whole = shape.others % kRun == 0;
+  std::vector<float> padded(whole ? 0 : shape.runs() * kRun);
+  for (const char* const row : rows) {
+    // Each shard's reply is a stream, and there are more than the processor can follow.
+    Prefetch(row, 2 * kCacheLine);
+    Prefetch(out, 32 * shape.width(), shape.width());
+    const auto* const halves = reinterpret_cast<const uint16_t*>(row);
+    for (size_t i = 0; i < shape.biases; ++i) out[i] = FromBfloat16(halves[i]);
+    const float scale = FromBfloat16(halves[shape.biases]);
+    const auto* const nibbles = reinterpret_cast<const uint8_t*>(halves + shape.biases + 1);
+    float* const values = whole ? out + shape.biases : padded.data();
+    for (size_t run = 0; run < shape.runs(); ++run) {
+      for (size_t i = 0; i < kHalfRun; i += hn::Lanes(Floats())) {
+        const auto both =
+            hn::PromoteTo(Integers(), hn::LoadU(Octets(), nibbles + run * kHalfRun + i));
+        float* const low = values + run * kRun + i;
+        hn::StoreU(ValuesOf(hn::And(both, hn::Set(Integers(), 15)), scale), Floats(), low);
+        hn::StoreU(ValuesOf(hn::ShiftRight<4>(both), scale), Floats(), low + kHalfRun);
+      }
+    }
+    if (!whole) std::copy_n(values, shape.others, out + shape.biases);
+    out += shape.width();
+  }
+}
+
+void DecodeNibbleRowsKernel(CoarseShape shape, std::span<char* const> rows, float* out) {
+  if (shape == kUsualShape) return DecodeNibblesAs(kUsualShape, rows, out);
+  DecodeNibblesAs(shape, rows, out);
+}
+
+struct Sums {
+  float squares;
+  float sizes;
+
+  // With this scale, the signs go as far along the gradient as the gradient itself.
+  HWY_INLINE float scale() const { return squares / std::max(sizes, 1e-30F); }
+};
+
+HWY_INLINE Sums SumsOf(CoarseShape shape, const float* values) {
+  auto squares = hn::Zero(Floats());
+  auto sizes = hn::Zero(Floats());
+  for (size_t i = 0; i < shape.runs() * kRun; i += hn::Lanes(Floats())) {
+    const auto size = hn::Abs(LoadValues(values + i));
+    squares = hn::MulAdd(size, size, squares);
+    sizes = hn::Add(sizes, size);
+  }
+  return {hn::GetLane(hn::SumOfLanes(Floats(), squares)),
+          hn::GetLane(hn::SumOfLanes(Floats(), sizes))};
+}
+
+// The nearest. That of a value that is not finite is kFiniteRanks or more.
+HWY_INLINE uint32_t RankOf(float value) {
+  constexpr uint32_t kHalf = 1U << (RankFloors::kRankShift - 1);
+  return ((std::bit_cast<uint32_t>(value) & INT32_MAX) + kHalf) >> RankFloors::kRankShift;
+}
+
+// The floor under which `ranks` ranks end at `highest`.
+HWY_INLINE uint16_t FloorFor(uint32_t highest, uint32_t ranks) {
+  return std::clamp(highest, ranks, RankFloors::kFiniteRanks - 2) - ranks;
+}
+
+// Signs add 57% to the squares of a normal gradient, as noise. With this share, the noise of a
+// whole push is 7% of its squares.
+constexpr double kSmallShare = 0.125;
+
+RankFloors ChooseFloorsKernel(CoarseShape shape, std::span<const float> gradients) {
+  constexpr size_t kSampledRows = 8192;
+  constexpr uint32_t kSpareBiasRanks = 8;  // A factor of 2, for the rows beside the sample.
+  struct Tally {
+    double squares = 0;
+    uint32_t bias_rank = 0;
+  };
+  std::vector<Tally> by_scale(RankFloors::kFiniteRanks);
+  WholeRuns<float> runs(shape);
+  double squares = 0;
+  const size_t rows = gradients.size() / shape.width();
+  for (size_t i = 0; i < rows; i += rows / kSampledRows + 1) {
+    const float* const row = &gradients[i * shape.width()];
+    const Sums sums = SumsOf(shape, runs.Of(row));
+    const uint32_t rank = RankOf(sums.scale());
+    if (rank >= by_scale.size()) continue;
+    Tally& tally = by_scale[rank];
+    tally.squares += sums.squares;
+    squares += sums.squares;
+    for (const float bias : std::span(row, shape.biases)) {
+      tally.bias_rank = std::max(tally.bias_rank, RankOf(bias));
+    }
+  }
+  uint32_t scale_rank = 0;
+  uint32_t bias_rank = 0;
+  double left = kSmallShare * squares;
+  for (uint32_t rank = 0; rank < by_scale.size() && by_scale[rank].squares <= left; ++rank) {
+    left -= by_scale[rank].squares;
+    bias_rank = std::max(bias_rank, by_scale[rank].bias_rank);
+    scale_rank = rank;
+  }
+  return {FloorFor(bias_rank + kSpareBiasRanks, RankFloors::kBiasRanks),
+          FloorFor(scale_rank, RankFloors::kScaleRanks)};
+}
+
+HWY_INLINE void EncodeSignsAs(CoarseShape shape, RankFloors floors,
+                              std::span<const float> gradients, uint8_t* out) {
+  WholeRuns<float> runs(shape);
+  for (size_t at = 0; at < gradients.size(); at += shape.width()) {
+    const float* const row = &gradients[at];
+    Prefetch(row, kRowsAtOnce * shape.width(), shape.width());
+    const float* const values = runs.Of(row);
+    bool is_small = true;
+    const auto code = [&](float value, bool is_zero, uint32_t floor, uint32_t ranks) {
+      const uint32_t above = RankOf(value) - floor;
+      is_small &= is_zero | (above - 1 < ranks);
+      return is_zero ? 0 : above;
+    };
+    for (size_t i = 0; i < shape.biases; ++i) {
+      out[i] = code(row[i], row[i] == 0, floors.bias, RankFloors::kBiasRanks) |
+               (std::bit_cast<uint32_t>(row[i]) >> 31 << 7);
+    }
+    const Sums sums = SumsOf(shape, values);
+    const uint32_t scale =
+        code(sums.scale(), sums.sizes == 0, floors.scale, RankFloors::kScaleRanks);
+    out[shape.biases] = scale | (kIsLarge * !is_small);
+    for (size_t byte = 0; byte < 2 * shape.runs(); ++byte) {
+      uint64_t signs = 0;
+      for (size_t i = 0; i < kHalfRun; i += hn::Lanes(Floats())) {
+        const auto eight = LoadValues(values + byte * kHalfRun + i);
+        signs |= MaskBits(Floats(), hn::Lt(eight, hn::Zero(Floats()))) << i;
+      }
+      out[shape.biases + 1 + byte] = signs;
+    }
+    out += shape.sign_row_bytes();
+  }
+}
+
+void EncodeSignRowsKernel(CoarseShape shape, RankFloors floors, std::span<const float> gradients,
+                          uint8_t* out) {
+  if (shape == kUsualShape) return EncodeSignsAs(kUsualShape, floors, gradients, out);
+  EncodeSignsAs(shape, floors, gradients, out);
+}
+
+}  // namespace nightjar::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nightjar {
+
+HWY_EXPORT(EncodeNibbleRowsKernel);
+HWY_EXPORT(DecodeNibbleRowsKernel);
+HWY_EXPORT(ChooseFloorsKernel);
+HWY_EXPORT(EncodeSignRowsKernel);
+
+void EncodeNibbleRows(CoarseShape shape, std::span<char* const> rows, bool bfloat16, char* out) {
+  HWY_DYNAMIC_DISPATCH(EncodeNibbleRowsKernel)(shape, rows, bfloat16, out);
+}
+
+void DecodeNibbleRows(CoarseShape shape, std::span<char* const> rows, float* out) {
+  HWY_DYNAMIC_DISPATCH(DecodeNibbleRowsKernel)(shape, rows, out);
+}
+
+RankFloors ChooseFloors(CoarseShape shape, std::span<const float> gradients) {
+  return HWY_DYNAMIC_DISPATCH(ChooseFloorsKernel)(shape, gradients);
+}
+
+void EncodeSignRows(CoarseShape shape, RankFloors floors, std::span<const float> gradients,
+                    uint8_t* out) {
+  HWY_DYNAMIC_DISPATCH(EncodeSignRowsKernel)(shape, floors, gradients, out);
+}
+
+}  // namespace nightjar
+#endif
