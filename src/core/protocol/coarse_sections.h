@@ -1,5 +1,5 @@
 // An embedding table's values under Encoding::kCoarse, which is for rare ids. Every value but a
-// bias becomes an odd multiple of its row's scale. See journal/bytes-of-a-row.md.
+// bias becomes a small multiple of its row's scale. See journal/bytes-of-a-row.md.
 //
 //   nibble row = a bfloat16 for each bias and for the scale, then 4 bits for each other value
 //   sign row   = a byte for each bias and for the scale, then a bit for each other value
@@ -10,7 +10,11 @@
 // usual for a key with a row. Its second mask tells which keys have a large gradient.
 //
 // Values come in whole runs of 16. In a run's 8 bytes of nibbles, the low halves are the first 8
-// values, and n stands for 2n - 15. A set bit of a sign row stands for -1, and a clear one for 1.
+// values, and n stands for 2n - 15.
+//
+// An id's gradients are much alike, so their own signs would err in the same way each time. A sign
+// row therefore has the signs of a rotated run: some values are negated, as drawn for each push,
+// and Hadamard's matrix mixes all 16. A set bit stands for -1, and a clear one for 1.
 #pragma once
 
 #include "core/protocol/shape.pb.h"
@@ -38,23 +42,30 @@ struct CoarseShape {
 // A deep model's usual row. Loops are compiled a second time for it, with constant sizes.
 constexpr CoarseShape kUsualShape{1, 16};
 
+// That matrix's entry for a bit of a sign row and a value of the run.
+constexpr int HadamardEntry(uint32_t bit, uint32_t value) {
+  return std::popcount((bit % 4 * 4 + bit / 4) & value) % 2 == 0 ? 1 : -1;
+}
+
+// What all sign rows of a push share.
+//
 // A magnitude's rank is a float's exponent and the 3 bits after it. A sign row's byte holds the
 // rank less its push's floor, or 0 for a value of 0. A bias has its sign in the highest bit.
-struct RankFloors {
+struct SignCoding {
   static constexpr int kRankShift = 20;
   static constexpr uint32_t kFiniteRanks = 0x7f800000 >> kRankShift;
   static constexpr uint32_t kBiasRanks = 127;
   static constexpr uint32_t kScaleRanks = 254;
 
-  uint16_t bias = 0;
-  uint16_t scale = 0;
+  uint16_t bias_floor = 0;
+  uint16_t scale_floor = 0;
+  uint32_t negated = 0;  // A bit for each value of a run.
 };
 
 struct CoarseHead {
   uint32_t marks = 0;
   uint32_t large = 0;  // Of EmbeddingHead::gradients.
-  RankFloors floors;
-  uint32_t unused = 0;
+  SignCoding coding;
 };
 
 // Of all that follows the EmbeddingHead.

@@ -131,10 +131,18 @@ void RecentKeys::Note(const pb::JobShape& job, ByteView read, std::span<const Se
   }
 }
 
-void RecentKeys::NoteNumbers(uint64_t read, std::vector<Bytes> found_ids) {
-  const auto kept = std::ranges::find(reads_, static_cast<uint32_t>(read), &KeptRead::id);
-  if (kept == reads_.end() || kept->sections.size() != found_ids.size()) return;
-  kept->found_ids = std::move(found_ids);
+// The keys find the kept section, since a worker could give two reads one id.
+void RecentKeys::NoteNumbers(std::span<const Section> sections) {
+  for (const Section& section : sections) {
+    if (section.found_ids == nullptr) continue;
+    for (KeptRead& read : reads_) {
+      for (size_t i = 0; i < read.sections.size() && !section.found_ids->empty(); ++i) {
+        if (!HaveSameKeys(read.sections[i], section)) continue;
+        read.found_ids.resize(read.sections.size());
+        read.found_ids[i] = std::exchange(*section.found_ids, {});
+      }
+    }
+  }
 }
 
 std::optional<KeyReference> RecentKeys::Find(const Section& section) const {

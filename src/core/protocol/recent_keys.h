@@ -24,8 +24,8 @@ class RecentKeys {
   // The same, if its sections have been parsed.
   void Note(const pb::JobShape& job, ByteView read, std::span<const Section> sections);
 
-  // On a primary, with what AskForNumbers has yielded for a read that was noted.
-  void NoteNumbers(uint64_t read, std::vector<Bytes> found_ids);
+  // On a primary, once these sections have been read: takes what AskForNumbers has yielded.
+  void NoteNumbers(std::span<const Section> sections);
 
   // The step, with references in place of keys. Nothing if that would hardly shorten it.
   std::optional<Bytes> Shorten(const pb::JobShape& job, ByteView step) const;
@@ -39,7 +39,7 @@ class RecentKeys {
     uint32_t id = 0;
     Bytes bytes;
     std::vector<Section> sections;  // Point into `bytes`.
-    std::vector<Bytes> found_ids;   // By section, once the read has been answered.
+    std::vector<Bytes> found_ids;   // By section. Empty unless it has been numbered.
   };
 
   std::optional<KeyReference> Find(const Section& section) const;

@@ -208,7 +208,7 @@ void ReadService::OnReplyBuilt(Reply& reply) {
   replies_.OnSent(reply.connection, reply.values.size());
   bytes_read_ += reply.values.size();
   session->read_at = context_.now;
-  session->recent_keys.NoteNumbers(reply.header.read, std::move(reply.found_ids));
+  session->recent_keys.NoteNumbers(reply.sections);
   SendReply(*session, reply.header, Share(std::move(reply.values)));
 }
 

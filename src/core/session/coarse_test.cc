@@ -65,9 +65,9 @@ class CoarseShard {
     const ByteView body = request.view().substr(sizeof(ReadHeader));
     NJ_CHECK(ParseSections(job, SectionKind::kRead, body, sections).ok());
     Bytes reply;
-    std::vector<Bytes> found_ids = AskForNumbers(sections);
+    std::vector<Bytes> room = AskForNumbers(sections);
     weights->Read(sections, reply);
-    if (numbers_) recent_.NoteNumbers(reads_, std::move(found_ids));
+    if (numbers_) recent_.NoteNumbers(sections);
     reply_bytes = reply.size();
     NJ_CHECK(read.Accept({}, std::move(reply)));
     read.NoteMissingRows();
@@ -177,9 +177,25 @@ TEST(CoarseTest, EveryGradientArrivesAndTheNoiseIsSmall) {
         noise += DotOf(got, got) - 2 * DotOf(got, given) + DotOf(given, given);
       }
       EXPECT_EQ(std::count(received.begin(), received.begin() + width, 0.0F), width);
-      EXPECT_LT(noise, 0.08 * squares);
+      EXPECT_LT(noise, 0.03 * squares);
     }
   });
+}
+
+// Without the rotation, each push would err in the same way.
+TEST(CoarseTest, TheErrorsOfLikeGradientsCancel) {
+  constexpr int kPushes = 400;
+  const pb::MatrixSpec matrix = CoarseJob(17).matrices(0);
+  std::vector<float> like(17);
+  for (size_t i = 0; i < like.size(); ++i) like[i] = std::sin(static_cast<float>(i * i)) / 1000;
+  std::vector<float> error = like;
+  for (int push = 0; push < kPushes; ++push) {
+    std::vector<float> sent = ClickGradients(200, 17, push);
+    std::ranges::copy(like, sent.begin());
+    const std::vector<float> received = SentCoarsely(matrix, sent).first;
+    for (size_t i = 0; i < like.size(); ++i) error[i] -= received[i] / kPushes;
+  }
+  EXPECT_LT(std::sqrt(DotOf(error, error) / DotOf(like, like)), 0.08);
 }
 
 TEST(CoarseTest, WhatIsSmallDependsOnNoUnit) {
@@ -317,7 +333,7 @@ TEST(CoarseTest, EveryProcessorGivesTheSameBits) {
       shard.Push(*keys, gradients);
     }
     for (const char byte : SnapshotOf(*shard.weights)) digest = Mix64(digest + (byte & 255));
-    EXPECT_EQ(digest, 0U);
+    EXPECT_EQ(digest, 12337757455515024638U);
   });
 }
 

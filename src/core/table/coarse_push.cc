@@ -15,11 +15,23 @@ constexpr size_t WidenedBytes(CoarseShape shape) {
   return 2 * (shape.biases + 1) + shape.runs() * CoarseShape::kRun;
 }
 
-// For each byte of signs, its 8 multiples.
-constexpr auto kMultiplesOfSigns = [] {
-  std::array<std::array<int8_t, 8>, 256> multiples{};
-  for (size_t signs = 0; signs < multiples.size(); ++signs) {
-    for (size_t i = 0; i < 8; ++i) multiples[signs][i] = (signs >> i & 1) != 0 ? -1 : 1;
+using Multiples [[gnu::vector_size(CoarseShape::kRun)]] = int8_t;
+
+// For each of a run's two bytes of signs, what it adds to the run's multiples.
+alignas(Multiples) constexpr auto kMultiplesOfSigns = [] {
+  std::array<std::array<std::array<int8_t, CoarseShape::kRun>, 256>, 2> multiples{};
+  for (uint32_t byte = 0; byte < 2; ++byte) {
+    for (uint32_t value = 0; value < CoarseShape::kRun; ++value) {
+      int entries[8];
+      for (uint32_t bit = 0; bit < 8; ++bit) entries[bit] = HadamardEntry(8 * byte + bit, value);
+      for (uint32_t signs = 0; signs < 256; ++signs) {
+        int sum = 0;
+        for (uint32_t bit = 0; bit < 8; ++bit) {
+          sum += (signs >> bit & 1) != 0 ? -entries[bit] : entries[bit];
+        }
+        multiples[byte][signs][value] = static_cast<int8_t>(sum);
+      }
+    }
   }
   return multiples;
 }();
@@ -31,7 +43,7 @@ constexpr uint64_t MultiplesOfNibbles(uint64_t bytes) {
 }
 
 constexpr uint16_t Bfloat16OfRank(uint32_t above, uint32_t floor) {
-  return above == 0 ? 0 : (above + floor) << (RankFloors::kRankShift - 16);
+  return above == 0 ? 0 : (above + floor) << (SignCoding::kRankShift - 16);
 }
 
 }  // namespace
@@ -39,9 +51,9 @@ constexpr uint16_t Bfloat16OfRank(uint32_t above, uint32_t floor) {
 CoarsePushWriter::CoarsePushWriter(const pb::MatrixSpec& matrix, std::span<const float> gradients)
     : shape_(CoarseShape::Of(matrix)),
       gradients_(gradients),
-      floors_(ChooseFloors(shape_, gradients)) {
+      coding_(ChooseCoding(shape_, gradients)) {
   char* const rows = sign_rows_.Extend(gradients.size() / shape_.width() * shape_.sign_row_bytes());
-  EncodeSignRows(shape_, floors_, gradients, reinterpret_cast<uint8_t*>(rows));
+  EncodeSignRows(shape_, coding_, gradients, reinterpret_cast<uint8_t*>(rows));
 }
 
 // Each key is written to every list, and stays in those that it belongs to. Branches would be
@@ -54,7 +66,7 @@ CoarsePushWriter::CoarsePushWriter(const pb::MatrixSpec& matrix, std::span<const
   const size_t count = marks.size();
   const size_t row_bytes = shape.sign_row_bytes();
   CoarseHead head{static_cast<uint32_t>(count - std::ranges::count(marks, kOnlyGradient)), 0,
-                  floors_};
+                  coding_};
   const size_t start = frame.size();
   frame.Extend(sizeof(EmbeddingHead) + CoarsePushBytes(shape, count, count, head));
   auto* has_mark =
@@ -128,13 +140,15 @@ CoarsePushReader::CoarsePushReader(const pb::MatrixSpec& matrix, const Section& 
   sign_rows_ = AsSpan<uint8_t>(*reader.TakePadded(small * shape_.sign_row_bytes())).data();
   nibble_rows_ = reader.rest().data();
   widened_.Resize(kBatch * stride_);
+  for (size_t i = 0; i < negated_.size(); ++i)
+    negated_[i] = (head_.coding.negated >> i & 1) != 0 ? -1 : 0;
 }
 
 NJ_VECTORIZED bool CoarsePushReader::IsSound() const {
   if (!FitsCount(has_mark_, count_) || CountBits(has_mark_) != head_.marks ||
       !FitsCount(is_large_, count_) || CountBits(is_large_) != head_.large ||
-      head_.floors.bias + RankFloors::kBiasRanks >= RankFloors::kFiniteRanks ||
-      head_.floors.scale + uint32_t{UINT8_MAX} >= RankFloors::kFiniteRanks) {
+      head_.coding.bias_floor + SignCoding::kBiasRanks >= SignCoding::kFiniteRanks ||
+      head_.coding.scale_floor + uint32_t{UINT8_MAX} >= SignCoding::kFiniteRanks) {
     return false;
   }
   size_t gradients = count_;
@@ -155,18 +169,22 @@ NJ_VECTORIZED bool CoarsePushReader::IsSound() const {
                                                            uint64_t large) {
   char* const widened = widened_.data();
   const size_t head_bytes = 2 * (shape.biases + 1);
-  const RankFloors floors = head_.floors;
+  const SignCoding coding = head_.coding;
+  const auto negated = std::bit_cast<Multiples>(negated_);
   const uint8_t* signs = sign_rows_;
   ForEachBit(
       small, [&](size_t key) __attribute__((always_inline)) {
         char* const to = widened + key * WidenedBytes(shape);
         auto* const halves = reinterpret_cast<uint16_t*>(to);
         for (size_t i = 0; i < shape.biases; ++i, ++signs) {
-          halves[i] = Bfloat16OfRank(*signs & 0x7f, floors.bias) | (*signs & 0x80) << 8;
+          halves[i] = Bfloat16OfRank(*signs & 0x7f, coding.bias_floor) | (*signs & 0x80) << 8;
         }
-        halves[shape.biases] = Bfloat16OfRank(*signs++, floors.scale);
-        for (size_t byte = 0; byte < 2 * shape.runs(); ++byte) {
-          std::memcpy(to + head_bytes + 8 * byte, kMultiplesOfSigns[*signs++].data(), 8);
+        halves[shape.biases] = Bfloat16OfRank(*signs++, coding.scale_floor);
+        for (size_t run = 0; run < shape.runs(); ++run, signs += 2) {
+          const auto rotated = std::bit_cast<Multiples>(kMultiplesOfSigns[0][signs[0]]) +
+                               std::bit_cast<Multiples>(kMultiplesOfSigns[1][signs[1]]);
+          const Multiples multiples = (rotated ^ negated) - negated;
+          std::memcpy(to + head_bytes + run * sizeof multiples, &multiples, sizeof multiples);
         }
       });
   sign_rows_ = signs;

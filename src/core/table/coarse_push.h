@@ -1,6 +1,8 @@
 // Writes and reads a push under Encoding::kCoarse, as coarse_sections.h lays it out.
 #pragma once
 
+#include <array>
+
 #include "core/protocol/embedding_sections.h"
 
 namespace nightjar {
@@ -21,7 +23,7 @@ class CoarsePushWriter {
 
   const CoarseShape shape_;
   const std::span<const float> gradients_;
-  const RankFloors floors_;
+  const SignCoding coding_;
   Bytes sign_rows_;           // For every gradient.
   std::vector<char*> large_;  // Scratch space.
 };
@@ -53,6 +55,7 @@ class CoarsePushReader {
   const size_t stride_;
   size_t gradients_;
   CoarseHead head_;
+  std::array<int8_t, CoarseShape::kRun> negated_{};  // -1 or 0 for each value of a run.
   std::span<const uint64_t> has_mark_;
   std::span<const uint64_t> is_large_;
   size_t batch_ = 0;

@@ -136,12 +136,60 @@ void DecodeNibbleRowsKernel(CoarseShape shape, std::span<char* const> rows, floa
   DecodeNibblesAs(shape, rows, out);
 }
 
+// Gives a gradient's values after its biases, rotated. They also become 4 times as long.
+class Rotation {
+ public:
+  HWY_INLINE Rotation(CoarseShape shape, uint32_t negated) : shape_(shape), runs_(shape) {
+    for (size_t i = 0; i < kRun; ++i) factors_[i / 4][i % 4] = (negated >> i & 1) != 0 ? -1 : 1;
+  }
+
+  // Hadamard's matrix of 16 is that of 4 applied to the rows of a square, and then to its columns.
+  HWY_INLINE void Apply(const float* row, float* out) {
+    const float* const values = runs_.Of(row);
+    for (size_t at = 0; at < shape_.runs() * kRun; at += kRun) {
+      Four rows[4];
+      for (size_t i = 0; i < 4; ++i) {
+        std::memcpy(&rows[i], values + at + 4 * i, sizeof(Four));
+        rows[i] *= factors_[i];
+      }
+      Mix(rows);
+      const Four pairs[] = {__builtin_shufflevector(rows[0], rows[1], 0, 4, 1, 5),
+                            __builtin_shufflevector(rows[2], rows[3], 0, 4, 1, 5),
+                            __builtin_shufflevector(rows[0], rows[1], 2, 6, 3, 7),
+                            __builtin_shufflevector(rows[2], rows[3], 2, 6, 3, 7)};
+      Four columns[] = {__builtin_shufflevector(pairs[0], pairs[1], 0, 1, 4, 5),
+                        __builtin_shufflevector(pairs[0], pairs[1], 2, 3, 6, 7),
+                        __builtin_shufflevector(pairs[2], pairs[3], 0, 1, 4, 5),
+                        __builtin_shufflevector(pairs[2], pairs[3], 2, 3, 6, 7)};
+      Mix(columns);
+      for (size_t i = 0; i < 4; ++i) std::memcpy(out + at + 4 * i, &columns[i], sizeof(Four));
+    }
+  }
+
+ private:
+  // Highway's scalar target has no vector of a fixed length.
+  using Four [[gnu::vector_size(4 * sizeof(float))]] = float;
+
+  static HWY_INLINE void Mix(Four (&all)[4]) {
+    const Four pairs[] = {all[0] + all[1], all[0] - all[1], all[2] + all[3], all[2] - all[3]};
+    all[0] = pairs[0] + pairs[2];
+    all[1] = pairs[1] + pairs[3];
+    all[2] = pairs[0] - pairs[2];
+    all[3] = pairs[1] - pairs[3];
+  }
+
+  const CoarseShape shape_;
+  WholeRuns<float> runs_;
+  Four factors_[4] = {};
+};
+
+// Of a rotated gradient.
 struct Sums {
   float squares;
   float sizes;
 
   // With this scale, the signs go as far along the gradient as the gradient itself.
-  HWY_INLINE float scale() const { return squares / std::max(sizes, 1e-30F); }
+  HWY_INLINE float scale() const { return squares / std::max(kRun * sizes, 1e-30F); }
 };
 
 HWY_INLINE Sums SumsOf(CoarseShape shape, const float* values) {
@@ -158,33 +206,47 @@ HWY_INLINE Sums SumsOf(CoarseShape shape, const float* values) {
 
 // The nearest. That of a value that is not finite is kFiniteRanks or more.
 HWY_INLINE uint32_t RankOf(float value) {
-  constexpr uint32_t kHalf = 1U << (RankFloors::kRankShift - 1);
-  return ((std::bit_cast<uint32_t>(value) & INT32_MAX) + kHalf) >> RankFloors::kRankShift;
+  constexpr uint32_t kHalf = 1U << (SignCoding::kRankShift - 1);
+  return ((std::bit_cast<uint32_t>(value) & INT32_MAX) + kHalf) >> SignCoding::kRankShift;
 }
 
 // The floor under which `ranks` ranks end at `highest`.
 HWY_INLINE uint16_t FloorFor(uint32_t highest, uint32_t ranks) {
-  return std::clamp(highest, ranks, RankFloors::kFiniteRanks - 2) - ranks;
+  return std::clamp(highest, ranks, SignCoding::kFiniteRanks - 2) - ranks;
+}
+
+// Only the digits of some values count, so a unit that is a power of 2 changes nothing.
+uint16_t DrawFrom(std::span<const float> gradients) {
+  constexpr uint32_t kDigits = 0x7fffff;
+  uint64_t draw = gradients.size();
+  for (size_t i = 0; i < gradients.size(); i += gradients.size() / 64 + 1) {
+    draw = Mix64(draw + (std::bit_cast<uint32_t>(gradients[i]) & kDigits));
+  }
+  return draw;
 }
 
 // Signs add 57% to the squares of a normal gradient, as noise. With this share, the noise of a
-// whole push is 7% of its squares.
-constexpr double kSmallShare = 0.125;
+// whole push is under 2% of its squares. Four times that cost about 0.1% of loss.
+constexpr double kSmallShare = 1.0 / 32;
 
-RankFloors ChooseFloorsKernel(CoarseShape shape, std::span<const float> gradients) {
+SignCoding ChooseCodingKernel(CoarseShape shape, std::span<const float> gradients) {
   constexpr size_t kSampledRows = 8192;
   constexpr uint32_t kSpareBiasRanks = 8;  // A factor of 2, for the rows beside the sample.
   struct Tally {
     double squares = 0;
     uint32_t bias_rank = 0;
   };
-  std::vector<Tally> by_scale(RankFloors::kFiniteRanks);
-  WholeRuns<float> runs(shape);
+  std::vector<Tally> by_scale(SignCoding::kFiniteRanks);
+  const uint32_t negated = DrawFrom(gradients);
+  Rotation rotation(shape, negated);
+  std::vector<float> rotated(shape.runs() * kRun);
   double squares = 0;
   const size_t rows = gradients.size() / shape.width();
-  for (size_t i = 0; i < rows; i += rows / kSampledRows + 1) {
+  for (size_t i = 0, step = rows / kSampledRows + 1; i < rows; i += step) {
     const float* const row = &gradients[i * shape.width()];
-    const Sums sums = SumsOf(shape, runs.Of(row));
+    Prefetch(row, 8 * step * shape.width(), shape.width());
+    rotation.Apply(row, rotated.data());
+    const Sums sums = SumsOf(shape, rotated.data());
     const uint32_t rank = RankOf(sums.scale());
     if (rank >= by_scale.size()) continue;
     Tally& tally = by_scale[rank];
@@ -202,47 +264,60 @@ RankFloors ChooseFloorsKernel(CoarseShape shape, std::span<const float> gradient
     bias_rank = std::max(bias_rank, by_scale[rank].bias_rank);
     scale_rank = rank;
   }
-  return {FloorFor(bias_rank + kSpareBiasRanks, RankFloors::kBiasRanks),
-          FloorFor(scale_rank, RankFloors::kScaleRanks)};
+  return {FloorFor(bias_rank + kSpareBiasRanks, SignCoding::kBiasRanks),
+          FloorFor(scale_rank, SignCoding::kScaleRanks), negated};
 }
 
-HWY_INLINE void EncodeSignsAs(CoarseShape shape, RankFloors floors,
-                              std::span<const float> gradients, uint8_t* out) {
-  WholeRuns<float> runs(shape);
-  for (size_t at = 0; at < gradients.size(); at += shape.width()) {
-    const float* const row = &gradients[at];
-    Prefetch(row, kRowsAtOnce * shape.width(), shape.width());
-    const float* const values = runs.Of(row);
-    bool is_small = true;
-    const auto code = [&](float value, bool is_zero, uint32_t floor, uint32_t ranks) {
-      const uint32_t above = RankOf(value) - floor;
-      is_small &= is_zero | (above - 1 < ranks);
-      return is_zero ? 0 : above;
-    };
-    for (size_t i = 0; i < shape.biases; ++i) {
-      out[i] = code(row[i], row[i] == 0, floors.bias, RankFloors::kBiasRanks) |
-               (std::bit_cast<uint32_t>(row[i]) >> 31 << 7);
+HWY_INLINE void EncodeSignRow(CoarseShape shape, SignCoding coding, const float* biases,
+                              const float* rotated, uint8_t* out) {
+  bool is_small = true;
+  const auto code = [&](float value, bool is_zero, uint32_t floor, uint32_t ranks) {
+    const uint32_t above = RankOf(value) - floor;
+    is_small &= is_zero | (above - 1 < ranks);
+    return is_zero ? 0 : above;
+  };
+  for (size_t i = 0; i < shape.biases; ++i) {
+    out[i] = code(biases[i], biases[i] == 0, coding.bias_floor, SignCoding::kBiasRanks) |
+             (std::bit_cast<uint32_t>(biases[i]) >> 31 << 7);
+  }
+  const Sums sums = SumsOf(shape, rotated);
+  const uint32_t scale =
+      code(sums.scale(), sums.sizes == 0, coding.scale_floor, SignCoding::kScaleRanks);
+  out[shape.biases] = scale | (kIsLarge * !is_small);
+  for (size_t byte = 0; byte < 2 * shape.runs(); ++byte) {
+    uint64_t signs = 0;
+    for (size_t i = 0; i < kHalfRun; i += hn::Lanes(Floats())) {
+      const auto some = LoadValues(rotated + byte * kHalfRun + i);
+      signs |= MaskBits(Floats(), hn::Lt(some, hn::Zero(Floats()))) << i;
     }
-    const Sums sums = SumsOf(shape, values);
-    const uint32_t scale =
-        code(sums.scale(), sums.sizes == 0, floors.scale, RankFloors::kScaleRanks);
-    out[shape.biases] = scale | (kIsLarge * !is_small);
-    for (size_t byte = 0; byte < 2 * shape.runs(); ++byte) {
-      uint64_t signs = 0;
-      for (size_t i = 0; i < kHalfRun; i += hn::Lanes(Floats())) {
-        const auto eight = LoadValues(values + byte * kHalfRun + i);
-        signs |= MaskBits(Floats(), hn::Lt(eight, hn::Zero(Floats()))) << i;
-      }
-      out[shape.biases + 1 + byte] = signs;
-    }
-    out += shape.sign_row_bytes();
+    out[shape.biases + 1 + byte] = signs;
   }
 }
 
-void EncodeSignRowsKernel(CoarseShape shape, RankFloors floors, std::span<const float> gradients,
+// A batch is rotated first, since a wide load just after narrower stores would wait for them.
+HWY_INLINE void EncodeSignsAs(CoarseShape shape, SignCoding coding,
+                              std::span<const float> gradients, uint8_t* out) {
+  const size_t rows = gradients.size() / shape.width();
+  const size_t stride = shape.runs() * kRun;
+  Rotation rotation(shape, coding.negated);
+  std::vector<float> rotated(kRowsAtOnce * stride);
+  for (size_t first = 0; first < rows; first += kRowsAtOnce) {
+    const size_t count = std::min(kRowsAtOnce, rows - first);
+    const float* const batch = &gradients[first * shape.width()];
+    for (size_t i = 0; i < count; ++i) {
+      rotation.Apply(batch + i * shape.width(), rotated.data() + i * stride);
+    }
+    for (size_t i = 0; i < count; ++i, out += shape.sign_row_bytes()) {
+      Prefetch(batch, (kRowsAtOnce + i) * shape.width(), shape.width());
+      EncodeSignRow(shape, coding, batch + i * shape.width(), rotated.data() + i * stride, out);
+    }
+  }
+}
+
+void EncodeSignRowsKernel(CoarseShape shape, SignCoding coding, std::span<const float> gradients,
                           uint8_t* out) {
-  if (shape == kUsualShape) return EncodeSignsAs(kUsualShape, floors, gradients, out);
-  EncodeSignsAs(shape, floors, gradients, out);
+  if (shape == kUsualShape) return EncodeSignsAs(kUsualShape, coding, gradients, out);
+  EncodeSignsAs(shape, coding, gradients, out);
 }
 
 }  // namespace nightjar::HWY_NAMESPACE
@@ -253,7 +328,7 @@ namespace nightjar {
 
 HWY_EXPORT(EncodeNibbleRowsKernel);
 HWY_EXPORT(DecodeNibbleRowsKernel);
-HWY_EXPORT(ChooseFloorsKernel);
+HWY_EXPORT(ChooseCodingKernel);
 HWY_EXPORT(EncodeSignRowsKernel);
 
 void EncodeNibbleRows(CoarseShape shape, std::span<char* const> rows, bool bfloat16, char* out) {
@@ -264,13 +339,13 @@ void DecodeNibbleRows(CoarseShape shape, std::span<char* const> rows, float* out
   HWY_DYNAMIC_DISPATCH(DecodeNibbleRowsKernel)(shape, rows, out);
 }
 
-RankFloors ChooseFloors(CoarseShape shape, std::span<const float> gradients) {
-  return HWY_DYNAMIC_DISPATCH(ChooseFloorsKernel)(shape, gradients);
+SignCoding ChooseCoding(CoarseShape shape, std::span<const float> gradients) {
+  return HWY_DYNAMIC_DISPATCH(ChooseCodingKernel)(shape, gradients);
 }
 
-void EncodeSignRows(CoarseShape shape, RankFloors floors, std::span<const float> gradients,
+void EncodeSignRows(CoarseShape shape, SignCoding coding, std::span<const float> gradients,
                     uint8_t* out) {
-  HWY_DYNAMIC_DISPATCH(EncodeSignRowsKernel)(shape, floors, gradients, out);
+  HWY_DYNAMIC_DISPATCH(EncodeSignRowsKernel)(shape, coding, gradients, out);
 }
 
 }  // namespace nightjar

@@ -11,13 +11,14 @@ void EncodeNibbleRows(CoarseShape shape, std::span<char* const> rows, bool bfloa
 void DecodeNibbleRows(CoarseShape shape, std::span<char* const> rows, float* out);
 
 // A sign row's scale if its gradient must travel as nibbles.
-constexpr uint8_t kIsLarge = RankFloors::kScaleRanks + 1;
+constexpr uint8_t kIsLarge = SignCoding::kScaleRanks + 1;
 
 // Decides what is small among a push's gradients, which lie end to end: the smallest, as far as
-// they hold a fixed share of all squares. That depends on no unit, label or rate of clicks.
-RankFloors ChooseFloors(CoarseShape shape, std::span<const float> gradients);
+// they hold a fixed share of all squares. That depends on no unit, label or rate of clicks. The
+// rotation is drawn from the gradients' own bits.
+SignCoding ChooseCoding(CoarseShape shape, std::span<const float> gradients);
 // Writes a sign row for each gradient. One that has a rank beyond its byte's range is large.
-void EncodeSignRows(CoarseShape shape, RankFloors floors, std::span<const float> gradients,
+void EncodeSignRows(CoarseShape shape, SignCoding coding, std::span<const float> gradients,
                     uint8_t* out);
 
 }  // namespace nightjar
