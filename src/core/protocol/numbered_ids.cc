@@ -22,7 +22,7 @@ void NumberedIdsWriter::Add(std::span<const Key> keys, uint64_t found, const uin
   });
   numbering_.numbered += std::popcount(found);
   Key* key = next_key_;
-  ForEachBit(~found & LowBits(keys.size()), [&](size_t i) { *key++ = keys[i]; });
+  ForEachBit(~found & MaskOfFirst(keys.size()), [&](size_t i) { *key++ = keys[i]; });
   next_key_ = key;
 }
 

@@ -8,7 +8,7 @@ namespace nightjar {
 constexpr size_t MaskBytes(size_t words) { return PadTo8((words + 7) / 8); }
 
 // A word of a mask whose first `count` bits are set. `count` is from 1 to 64.
-constexpr uint64_t LowBits(size_t count) { return UINT64_MAX >> (64 - count); }
+constexpr uint64_t MaskOfFirst(size_t count) { return UINT64_MAX >> (64 - count); }
 // Whether a mask for `count` items has no bit set beyond them.
 inline bool FitsCount(std::span<const uint64_t> mask, size_t count) {
   return count % 64 == 0 || mask.back() >> count % 64 == 0;

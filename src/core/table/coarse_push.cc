@@ -205,7 +205,7 @@ NJ_VECTORIZED bool CoarsePushReader::IsSound() const {
 }
 
 NJ_VECTORIZED uint64_t CoarsePushReader::Next() {
-  uint64_t with_gradient = LowBits(std::min(kBatch, count_ - batch_ * kBatch));
+  uint64_t with_gradient = MaskOfFirst(std::min(kBatch, count_ - batch_ * kBatch));
   std::ranges::fill(batch_marks_, kOnlyGradient);
   const uint8_t* mark = marks_;
   ForEachBit(has_mark_[batch_], [&](size_t i) {

@@ -286,7 +286,7 @@ class EmbeddingTable final : public Table {
   // A bit for each key that has a row. If the table restarts in each epoch, only for the rows with
   // `compare(EpochsLeftAt(row), epochs_left)`.
   uint64_t HeldIn(const KeyIndex::Search& search, auto compare, uint16_t epochs_left) const {
-    const uint64_t held = ~search.absent & LowBits(search.count);
+    const uint64_t held = ~search.absent & MaskOfFirst(search.count);
     if (!restarts_) return held;
     uint64_t chosen = 0;
     ForEachBit(held, [&](size_t i) {
@@ -321,7 +321,8 @@ class EmbeddingTable final : public Table {
     for (size_t first = 0; first < section.count; first += kBatch) {
       const uint64_t with_gradient = reader.Next();
       const uint64_t numbered = ids ? ids->mask[first / kBatch] : 0;
-      const uint64_t keyed = LowBits(std::min<size_t>(kBatch, section.count - first)) & ~numbered;
+      const uint64_t keyed =
+          MaskOfFirst(std::min<size_t>(kBatch, section.count - first)) & ~numbered;
       ForEachBit(keyed, [&](size_t i) { *mark++ = reader.MarkOf(i); });
       ForEachBit(keyed & with_gradient, [&](size_t i) {
         gradient = std::copy_n(reader.GradientOf(i), gradient_bytes, gradient);
