@@ -3,8 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <bit>
+#include <array>
 #include <cmath>
+#include <numeric>
+
+#include "data/input/plan/sampler.h"
 
 namespace nightjar {
 namespace {
@@ -44,34 +47,50 @@ absl::StatusOr<WholeFile> ReadWholeFile(const InputSurvey& survey, size_t file, 
   return whole;
 }
 
-// Pearson's test of whether the places have the same shares of each value. It overlooks values and
-// differences that concern less than `least_share` of the rows.
-bool PlacesDiffer(std::span<const Rows> places, double least_share, auto values_of) {
+// Pearson's test of whether the places have the same share of each label.
+bool LabelsDiffer(std::span<const Rows> places) {
   constexpr double kDeviations = 5;
-  absl::flat_hash_map<Feature, std::vector<double>> counts;
-  absl::flat_hash_map<Feature, double> totals;
+  absl::flat_hash_map<float, std::vector<double>> counts;
   double rows = 0;
-  for (const Rows& place : places) {
-    rows += static_cast<double>(place.size());
-    for (const Feature value : values_of(place)) ++totals[value];
-  }
-  for (const auto& [value, total] : totals) {
-    if (total >= least_share * rows) counts[value].resize(places.size());
-  }
   for (size_t i = 0; i < places.size(); ++i) {
-    for (const Feature value : values_of(places[i])) {
-      if (const auto found = counts.find(value); found != counts.end()) ++found->second[i];
+    rows += static_cast<double>(places[i].size());
+    for (const float label : places[i].labels) {
+      ++counts.try_emplace(std::round(label), places.size()).first->second[i];
     }
   }
   double excess = 0;  // Of the statistic, over what chance gives.
-  for (const auto& [value, by_place] : counts) {
+  for (const auto& [label, by_place] : counts) {
+    const double share = std::reduce(by_place.begin(), by_place.end()) / rows;
     for (size_t i = 0; i < places.size(); ++i) {
-      const double expected = totals.at(value) * static_cast<double>(places[i].size()) / rows;
+      const double expected = share * static_cast<double>(places[i].size());
       excess += std::pow(by_place[i] - expected, 2) / expected - 1;
     }
   }
-  const auto freedom = static_cast<double>(counts.size() * places.size());
-  return excess > std::max(kDeviations * std::sqrt(2 * freedom), least_share * rows);
+  return excess > kDeviations * std::sqrt(2.0 * static_cast<double>(counts.size() * places.size()));
+}
+
+// Whether heads misjudge the features of one column, or the sparse ones, for over 5% of the rows.
+// A feature counts only if the file's own head and those of all files err the same way. So a
+// campaign that happens to begin within this file is not taken for an order.
+bool HeadsMislead(const Rows& all, const Rows& own_head, const Rows& heads, auto features_of) {
+  constexpr double kMostMisjudged = 0.05;
+  constexpr double kDeviations = 3;
+  absl::flat_hash_map<Feature, std::array<double, 3>> shares;
+  for (size_t kind = 0; const Rows* rows : {&all, &own_head, &heads}) {
+    for (const Feature feature : features_of(*rows)) {
+      shares[feature][kind] += 1 / static_cast<double>(rows->size());
+    }
+    ++kind;
+  }
+  double misjudged = 0;
+  for (const auto& [feature, share] : shares) {
+    const auto [in_all, in_own_head, in_heads] = share;
+    const auto [low, high] = std::minmax({in_own_head, in_heads});
+    const double error = std::max(low - in_all, in_all - high);
+    const double chance = kDeviations * std::sqrt(std::max(in_all, low) / kRowsOfAPlace);
+    misjudged += std::max(error - chance, 0.0);
+  }
+  return misjudged > kMostMisjudged;
 }
 
 }  // namespace
@@ -83,21 +102,15 @@ absl::StatusOr<bool> HasInnerOrder(const InputSurvey& survey, size_t file, Label
                           static_cast<double>(survey.texts[file].bytes) /
                           static_cast<double>(survey.text_bytes());
   const auto [fewer, more] = std::minmax({expected, static_cast<double>(whole.rows)});
-  if (whole.rows == 0 || more > kMostError * fewer) return true;
+  if (whole.rows == 0 || survey.sample.size() == 0 || more > kMostError * fewer) return true;
 
-  const auto labels_of = [](const Rows& place) {
-    std::vector<Feature> values;
-    for (const float label : place.labels) values.push_back(std::bit_cast<uint32_t>(label));
-    return values;
+  const Rows all = JoinRows(whole.places);
+  const auto mislead = [&](auto features_of) {
+    return HeadsMislead(all, whole.places[0], survey.sample, features_of);
   };
-  // The rows of one session share rare features without biasing a sample. Rare clicks do count.
-  constexpr double kFrequent = 0.01;
-  bool differ = PlacesDiffer(whole.places, 0, labels_of) ||
-                PlacesDiffer(whole.places, kFrequent, std::mem_fn(&Rows::features));
-  for (size_t column = 0; !differ && column < whole.places[0].columns.size(); ++column) {
-    differ = PlacesDiffer(
-        whole.places,
-        kFrequent, [column](const Rows& place) -> auto& { return place.columns[column]; });
+  bool differ = LabelsDiffer(whole.places) || mislead(std::mem_fn(&Rows::features));
+  for (size_t column = 0; !differ && column < all.columns.size(); ++column) {
+    differ = mislead([column](const Rows& rows) -> auto& { return rows.columns[column]; });
   }
   return differ;
 }

@@ -6,8 +6,9 @@
 
 namespace nightjar {
 
-// Reads one of the survey's files whole. True if its labels, or the frequent features of a column,
-// differ from place to place, or if it has far more or fewer rows than the survey estimates.
+// Reads one of the survey's files whole. True if its labels differ from place to place, if the
+// survey's sample of heads misjudges its features, or if it has far more or fewer rows than the
+// survey estimates.
 absl::StatusOr<bool> HasInnerOrder(const InputSurvey& survey, size_t file, Labels labels);
 
 }  // namespace nightjar

@@ -80,6 +80,8 @@ TEST(ManyArchives, AreSampledAtTheirHeadsOnlyIfTheyHaveNoOrderOfTheirOwn) {
   const auto any_depth = [](int row) { return Mix64(2 * row + 1) % 20'000; };
   EXPECT_EQ(IndexedOfManyArchives(any_click, any_depth), 0);
   EXPECT_GT(IndexedOfManyArchives(any_click, std::identity()), 24) << "sorted by a number";
+  const auto with_a_campaign = [&](int row) { return row / 500 == 30 ? 7 : any_depth(row) % 5; };
+  EXPECT_EQ(IndexedOfManyArchives(any_click, with_a_campaign), 0) << "one value comes and goes";
   const auto last_click = [](int row) { return row >= 19'980; };
   EXPECT_GT(IndexedOfManyArchives(last_click, any_depth), 24) << "the clicks come last";
 }

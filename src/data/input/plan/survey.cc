@@ -196,13 +196,13 @@ absl::StatusOr<InputSurvey> LearnFromSamples(std::span<const size_t> archives, L
 }
 
 // Whether it saves time to read one of the sampled archives first, in the hope of sparing the rest.
-// A plan indexes up to 48 local archives in any case, to share them among workers.
+// A plan indexes a dozen local archives in any case, to share them among workers.
 bool AreCostlyToIndex(std::span<const size_t> archives, const InputSurvey& survey) {
   constexpr uint64_t kQuickBytes = 128 << 20;
   uint64_t bytes = 0;
   for (const size_t file : archives) bytes += survey.texts[file].bytes;
   return bytes > kQuickBytes && archives.size() >= 4 &&
-         (IsRemoteUrl(survey.files[archives[0]].url) || survey.files.size() > 48);
+         (IsRemoteUrl(survey.files[archives[0]].url) || survey.files.size() > 12);
 }
 
 }  // namespace
