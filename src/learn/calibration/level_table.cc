@@ -1,6 +1,8 @@
 #include "learn/calibration/level_table.h"
 
+#include <array>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "data/input/encode/column_encoder.h"
@@ -50,6 +52,36 @@ double AverageEffect(const pb::LevelTable& table, int column, std::span<const do
     return excess;
   });
   return clicks > 0 && clicks < weight ? (LogOdds(clicks / weight) - base) / slope : 0;
+}
+
+bool IsEdgeHour(int hour, int day_start) {
+  return hour < day_start || hour >= kHoursOfDay + day_start;
+}
+
+// What a network or factors have learnt of the edge by themselves.
+struct LearntEdge {
+  double share = 0;  // Of the probe's rows that lie in the edge.
+  // By weekday: how far those rows lie above the others, beyond the mean of all weekdays.
+  std::array<double, 7> excess{};
+};
+
+LearntEdge MeasureEdge(const pb::LevelSums& sums, int day_start) {
+  constexpr double kFewestRows = 8;
+  double edge_rows = 0;
+  double other_rows = 0;
+  for (int hour = 0; hour < sums.hours_size(); ++hour) {
+    (IsEdgeHour(hour, day_start) ? edge_rows : other_rows) += sums.hours(hour).rows();
+  }
+  if (std::min(edge_rows, other_rows) < kFewestRows) return {};
+  LearntEdge learnt{edge_rows / (edge_rows + other_rows)};
+  for (int hour = 0; hour < sums.hours_size(); ++hour) {
+    const auto& margins = sums.hours(hour).margins();
+    const double mean = std::reduce(margins.begin(), margins.end()) / 7;
+    const double rows = IsEdgeHour(hour, day_start) ? edge_rows : -other_rows;
+    for (int weekday = 0; weekday < 7; ++weekday)
+      learnt.excess[weekday] += (margins[weekday] - mean) / rows;
+  }
+  return learnt;
 }
 
 // For cells with the same day and values.
@@ -340,10 +372,14 @@ double TableUpdate::PublishColumn(int planned, pb::ColumnAverage& average) const
   const double of_unseen = learnt.of_unseen() + AverageOfUnseen(average);
   const double to_bias = AverageEffect(table_, index, effects_[index]) - of_unseen;
   const Feature empty = EmptyFeatureOf(job_.input(), static_cast<int>(plan_.places(planned)));
+  // The edge levels take out what the model has learnt of the edge, and so its share of a weekday.
+  const LearntEdge edge =
+      planned == times_.planned().weekdays ? MeasureEdge(sums_, table_.day_start()) : LearntEdge();
   google::protobuf::RepeatedPtrField<pb::DayLevel> levels;
   for (int place = 0; place < column.values_size(); ++place) {
     const pb::TableValue& value = column.values(place);
     double of_weights = learnt.of_values(place) - DayLevelOf(average, value.feature());
+    if (place < 7) of_weights -= edge.share * edge.excess[place];
     if (!value.is_trained()) of_weights += AverageOfUnseen(average);
     if (value.feature() == empty && average.for_empty() && average.has_weight()) {
       of_weights = learnt.of_unseen() + average.weight();
@@ -372,15 +408,17 @@ void TableUpdate::PublishEdge(pb::ColumnAverages& averages) const {
   const auto average_of = [&](int planned) {
     return averages.mutable_columns(static_cast<int>(plan_.places(planned)));
   };
-  for (int hour = std::min(start, 0); hour < std::max(start, 0); ++hour) {
-    average_of(*hours)->add_edge_hours(feature_of(*hours, (hour + kHoursOfDay) % kHoursOfDay));
+  for (int hour = 0; hour < kHoursOfDay; ++hour) {
+    if (IsEdgeHour(hour, start)) average_of(*hours)->add_edge_hours(feature_of(*hours, hour));
   }
+  const LearntEdge learnt = MeasureEdge(sums_, start);
   const std::vector<double>& effects = effects_[plan_.columns(*weekdays)];
   for (int weekday = 0; weekday < 7; ++weekday) {
     pb::DayLevel& level = *average_of(*weekdays)->add_edge_levels();
     level.set_feature(feature_of(*weekdays, weekday));
     const int neighbour = (weekday + (start > 0 ? 6 : 1)) % 7;
-    level.set_level(static_cast<float>(effects[neighbour] - effects[weekday]));
+    level.set_level(
+        static_cast<float>(effects[neighbour] - effects[weekday] - learnt.excess[weekday]));
   }
 }
 

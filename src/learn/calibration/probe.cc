@@ -5,6 +5,7 @@
 
 #include "data/input/encode/column_encoder.h"
 #include "data/input/plan/sampler.h"
+#include "learn/calibration/cell_times.h"
 #include "learn/calibration/cells.h"
 #include "learn/calibration/log_odds.h"
 
@@ -106,6 +107,10 @@ class ProbeScorer {
     return levels_;
   }
 
+  // After Levels. Sets are numbered as they were added.
+  std::span<const float> MarginsOf(size_t set) const { return margins_[set]; }
+  size_t sets() const { return margins_.size() + waiting_.size(); }
+
  private:
   void ScoreWaiting() {
     if (waiting_.empty()) return;
@@ -114,6 +119,7 @@ class ProbeScorer {
       std::vector<double> odds_against;
       for (const float margin : margins.first(rows.size()))
         odds_against.push_back(std::exp(-double{margin}));
+      margins_.emplace_back(margins.begin(), margins.begin() + std::ssize(odds_against));
       margins = margins.subspan(rows.size());
       levels_.push_back(-FindRoot([&](double shift) {
         double excess = 0;
@@ -131,7 +137,25 @@ class ProbeScorer {
   const Score score_;
   std::vector<Rows> waiting_;
   std::vector<double> levels_;
+  std::vector<std::vector<float>> margins_;
 };
+
+// `hours` are the features of the probe's rows. The scorer has them under each weekday, in seven
+// sets from `of_sunday` on.
+void SumByHour(const pb::TableColumn& column, std::span<const Feature> hours,
+               const ProbeScorer& scorer, size_t of_sunday, pb::LevelSums& sums) {
+  for (int hour = 0; hour < kHoursOfDay; ++hour) {
+    pb::LevelSums::OfHour& own = *sums.add_hours();
+    own.mutable_margins()->Resize(7, 0);
+    for (size_t row = 0; row < hours.size(); ++row) {
+      if (hours[row] != column.values(hour).feature()) continue;
+      own.set_rows(own.rows() + 1);
+      for (size_t set = of_sunday; double& sum : *own.mutable_margins()) {
+        sum += scorer.MarginsOf(set++)[row];
+      }
+    }
+  }
+}
 
 }  // namespace
 
@@ -176,6 +200,8 @@ pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
   ProbeScorer scorer(job.input(), table.probe().rate(), most_rows, score);
   scorer.Add(renewed);
   scorer.Add(before);
+  const PlannedTimes times = CellTimes(table, plan).planned();
+  size_t of_sunday = 0;
   for (int column = 0; column < plan.columns_size(); ++column) {
     const auto add_under = [&](Feature feature) {
       Rows rows = renewed;
@@ -184,6 +210,7 @@ pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
     };
     const pb::TableColumn& own = table.columns(static_cast<int>(plan.columns(column)));
     add_under(HashText(ColumnSeed(own.name()), "\n a value that no row has"));
+    if (column == times.weekdays) of_sunday = scorer.sets();
     for (const pb::TableValue& value : own.values()) add_under(value.feature());
   }
 
@@ -197,6 +224,10 @@ pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
     while (learnt.of_values_size() < table.columns(static_cast<int>(column)).values_size()) {
       learnt.add_of_values(*level++ - levels[0]);
     }
+  }
+  if (times.hours && times.weekdays) {
+    SumByHour(table.columns(static_cast<int>(plan.columns(*times.hours))),
+              renewed.columns[plan.places(*times.hours)], scorer, of_sunday, sums);
   }
   return sums;
 }
