@@ -91,8 +91,21 @@ Each model scored the sets below. Calibration is predicted over actual clicks. T
 
 The error of the level costs almost no loss. A level that is off by a share e adds about rate × e² / 2. For 1.5% that is 0.003% of the loss, so it cannot explain the 0.05% by which a77cfe63 was reported to lose more than 3b752781.
 
+## The 0.7% is the sample's chance
+
+[The level sample's rows follow from their ids and `--seed`](level.md), so all runs above shared one draw. We trained 19 more nights of 2 million rows, which have a sample of the same 65,536 rows, under `--level night`. Each figure is predicted over counted clicks on all trained rows, so the labels' chance is no part of it.
+
+| Nights | Figures |
+| --- | --- |
+| Seed 4411, with eight values of `--seed` | 0.9947, 0.9967, 0.9969, 0.9995, 1.0000, 1.0005, 1.0006, 1.0077 |
+| Five other seeds | 0.9930, 0.9963, 0.9977, 0.9993, 1.0003 |
+| Every other file of six nights of 4 million rows | 0.9883, 0.9922, 0.9976, 1.0002, 1.0012, 1.0031 |
+
+Their mean is 0.998, with a standard error of 0.001, and one night deviates by 0.4%. That is what a sample of this size should give, and 0.7% is under two such deviations. The last six models also scored the files that they had not seen. Their mean prediction there was 0.07% below that of the trained files, from -0.24% to +0.15%, so new rows are not scored lower. A bias, if there is one, is under 0.4%.
+
+Without `--level night`, such a job follows its later parts, and so does not aim at the whole night's rate: seed 4411 then gave 1.006 to 1.019, and five others 0.989 to 1.011. We left the sample as it is, since an error of 0.4% costs 0.0002% of the loss.
+
 ## What stays unknown
 
-- **Why the level is 0.7% low.** It may be a bias in how the sample is scored without its own updates (30b3afb8). It may also be the sample's own chance: [its rows follow from their ids](level.md), so repeated runs can share one error. Other seeds would tell these apart, and only one was run.
 - **Why 3b752781 did better.** It was not run here. It kept the level of the last rows, which suits test rows from the night's last instant, and 875d9545 gave steady nights the whole night's level. That fits the figures, but it is an inference, and the 0.05% of loss is unexplained.
 - **The cost on other nights.** These rows have no time, ids or parent. Dated logs, `--id`, warm starts, several epochs, `fm`, `mf` and clusters were not timed, and several cures do their work only there.
