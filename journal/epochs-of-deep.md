@@ -75,15 +75,19 @@ What works is to shrink. A real interaction grows back from a small trace, and n
 | True interactions | 1.013, 0.1552 | 1.056, 0.1537 | 1.032, 0.1539 | 1.027, 0.1539 | 1.016, 0.1553 | 1.024, 0.1553 | 1.056, 0.1538 |
 | The same, beside rare ids | 0.989, 0.1550 | 1.039, 0.1520 | 1.010, 0.1519 | 1.003, 0.1520 | 1.000, 0.1526 | 1.024, 0.1522 | 1.109, 0.2196 |
 
-The test's night, as its loss over the planted one, with 15 or 16 values of `--seed`:
+On the test's night, 15 seeds each made 0.3, 0.1 and 0.03 look alike, all under 1.008 of the planted loss. So we chose a sixteenth for rows with a sum of squares of 128. **That was too few runs.** With 60 values of `--seed`, a sixteenth still missed the interaction. A quarter did not, but cost the nights without a signal 0.2%. Those nights' ids have sums of some hundreds, and the test's of thousands, so the trace now follows the sum s of the row's bias, with no threshold: it is s / (s + 2048) / 2.
 
-| | Median | Worst | Over 1.02 |
-| --- | --: | --: | --: |
-| All restart | 1.008 | 1.071 | 5 |
-| Frequent ids stay | 1.004 | 1.005 | 0 |
-| Frequent keep 0.3, 0.1 or 0.03 | 1.005 | 1.007 | 0 |
+The first two columns are the test's night, as its loss over the planted one. The others are means of three seeds.
 
-So a row whose bias has a sum of squares of 128 keeps a sixteenth of its values, and its sums start afresh. A power of two is exact in bfloat16. The result is not sensitive to either constant, so they are the table's own, and no setting of a job.
+| Trace | Runs over 1.02, of 60 | Worst | 12 columns of 30 | 12 columns of 10 | True interactions | Beside rare ids |
+| --- | --: | --: | --: | --: | --: | --: |
+| None | 8 | 1.065 | 0.993, 0.14677 | 0.992, 0.14669 | 1.010, 0.1558 | 0.991, 0.1529 |
+| A sixteenth | 3 | 1.042 | 0.995, 0.14682 | 0.992, 0.14671 | 1.017, 0.1548 | 1.000, 0.1531 |
+| A quarter | 0 | 1.015 | 1.005, 0.14713 | 0.999, 0.14693 | 1.029, 0.1538 | 1.008, 0.1520 |
+| **By the sum of squares** | 0 | 1.010 | 0.996, 0.14686 | 0.998, 0.14688 | 1.025, 0.1538 | 1.006, 0.1521 |
+| No restart, much as in release 0.5.0 | 0 | 1.012 | 1.066, 0.1493 | 1.032, 0.1479 | 1.056, 0.1538 | 1.109, 0.2196 |
+
+The nights of rare ids, of 1,000 ids and of Zipf ids lose the same as without a trace, within 0.02%. A night of frequent values without any signal loses up to 0.13% more than without one, and still 0.7% less than without a restart. A weighted night of true interactions scores new rows about 1.5 points higher than without a trace, and 3 lower than without a restart.
 
 ## What went
 

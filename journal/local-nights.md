@@ -38,12 +38,13 @@ Three weeks have a daily cycle, a holiday and a lasting rise, and the fourth is 
 | `lr` | -9 | 0.3 | 10,000 | Nights of UTC | 0.87 to 1.20 | 0.94 to 1.03 | -9 |
 | `lr` | -2 | 0.3 | 20,000 | 15 local nights | 0.96 to 1.05 | 0.98 to 1.01 | -2 |
 | `lr` | 0 | 0.3 | 10,000 | Nights | 0.96 to 1.01 | 0.96 to 1.01 | 0 |
-| `deep` | 8 | 0.6 | 20,000 | 15 local nights | 0.73 to 1.51 | 0.96 to 1.02 | 8 |
-| `deep` | 8 | 0.6 | 30,000 | One | 0.95 to 1.03 | 0.95 to 1.03 | 0 |
-| `deep` | -9 | 0.3 | 30,000 | One | 0.96 to 1.05 | 0.92 to 1.09 | -9 |
-| `fm` | 8 | 0.6 | 30,000 | One | 0.92 to 1.07 | 0.90 to 1.07 | 0 |
+| `deep` | 8 | 0.6 | 20,000 | 15 local nights | 0.73 to 1.51 | 0.97 to 1.02 | 8 |
+| `deep` | 8 | 0.6 | 30,000 | One | 0.95 to 1.03 | 0.96 to 1.03 | 0 |
+| `deep` | -9 | 0.3 | 30,000 | One | 0.96 to 1.05 | 0.97 to 1.04 | -9 |
+| `fm` | 8 | 0.6 | 30,000 | One | 0.92 to 1.07 | 0.94 to 1.06 | 0 |
+| `fm` | 8 | 0.6 | 20,000 | 15 local nights | 0.73 to 1.51 | 0.98 to 1.01 | 8 |
 
-In one job of several weeks, `deep` and `fm` learn much of the pattern by themselves.
+In one job of several weeks, `deep` and `fm` learn much of the pattern by themselves, and the table may then find no day start. Where it did find one, the network's share counted twice at first, and that `deep` job scored 0.92 to 1.09. The probe already scores its rows under each weekday, so their margins are now also summed by hour, and what the model has learnt of those hours is taken out of their level.
 
 ## A change within the latest day
 

@@ -13,8 +13,8 @@
 
 At a learning rate of 0.006, 19 of 20 runs with weights of 1e-14 and three epochs ended at most at 1.006, and one at 1.017.
 
-**Cause.** [Each epoch started its embeddings from zeros](../epochs-of-deep.md), so the last one had to find an interaction again, and could miss it as a single epoch does. Other values of `--seed` show it more often than repeated runs do: 5 of 16 ended over 1.02, and the worst at 1.071.
+**Cause.** [Each epoch started its embeddings from zeros](../epochs-of-deep.md), so the last one had to find an interaction again, and could miss it as a single epoch does. Other values of `--seed` show it more often than repeated runs do: 8 of 60 ended over 1.02, and the worst at 1.065.
 
-**Fix.** A frequent id [keeps a trace of its values](../epochs-of-deep.md#a-trace-of-the-frequent-ids). Keeping them whole was tried first, and brought back the harm of epochs.
+**Fix.** A frequent id [keeps a trace of its values](../epochs-of-deep.md#a-trace-of-the-frequent-ids). The worst of those 60 seeds now ends at 1.010. Keeping them whole was tried first, and brought back the harm of epochs.
 
 **Tests.** That test is again as it was in release 0.5.0. `OnlyAFrequentIdKeepsATraceOfItsEarlierEpoch` has the table's rule.

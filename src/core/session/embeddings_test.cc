@@ -226,14 +226,12 @@ TEST(EmbeddingsTest, OnlyAFrequentIdKeepsATraceOfItsEarlierEpoch) {
   const auto in_epoch = [&](uint16_t left) {
     return *RouteKeys(table.job(), 0, IdRange(7, 2), {}, {left});
   };
-  for (int push = 0; push < 200; ++push) table.Push(*in_epoch(1), {1, 1, 1, 0.5, 1, 1});
-  const std::vector<float> first = table.Pull(in_epoch(1));
-  ASSERT_EQ(std::ranges::count(first, 0.0F), 0);
+  for (int push = 0; push < 128; ++push) table.Push(*in_epoch(1), {4, 1, 1, 0.01F, 1, 1});
+  std::vector<float> expected = table.Pull(in_epoch(1));
+  ASSERT_TRUE(std::ranges::all_of(expected, [](float value) { return value < -1e-3F; }));
+  for (size_t i = 0; i < expected.size(); ++i) expected[i] *= i < 3 ? 0.25F : 0;
   table.Push(*in_epoch(0), std::vector<float>(6, 1e-30F));
-  EXPECT_THAT(
-      table.Pull(in_epoch(0)),
-      testing::Pointwise(testing::FloatNear(1e-6F),
-                         std::vector<float>{first[0] / 16, first[1] / 16, first[2] / 16, 0, 0, 0}));
+  EXPECT_THAT(table.Pull(in_epoch(0)), testing::Pointwise(testing::FloatNear(1e-4F), expected));
   EXPECT_THAT(table.Pull(in_epoch(0), Encoding::kSquares), testing::Each(0));
 }
 

@@ -9,8 +9,8 @@
 // each row restarts by itself. Every read and push names its epoch, and a row's age tells the epoch
 // of its last push. A read finds only the rows of its own epoch. A push of a later epoch empties
 // the row first, and a push of an earlier one is ignored. So whatever the order of the pushes, a
-// row ends with exactly those of the last epoch, beside a trace of its values if its id is
-// frequent. See journal/epochs-of-deep.md.
+// row ends with exactly those of the last epoch, beside a trace of its earlier values.
+// See journal/epochs-of-deep.md.
 
 #include "core/table/coarse_push.h"
 #include "core/table/coarse_rows.h"
@@ -471,17 +471,19 @@ class EmbeddingTable final : public Table {
   }
 
   // From zeros, the ids of an interaction may not find each other again, since none of them
-  // predicts anything alone. So a frequent id keeps a trace of its values, from which what is real
-  // grows back. A rare id's trace would give its rows' labels away.
+  // predicts anything alone. So a row keeps a trace of its values, from which what is real grows
+  // back. The trace of a rare id would give its rows' labels away, so it shrinks with the bias's
+  // sum of squares, which is about the id's clicks.
   void RestartRow(KeyIndex::Place place) {
-    constexpr float kSquaresOfFrequentId = 128;  // About as many clicks.
-    constexpr float kTrace = 1.0F / 16;
+    constexpr float kLargestTrace = 0.5F;
+    constexpr float kSquaresOfHalf = 2048;
     char* const row = index_.RowAt(place);
-    const bool is_frequent = StateOf(row).bias_squares >= kSquaresOfFrequentId;
-    if (is_frequent) DecodeFloats(stored_, row, width_, fresh_.data());
+    const float squares = StateOf(row).bias_squares;
+    const float trace = kLargestTrace * squares / (squares + kSquaresOfHalf);
+    DecodeFloats(stored_, row, width_, fresh_.data());
     std::memset(row, 0, row_bytes_);
-    if (!is_frequent) return StartRow(place);
-    for (float& value : fresh_) value *= kTrace;
+    if (trace == 0) return StartRow(place);
+    for (float& value : fresh_) value *= trace;
     EncodeFloats(stored_, fresh_.data(), width_, row);
   }
 
