@@ -68,30 +68,6 @@ Reading the rule again found another mistake, which no weather had reached. A jo
 
 `tests/cluster/test_continuations.py` has the cases on real processes, with exact counts.
 
-## What comes next: save points
+## What came next
 
-A continuation from the beginning rescues a short night, and redoes all of a long one. The design for that is not built. Its figures are calculated for 100 shards of 0.75 GB, 70 MB/s for a flow and 6 GB/s from storage.
-
-**A save point is a state that a power cut could have left:** a snapshot of every shard in `--out`, with a copy of the master's state. A continuation keeps its shards, tasks and ledgers, and today's redo heals it. So schedules, optimizers, open windows, tallies and totals go on without new code.
-
-Stopping at equal ledgers would cost seconds, and an open span's rows have reached only one lane. Snapshots at arbitrary moments fail too, because a ledger forgets steps that every shard has acknowledged. A `deep` job whose shards were copied a second apart ended with "shard 0 has lost updates". Copied at one moment, it resumed in mid-span and counted exactly its two million rows. So the *cut* is:
-
-1. The master orders it. Each primary begins a snapshot of its committed state, and answers with each task's mark and oldest remembered step.
-2. The primary goes on committing, but acknowledges no later step until it is released, or for 2 s at most.
-3. Once all have answered, the master copies its saved state, and releases them.
-4. It drops the cut unless every part passes `FindShortfall` against that copy, and remembers every step that another part lacks. Safety rests on this check alone.
-5. Each primary uploads its file, and the master then names the save point in the store.
-
-[`cut.pml`](models/cut.pml) holds, and each of its five switches breaks it.
-
-| What | Calculated |
-| --- | --- |
-| A save point | It has 75 GB, takes 16 s, and comes every 160 s, for under 3% of the speed. |
-| From the loss to the first step | 102 s: 60 to wait, 5 to start, and 37 to read three replicas. |
-| Work redone in a long job | The mean is 96 s, and the worst 176 s. |
-| Work redone in a night of 200 s | The mean is about 40 s, against 100 s without save points. |
-
-Parts would be whole, because a minute of `generate ads` changes most of a shard at speed: 94% on a first night at 60 million rows a second, 32% at 5 million, and 10% at 1 million.
-A *thin* replica, which counts with only the changes since a save point, is sound under the eight rules of [`thin.pml`](models/thin.pml). It pays only for shards over 2 GB of which under a quarter changes between save points.
-
-The code has three places for this. `PlanContinuation` names the save point in `pb::Continuation`, which reaches the new master in its `JobRecord`. `SecondsToRedo` counts from it. A new save point clears `CurrentJob.continuations`, so that a job which advances is never out of continuations.
+A continuation from the beginning rescues a short night, and redoes all of a long one. [Save points](save-points.md) bound that.

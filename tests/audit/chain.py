@@ -172,7 +172,7 @@ def record_chain(lab: Lab, options: argparse.Namespace):
         gradients=options.gradients,
         namespaces=options.namespaces,
         salted=True,
-        options=job | {"seed": options.seed, "give_up_after": f"{wait}s"},
+        options=job | {"seed": options.seed, "give_up_after": f"{wait}s", "save_every": "never"},
         agent_options={"ports": f"{first_port}-{last_port}"},
     )
     ordinary = [name for name in ORDINARY if options.namespaces or name not in NEED_NETWORK]

@@ -276,7 +276,8 @@ def test_a_loss_during_the_export_publishes_one_version_and_leaves_no_parts(lab,
         return 503 if is_held else forward()
 
     with Proxy(start_nginx(lab, lab.folder / "web"), hold_one_shard) as web:
-        job = lab.train(**counted.options(store=etcd.url, servers=3, out=f"{web.url}/model"))
+        options = {"store": etcd.url, "servers": 3, "save_every": "never"}
+        job = lab.train(**counted.options(**options, out=f"{web.url}/model"))
         job.out = lab.folder / "web/model"
         first = job.wait_for(lambda now: now["state"] == "exporting", "the export")
         old = wait_until(lambda: set(job.out.glob("parts/*shard0*.weights")), "a part")

@@ -7,6 +7,7 @@ import signal
 import numpy as np
 import pytest
 from harness import flags
+from test_continuations import Ring
 
 ROWS = 6000
 REFITTED = "Starting from a refit of the"
@@ -126,3 +127,24 @@ def test_servers_that_start_again_need_neither_the_old_files_nor_their_disks(lab
     os.kill(status["tasks"][0]["pid"], signal.SIGKILL)
     assert job.finish()["attempts_replaced"] >= 1
     assert error(lab, "model", ratings) < 1.03 * error(lab, "calm", ratings)
+
+
+def test_a_continuation_from_a_save_point_does_not_read_the_refit_again(lab, etcd, ratings, brake):
+    brake.release()
+    for night in range(2):
+        train(lab, night)
+    shape = {"workers": 1, "servers": 3, "staleness": 0, "step_rows": 16}
+    assert REFITTED in train(lab, 2, out="calm", **shape)
+    brake.apply()
+    ring = Ring(lab, etcd.url)
+    where = {"store": etcd.url, "agents": 4, "save_every": "1s", "give_up_after": "10s"}
+    job = lab.train(**SERIES, **shape, **where, data="2.csv")
+    status = job.wait_for(lambda now: now["save_point"] and now["save_point"]["rows"])
+    refit = list(job.out.glob("parts/*.vectors"))
+    for file in refit:
+        file.unlink()
+    ring.replace(status)
+    (entry,) = job.finish()["continuations"]
+    assert refit and entry["save_point"]["rows"] > 0
+    assert series_rows(lab) == (3 * ROWS, ROWS)
+    assert error(lab, "model", ratings) == pytest.approx(error(lab, "calm", ratings), rel=0.03)

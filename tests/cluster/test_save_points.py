@@ -1,6 +1,8 @@
 """A job writes save points as it trains, and a continuation goes on from the newest sound one."""
 
 import re
+from urllib.parse import urlsplit
+from urllib.request import urlopen
 
 import pytest
 from audit import CountedInput
@@ -51,6 +53,12 @@ def test_a_warm_start_with_a_range_of_workers_goes_on_from_its_save_point(
     first = await_save_point(job)
     assert 0 <= first["save_point"]["age_seconds"] < first["seconds"]
     assert "Save point" in lab.run("status", *job.where).stdout
+    metrics = urlopen(urlsplit(first["page"])._replace(path="/metrics").geturl()).read().decode()
+    age, elapsed = (
+        float(re.search(rf"^nightjar_{name}_seconds (\S+)", metrics, re.MULTILINE)[1])
+        for name in ("save_point_age", "elapsed")
+    )
+    assert 0 <= age < elapsed
     ring.wipe(first)
     second = await_continuation(job, first)
     report = job.finish()
@@ -137,6 +145,24 @@ def test_full_storage_stops_only_the_save_points_and_they_make_way_for_the_model
         assert later["save_point"]["number"] == failed["save_point"]["number"]
         assert later["save_point"]["age_seconds"] > failed["save_point"]["age_seconds"]
         counted.check(job)
+
+
+def test_a_stopped_job_keeps_its_save_points_until_it_is_replaced(brake, lab, counted):
+    options = counted.slow_options(save_every="1s")
+    job = lab.train(**options)
+    saved = await_save_point(job)["save_point"]
+    lab.run("cancel", *job.where)
+    job.process.wait()
+    job = lab.train(**options | {"save_every": "never"})
+    resumed = job.wait_for_progress()
+    assert resumed["save_point"]["number"] >= saved["number"]
+    assert len(list(job.out.glob(f"parts/*-save{resumed['save_point']['number']}[-.]*"))) == 4
+    lab.run("cancel", *job.where)
+    job.process.wait()
+    job = lab.train("--fresh", **options | {"save_every": "never"})
+    wait_until(lambda: "Starting job" in job.process.output, "the new job")
+    assert not list(job.out.glob("parts/*-save*"))
+    counted.check(job)
 
 
 @pytest.mark.parametrize("model", ["lr", "fm", "deep", "module"])

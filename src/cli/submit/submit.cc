@@ -457,7 +457,10 @@ class Submitter {
     next.set_custom_worker(HasCustomWorker(job.model()));
     const std::optional<DeadExports> dead = ExportsOfReplacedJob();
     NJ_RETURN_IF_ERROR(MakeCurrent(std::move(next)));
-    if (dead) dead->Remove();
+    if (dead) {
+      dead->Remove();
+      dead->RemoveSavePoints();
+    }
     if (local_) local_->RemoveServersOfOtherJobs(job.id(), current_.record.job());
     return Submission{Submission::kNew, job,
                       request_.job.data.empty() ? "" : SummarizeInput(input_->train)};

@@ -30,6 +30,24 @@ TEST(LedgerTest, AMarkCountsTheSplitsOfAnOpenSpan) {
   EXPECT_EQ(ledger.Mark(0).splits(), 3);
 }
 
+// A replica may start over only while it holds no step that its own job has acknowledged.
+TEST(LedgerTest, TheStepsOfASavePointAreNotTheJobsOwn) {
+  pb::JobShape job;
+  job.set_workers(1);
+  Ledger earlier(job);
+  Step step;
+  step.header = {.attempt = 1, .number = 0};
+  earlier.Record(step);
+  earlier.Inherit();
+  pb::SnapshotHead head;
+  earlier.Save(head);
+  Ledger ledger = Ledger::Load(job, head).value();
+  EXPECT_FALSE(ledger.HasSteps());
+  step.header.number = 1;
+  ledger.Record(step);
+  EXPECT_TRUE(ledger.HasSteps());
+}
+
 TEST(LedgerDeathTest, AStepIsNeverRecordedTwiceOrFromAFencedAttempt) {
   pb::JobShape job;
   job.set_workers(1);

@@ -12,6 +12,7 @@ namespace {
 
 // The master repeats its order every few seconds. Without one, that master is gone.
 constexpr Duration kOrderLasts = 20s;
+constexpr Duration kRoomCheckInterval = 500ms;
 // Each shard has two lanes here, above those of disk_lanes.h. Storage may block the first.
 constexpr uint32_t kFirstLane = uint32_t{1} << 30;
 
@@ -63,7 +64,7 @@ void PartMaker::TryToBegin() {
     part_->source->names = {kTheSnapshot};
     ReadOn();
   }));
-  part_->snapshot = part_->room_checked_at = storage_.checkpointer().snapshots_begun();
+  part_->snapshot = storage_.checkpointer().snapshots_begun();
 
   const Ledger& ledger = storage_.state().ledger;
   for (auto& [connection, session] : sessions_) {
@@ -129,19 +130,24 @@ void PartMaker::WriteOn() {
       }));
 }
 
-// The storage budget has room for two snapshots. Once a second one has begun after the part's, the
-// open file is a third, which the disk keeps only if it could hold all replicas' budgets besides.
+// An upload must not fill the replicas' disk, on which a web server's is also spooled. The storage
+// budget has two snapshots. Once two more have begun, the part's open file is a third, so the disk
+// must then have room for all replicas' budgets besides.
 void PartMaker::CheckRoom() {
-  const uint64_t begun = storage_.checkpointer().snapshots_begun();
-  if (begun < *part_->snapshot + 2 || std::exchange(part_->room_checked_at, begun) == begun) return;
-  const uint64_t needed =
-      3 * storage_.state().stored_snapshot_bytes * ShardMap(context_.job()).replicas_per_server();
+  if (context_.now < part_->next_room_check) return;
+  part_->next_room_check = Time::max();
+  const bool is_third = storage_.checkpointer().snapshots_begun() >= *part_->snapshot + 2;
+  const uint64_t needed = storage_.state().stored_snapshot_bytes *
+                          (is_third ? 3 * ShardMap(context_.job()).replicas_per_server() : 1);
   const auto has_room = std::make_shared<bool>();
   context_.background.Run(
       UploadLane(storage_.shard()) + 1,
-      [&setup = context_.setup, needed, has_room] { *has_room = setup.free_disk_bytes() > needed; },
+      [&setup = context_.setup, needed, has_room] {
+        *has_room = setup.free_disk_bytes() >= needed;
+      },
       WhileOpen([this, has_room] {
-        if (!*has_room) Abandon("storage is so slow that its disk needs the room");
+        part_->next_room_check = context_.now + kRoomCheckInterval;
+        if (!*has_room) Abandon("its server's disk needs the room");
       }));
 }
 

@@ -36,8 +36,8 @@ class PartMaker {
     ConnectionId master = 0;
     Time last_order;
     std::optional<uint64_t> snapshot;  // As in Checkpointer::snapshots_begun. Nothing until begun.
-    uint64_t room_checked_at = 0;      // Likewise.
-    bool is_wanted = false;            // The cut has passed the master's check.
+    Time next_room_check;
+    bool is_wanted = false;  // The cut has passed the master's check.
     std::shared_ptr<ReplicaStorage::OpenFiles> source;
     std::optional<ReplicaStorage::CheckpointRun> unsent;
     std::shared_ptr<Upload> upload = std::make_shared<Upload>();

@@ -17,4 +17,6 @@ void DeadExports::Remove() const {
   if (folder.ok() && folder->HasReadEveryKeptVersion()) RemoveNamedFiles(*folder, names_);
 }
 
+void DeadExports::RemoveSavePoints() const { SweepSavePoints(job_, {.through = UINT32_MAX}); }
+
 }  // namespace nightjar

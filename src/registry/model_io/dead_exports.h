@@ -18,6 +18,8 @@ class DeadExports {
   // Call once the store has shown that no run after `run` began before that listing. Withdraws the
   // publication first, and removes nothing if the job has made its version, or still might.
   void Remove() const;
+  // Call only for a job that another has replaced, and that can thus never be resumed.
+  void RemoveSavePoints() const;
 
  private:
   pb::JobSpec job_;

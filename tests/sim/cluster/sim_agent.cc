@@ -246,7 +246,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
         .create_part = std::bind_front(&SaveStorage::CreatePart, &stage_.saves),
         .read_base = std::bind_front(&SaveStorage::ReadPart, &stage_.saves, base.number()),
         .free_disk_bytes =
-            [seed = job_->scenario.job.seed()] { return seed % 2 == 0 ? 0 : UINT64_MAX; },
+            [seed = job_->scenario.job.seed()] { return seed % 2 == 0 ? 16'000 : UINT64_MAX; },
         .storage_progress = [exported] { return *exported; },
         .create_weights = create,
         .sync_note = [notes = sync_notes_,

@@ -16,6 +16,8 @@ constexpr Duration kLongestRest = 10min;
 constexpr Duration kLongestRestAfterDrop = 1min;
 // After a dropped cut. It doubles with each further one, up to the usual gap.
 constexpr Duration kFirstRetry = 5s;
+// A web server gets a part in one request, which shows no progress until it ends.
+constexpr Duration kLongestUploadStall = 30min;
 
 uint64_t CountSteps(const pb::MasterState& state) {
   uint64_t steps = 0;
@@ -52,7 +54,8 @@ std::optional<std::string> FindFlawInCut(const pb::JobShape& job, const pb::Mast
 void Cuts::Review() {
   if (!cut_) {
     if (!IsDue()) return;
-    cut_.emplace().save_point.set_number(state_.NumberCut());
+    cut_ = Cut{};
+    cut_->save_point.set_number(state_.NumberCut());
     return;
   }
   if (cut_->stage == Stage::kWritingManifest) return;
@@ -141,7 +144,7 @@ void Cuts::FollowParts() {
     }
   }
   if (is_uploading && std::ranges::all_of(cut_->parts, &Part::done)) return WriteManifest();
-  if (cluster_.clock.Since(cut_->advanced) >= (is_uploading ? kGoneForGood : kStallLimit)) {
+  if (cluster_.clock.Since(cut_->advanced) >= (is_uploading ? kLongestUploadStall : kStallLimit)) {
     Drop(is_uploading ? "its uploads get nowhere" : "a primary has not answered");
   }
 }
