@@ -7,7 +7,7 @@ On one machine of 32 cores, a commit waited 26 to 33 ms for backups whose loops 
 
 ## Where the loop's time went
 
-`bench/pace/run.py --machines 3 --files 8 --seconds 20 --periods 1`, with encryption, sampled by `perf`. It ran on four cores of a Zen 5 host whose other cores were busy, one run each. A row had 4.1 rare ids, of which 82% had rows. Figures are ns a row, over all three servers.
+`bench/pace/run.py --machines 3 --files 8 --seconds 20 --periods 1`, with encryption, sampled by `perf`. It ran on four cores of a Zen 5 host whose other cores were busy, one run each. A row had 4.1 rare ids, of which 82% had rows. Figures are ns a row, over all three servers. The parts come from samples, and add up to a little less than the whole.
 
 | Part | On the loop before | On it after | The limit, and how it was counted |
 | --- | --: | --: | --- |
@@ -58,7 +58,20 @@ From launch to a published model, in seconds, on a quiet virtual machine of 32 A
 
 On 32 cores, replication fell from 26-33 ms to 8-11, and a round trip from 90-104 ms to 67-79, of which computing is 52-61. On 8 and 2 cores the processors bind, and nothing changed beyond the noise.
 
-**The threads save no processor time.** That job took 283 to 318 CPU-seconds before, and 283 to 320 after. In the rig, the busiest weights' thread took 260 ns a row, so the loop is still a server's busiest.
+**The threads save no processor time.** That job took 283 to 318 CPU-seconds before, and 283 to 320 after.
+
+### With a shorter log
+
+The same run of the rig at 1ae773a8, which also has the coarse slow lane, row numbers in the log, and replies that stand in. One run each, in ns a row. The files' threads mostly pay for the rig's disks in memory.
+
+| | The loop | The primary's weights | Both backups' weights | Files | All |
+| --- | --: | --: | --: | --: | --: |
+| Before | 1,317 | | | 769 | 2,085 |
+| Threads alone | 553 | 260 | 388 | 489 | 1,689 |
+| With the shorter log | **256** | 304 | 362 | 188 | 1,109 |
+
+The fall in the files' time between the first two lines is not the threads' doing: the first run paid more for fresh pages.
+Now the primary's weights are the busiest thread. Over three replicas, AdaGrad takes 123 ns, reaching numbered rows 110, and counts 100. A quarter of the second is spent on the row's prefetch, and the rest is spread evenly. Reads could run side by side on further threads, which was not tried.
 
 ### Jobs that get no threads
 
@@ -72,6 +85,8 @@ Before, nine servers took a third off that job's time. With threads, 6 servers t
 ## Testing
 
 In about half of the simulator's seeds, tasks run after a random delay, and queues are tiny. A build whose reads passed the queue broke the staleness bound in 26 of 100 seeds.
+
+Under the thread sanitizer, two `deep` jobs of 250,000 rows each lost two servers in turn, and gave no report. The second also wrote save points.
 
 **A wrong guess:** we expected the audit to need no change. But it took a step's first apply for its commit, and a worker may now hear of the commit sooner, so 22 of 58 seeds failed. It now runs waiting tasks until it knows the steps that a worker or the master was told of, and then judges as before.
 
