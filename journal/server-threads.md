@@ -90,6 +90,8 @@ Under the thread sanitizer, two `deep` jobs of 250,000 rows each lost two server
 
 **A wrong guess:** we expected the audit to need no change. But it took a step's first apply for its commit, and a worker may now hear of the commit sooner, so 22 of 58 seeds failed. It now runs waiting tasks until it knows the steps that a worker or the master was told of, and then judges as before.
 
+**A bug that 4,850 seeds let pass:** a checkpoint counted as under way while its first piece was still queued, so a primary could open a draft for a joiner before the file existed. It took that for damage and wrote another snapshot, which hid the fault until a later seed had a healthy server replaced for it. A checkpoint's first piece is now waited for.
+
 ## Not done
 
 | Idea | Why not |

@@ -8,6 +8,7 @@ class WeightsThreadTest : public ServerTest {
  protected:
   WeightsThreadTest() {
     weights_have_threads_ = true;
+    large_snapshot_bytes_ = 0;  // A lone primary then sends a joiner a snapshot as it writes it.
     for (ServerId id = 0; id < 3; ++id) {
       processes_[id]->Kill();
       Start(id);
@@ -87,6 +88,18 @@ TEST_F(WeightsThreadTest, AFormerPrimaryDropsTheReadsThatItHadQueued) {
   world_.RunFor(10s);
   EXPECT_EQ(RefusalOf(worker), pb::Refusal::NOT_PRIMARY);
   EXPECT_FALSE(Answered(worker, 1));
+}
+
+TEST_F(WeightsThreadTest, ADraftIsNotReadForAJoinerBeforeItsFileExists) {
+  Puppet& worker = Join(0);
+  for (StepNumber number = 0; number < 100; ++number) PushBriefly(worker, number, 5);
+  for (const ServerId id : {1, 2}) processes_[id]->Kill();
+  disks_[2].Restore({});
+  Start(2);
+  weights_stand_still_[0] = true;
+  Place(0, {0}, {2});
+  EXPECT_FALSE(master_.reports[0].files_damaged());
+  EXPECT_EQ(master_.reports[0].caught_up_size(), 1);
 }
 
 }  // namespace
