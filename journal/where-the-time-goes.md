@@ -76,3 +76,11 @@ One machine cannot show real steal, tunnels or storage hosts. Twelve machines ca
 1. What do the weights' threads, shorter frames, stand-ins and the cheaper arithmetic gain together, and what binds then?
 2. Does the loss hold at 1.5 billion rows, where the best was 0.10958?
 3. What do save points cost, and how long does the loss of a whole ring take?
+
+## Questions for the night, after the first changes
+
+The eighth met its target with faults. Twelve machines cannot show what a hundred shards cost, or the worst of a hundred machines:
+
+1. Do stand-ins and yielding keep the pace when one machine in six is slowed, and what binds then?
+2. Does the loss return to within 0.1% of 0.118185?
+3. What does the loss of a random fifth cost? The fifth is `random.Random(2027).sample(range(100), 20)`, fixed before any placement was seen.
