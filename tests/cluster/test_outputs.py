@@ -229,6 +229,18 @@ def test_a_night_whose_conversions_have_not_arrived_is_refused(lab):
     start(lab, write(lab, "tuesday.csv", tuesday), init="model").finish()
 
 
+def test_a_first_night_whose_last_hours_lack_their_conversions_is_refused(lab):
+    rows = generate(lab, 1, 200_000)
+    young = [row for row in rows if row["time"] > "2024-03-04 20"]
+    assert 0 < len(young) < len(rows) / 5
+    for row in young:
+        row |= {"conversion": 0, "value": ""}
+    assert "its mean is 0 in the last hours" in refusal(lab, write(lab, "zeros.csv", rows))
+    for row in young:
+        row["conversion"] = ""
+    start(lab, write(lab, "blanks.csv", rows)).finish()
+
+
 def test_a_model_whose_values_are_on_the_wrong_rows_is_worse(lab):
     rows, later = generate(lab, 1, 100_000), generate(lab, 2)
     for number, row in enumerate(rows + later):

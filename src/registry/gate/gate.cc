@@ -269,7 +269,8 @@ Evidence EvidenceIn(const pb::JobSpec& job, const pb::InputPlan& plan,
           .estimate = EstimatedNight(job, plan),
           .training = Summarize(publication.eval().training_sample()),
           .held_out = report.eval,
-          .comparison = publication.eval().comparison()};
+          .comparison = publication.eval().comparison(),
+          .averages = publication.averages()};
 }
 
 nlohmann::ordered_json ToJson(const pb::GateRecord& record) {

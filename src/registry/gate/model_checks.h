@@ -26,7 +26,8 @@ struct Evidence {
   std::optional<pb::Night> estimate;  // From the sample, for a custom worker.
   Metrics training;                   // Of the final model, on a sample of the training rows.
   std::optional<Metrics> held_out;
-  pb::Comparison comparison;  // Without rows if the previous model was not scored.
+  pb::Comparison comparison;    // Without rows if the previous model was not scored.
+  pb::ColumnAverages averages;  // The model's level tables have each output's counts by the hour.
 };
 
 // Whether the loss during training shows how well the parent fits tonight's rows. Otherwise the

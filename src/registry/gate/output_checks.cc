@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "job/level_table.pb.h"
 #include "job/outputs.h"
 #include "registry/gate/input_checks.h"
 #include "registry/gate/series.h"
@@ -38,6 +39,35 @@ pb::Night AsShare(const pb::Night& whole, const pb::Night& own) {
   return night;
 }
 
+// The table's latest job, which has `rows`, as two nights. The second has its last hours, with at
+// least a tenth of its weight. Rows without a time are all in the second.
+std::array<pb::Night, 2> SplitOffLastHours(const pb::LevelTable& table, uint64_t rows) {
+  struct Sums {
+    double weight = 0;
+    double clicks = 0;
+  };
+  std::map<int64_t, Sums, std::greater<>> by_hour;
+  double weight = 0;
+  for (const pb::Cell& cell : table.cells()) {
+    if (cell.job() + 1 != table.jobs()) continue;
+    Sums& hour = by_hour[int64_t{24} * cell.day() - cell.hours_left()];
+    hour = {hour.weight + cell.weight(), hour.clicks + cell.clicks()};
+    weight += cell.weight();
+  }
+  std::array<Sums, 2> parts;
+  for (const auto& [hour, sums] : by_hour) {
+    Sums& part = parts[parts[1].weight < weight / 10 ? 1 : 0];
+    part = {part.weight + sums.weight, part.clicks + sums.clicks};
+  }
+  std::array<pb::Night, 2> nights;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (parts[i].weight <= 0) continue;
+    nights[i].set_rows(std::llround(static_cast<double>(rows) * parts[i].weight / weight));
+    nights[i].set_label_mean(parts[i].clicks / parts[i].weight);
+  }
+  return nights;
+}
+
 class OutputJudge {
  public:
   OutputJudge(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence& evidence, int place,
@@ -52,9 +82,15 @@ class OutputJudge {
     }
   }
 
-  // Returns whether the labels are sound. Those of an output that depends on them cannot be else.
-  bool CheckLabels() { return CheckVariety() && CheckShare() && CheckMean(); }
+  // Returns whether the labels are sound. If those of its condition are not, its own are bound to
+  // look odd, and are not judged.
+  bool Judge(bool has_sound_condition) {
+    if (has_sound_condition && !CheckVariety()) return false;  // Its scores then mean nothing.
+    CheckScores();
+    return has_sound_condition && CheckShare() && CheckMean() && CheckLastHours();
+  }
 
+ private:
   // The model is judged as a click model whose clicks are the output's rates.
   void CheckScores() {
     Evidence own;
@@ -79,7 +115,6 @@ class OutputJudge {
     CheckModel(view, without_series, own, findings_);
   }
 
- private:
   bool Object(Check check, const std::string& reason) {
     findings_.Add(check, reason);
     return false;
@@ -135,6 +170,23 @@ class OutputJudge {
                                   night_.label_mean() < usual ? kMayBeLate : ""));
   }
 
+  // Labels that are still on their way are missing from a job's last hours most. That shows without
+  // any earlier night, and even if all of them were as early.
+  bool CheckLastHours() {
+    constexpr double kFall = 3;
+    const auto& tables = AveragesOf(evidence_.averages, place_).tables();
+    pb::LevelTable table;
+    if (IsAmount(output_) || tables.empty() || !table.ParseFromString(tables[0])) return true;
+    const auto [before, last] = SplitOffLastHours(table, night_.rows());
+    if (before.rows() == 0 || last.rows() == 0 || last.label_mean() > before.label_mean() ||
+        !RatesDiffer(before, last, kFall))
+      return true;
+    findings_.AddFault(Check::kClickRate, "fall in the last hours", 1,
+                       absl::StrFormat("its mean is %.3g in the last hours, and %.3g before them%s",
+                                       last.label_mean(), before.label_mean(), kMayBeLate));
+    return false;
+  }
+
   // The log loss of a rate hides how wrong an amount is that varies little.
   void CheckDeviance(const Metrics& scores) {
     constexpr double kFarWorse = 1.5;
@@ -182,8 +234,7 @@ void CheckEachOutput(const pb::JobSpec& job, const pb::GatePlan& plan, const Evi
     if (place == 0 && !IsAmount(output)) continue;
     findings.SetSubject("the label '" + output.label() + "': ");
     OutputJudge judge(job, plan, evidence, place, findings);
-    if (unsound.contains(output.given()) || !judge.CheckLabels()) unsound.insert(output.label());
-    judge.CheckScores();
+    if (!judge.Judge(!unsound.contains(output.given()))) unsound.insert(output.label());
   }
   findings.SetSubject("");
 }

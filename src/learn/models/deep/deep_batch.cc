@@ -4,6 +4,7 @@
 #include <latch>
 #include <numeric>
 
+#include "base/vectorize.h"
 #include "job/label_totals.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/models/deep/own_updates.h"
@@ -11,6 +12,16 @@
 #include "learn/models/output_slopes.h"
 
 namespace nightjar {
+namespace {
+
+NJ_VECTORIZED float SumProducts(std::span<const float> left, const float* right) {
+  float sum = 0;
+#pragma omp simd reduction(+ : sum)
+  for (size_t i = 0; i < left.size(); ++i) sum += left[i] * right[i];
+  return sum;
+}
+
+}  // namespace
 
 DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
     : job_(job),
@@ -189,8 +200,7 @@ void DeepBatch::KeepSlopes(const NetworkPass& pass, const EmbeddedRows& part,
         kept.push_back(input_slopes.row(row)[place * part.width + input % part.width]);
       } else {  // The pass does not go back as far as the inputs of folded columns.
         const float* weights = &values_[kFirstLayerMatrix][input * units];
-        kept.push_back(
-            std::transform_reduce(weights, weights + units, pass.first_slopes().row(row), 0.0F));
+        kept.push_back(SumProducts({weights, units}, pass.first_slopes().row(row)));
       }
     }
     // Of an id's occurrences before it has a row, only the one that admits it is applied.
