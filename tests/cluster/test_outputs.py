@@ -182,10 +182,11 @@ def test_onnx_runtime_gives_each_output_with_its_own_day_levels(lab):
     assert np.loadtxt(io.StringIO(found)) == pytest.approx(expected, rel=1e-5)
 
 
-def test_every_label_is_counted_once_through_faults(lab, brake):
+@pytest.mark.parametrize("span_steps", [1, 4], ids=["one-lane", "two-lanes"])
+def test_every_label_is_counted_once_through_faults(lab, brake, span_steps):
     rows = generate(lab, 1, 150_000)
     options = {"workers": 3, "servers": 3, "step_rows": 64, "snapshot_bytes": 1 << 20}
-    job = start(lab, write(lab, "night.csv", rows), **options)
+    job = start(lab, write(lab, "night.csv", rows), span_steps=span_steps, **options)
     status = job.wait_for_progress()
     assert [each["label"] for each in status["outputs"]] == NAMES
     assert status["outputs"][0]["rows"] == status["rows_trained"]

@@ -13,6 +13,7 @@
 #include "core/protocol/save_points.h"
 #include "core/protocol/worker_range.h"
 #include "io/blob/blob.h"
+#include "learn/models/model_kind.h"
 
 namespace nightjar {
 namespace {

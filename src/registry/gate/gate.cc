@@ -303,7 +303,8 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
   // A fault in a module's new code would spoil the previous model's scores too.
   const bool other_code =
       in_out && in_out->job().has_module() && !ComputeAlike(in_out->job().module(), job.module());
-  if ((custom || other_code) && job.no_worse() && in_out && in_out->loss) {
+  if ((custom || other_code) && job.no_worse() && in_out && in_out->loss &&
+      !IsAmount(OutputOf(in_out->job().input(), 0))) {
     plan.set_recorded_loss(*in_out->loss);
   }
   if (train.files.empty()) return absl::OkStatus();

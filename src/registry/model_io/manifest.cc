@@ -362,7 +362,7 @@ absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view 
     manifest.index.mutable_job()->mutable_matrices(0)->set_expected_rows(
         IdsWithRows(manifest.index));
   }
-  for (const char* name : {"rmse", "logloss"}) {
+  for (const char* name : {"rmse", "logloss", "deviance"}) {
     const Json& loss = Member(Member(json, "eval"), name);
     if (loss.is_number()) manifest.loss = loss.get<double>();
   }

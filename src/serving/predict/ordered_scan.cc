@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "data/input/encode/column_encoder.h"
+#include "data/input/encode/kept_text.h"
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/planner.h"
 #include "learn/models/model_kind.h"

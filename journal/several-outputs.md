@@ -1,0 +1,76 @@
+# Several outputs, and amounts
+
+## The problem
+
+A bid needs a click's chance, a conversion's chance and its value. `deep` took one label of clicks. A PyTorch module could have more, but only the first was scored or judged. A label of amounts was refused, or read as a rate with its large values skipped.
+
+The network was the easy part. The level table, the gate and the held-out sums are about 4,000 lines, and all of them assume a click: a label from 0 to 1, a margin in log odds, and binomial chance.
+
+## Every output is a rate
+
+| Option | Verdict |
+| --- | --- |
+| A link function in the table, the filter, the histogram and each check | Not built. It touches every formula of the calibration, and each needs its own constants for each loss. |
+| A plain shift of the bias for amounts, beside the table | Not built. That is a second calibration, without weekdays. |
+| An exponential link, which the table treats as the limit of a rare click | Not built. It is only approximate, has no place for `squared`, and can overflow. |
+| **An amount is its place in a range, and the margin is that rate's log odds** | Chosen. |
+
+With the last, a prediction is `lowest + (highest - lowest) × sigmoid(margin)` for every loss. The calibration runs on a *view* of the job that has one output, and none of its formulas changed. Three things follow from the range and from the first night's mean and deviation:
+
+- **Trials.** A row of amounts counts as `r(1 - r) / variance` trials, where `r` is the mean rate. That is a quasi-likelihood. It makes the table's and the gate's binomial chance right for amounts.
+- **The slope** is `trials × (predicted - rate)`, and under `gamma` also times the mean over the prediction. It is a likelihood's, so outputs share the embeddings by what they tell. No output needs a weight, and cents train as dollars do.
+- **The gain** scales the network's unit, so that amounts which vary little still need outputs of about 1.
+
+The end of the range is also the rule for an absurd amount. It lies at 1% of the first night's total, but from 10 to 100 times beyond the 99th percentile. Slopes are clipped at 20, and the level makes up for that, since it comes from the exact sums.
+
+The price: for amounts above 0, `squared` and `poisson` differ in their range and their score, but not in the form of their slope. A series cannot follow a change of unit, and such a night is refused. The gate's messages give an amount's loss as that of its rate.
+
+## No linear weights for further outputs
+
+A linear weight for each output would add 12% to the bytes of an embedding row with three outputs, and those bytes bind a large job. The further outputs match the sequential reference without it, so it was not built.
+
+## A wrong guess: a row's own update does not cancel
+
+The level sample consists of trained rows. For clicks without weights, what a row has taught its own embeddings cancels between clicks and other rows, so `deep` ignored it. We hoped that a conditional output could too.
+
+It cannot. Its sample has only clicks, and each click has raised its own embeddings, which raises its predicted conversion too. The level then comes out too low:
+
+| | Conversions predicted over planted | Their log loss |
+| --- | --- | --- |
+| Rows scored as trained | 0.956, 0.955 | 0.40252, 0.40251 |
+| Each row's own update taken out, as for jobs with weights | 1.010, 1.009 | 0.40231, 0.40227 |
+
+A module has no level sample, and so no level of its own for any output.
+
+## Quality
+
+`bench/several_outputs.py`: 4 million rows of `generate funnel`, defaults, two workers, and two runs on each of two planted models. Losses are expectations under the planted truth. After each comes the predicted total over the planted one. Nothing was tuned on the second model.
+
+| Model | Run | Clicks | Conversions | Value, gamma deviance |
+| --- | --- | --- | --- | --- |
+| 1 | Sequential PyTorch, shared | 0.20761, 0.20752 × 1.013 | 0.40252, 0.40306 × 0.987 | 0.8439, 0.8445 × 1.021 |
+| 1 | Nightjar, shared | 0.20759, 0.20760 × 0.998 | 0.40231, 0.40227 × 1.010 | 0.8499, 0.8513 × 1.016 |
+| 1 | Nightjar, a model for each | 0.20765, 0.20766 × 1.001 | 0.40673, 0.40685 × 1.005 | 0.8500, 0.8496 × 1.020 |
+| 2 | Sequential PyTorch, shared | 0.17525, 0.17524 × 1.015 | 0.37495, 0.37523 × 1.017 | 0.8506, 0.8487 × 0.994 |
+| 2 | Nightjar, shared | 0.17523, 0.17522 × 0.996 | 0.37485, 0.37487 × 1.002 | 0.8572, 0.8564 × 1.003 |
+| 2 | Nightjar, a model for each | 0.17524, 0.17521 × 0.996 | 0.37962, 0.37962 × 1.001 | 0.8556, 0.8540 × 0.995 |
+
+The limits were 0.2% for clicks, 0.3% for conversions, 5% for values and 4% for calibration. Sharing gains 1.1% and 1.3% on conversions, and nothing on values. Values are 0.8% behind the reference, and 0.81 of their deviance is noise that no model can remove. The reference has the rates of the one for clicks, and was not tuned for this data.
+
+After the guide's week of a million rows a night, the next Monday, Saturday and Sunday were predicted within 1.6% for each output. Weekends have 15% more clicks, and 9% fewer of those convert.
+
+## Cost
+
+A job with one output lists none, and takes the same kernels as before. Its added work is one copy of each pass's slopes, and a few loops of length one or zero.
+
+## Labels that have not arrived
+
+The ledgers count each output's rows and sums with the step, so the gate judges exact totals: all labels equal, a mean that has moved, or far fewer rows that teach it. The level table has the same counts by the hour. So a fall to a third in the last hours is refused without any earlier night.
+
+No check can see a share that is missing from every hour of every night. That log is the same as one of a lower rate.
+
+## A column that gives the label away
+
+`leak` compared a column with the parent's best, so a first night passed. Now a first night is refused if a column has one value in all rows without a click, and others in at least 20 clicks.
+
+A column that marks *every* click passes in a job with one label of clicks. Small made-up logs look like that, and so does a label that is a function of one column.
