@@ -21,6 +21,9 @@ The core issued one multiplying instruction of any kind in 0.152 ns, on 256 bits
 | zstd; parsing and hashing | 340; 80 | 340; 80 | | [Nothing cheap](input-speed.md#how-fast-zstd-can-be) |
 | With AVX2: products | | 2,220 | 1,750 | |
 
+The whole job went from 5,830 to 4,900, of which 460 were the kernel's fresh pages, which vary from 60 to 670 between runs here. Its workers now take 2,900 without those.
+With AVX2, a job took 6,670 where VNNI took 4,700 to 5,100, before the last two changes below.
+
 ## What each change gains
 
 | Change | Measured | Before | After |
