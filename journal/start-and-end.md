@@ -237,7 +237,12 @@ The last was a server that led two shards, and exported them in turn. Three chan
 | **The helper of `deploy/storage.sh` hashes the stored file with XXH3** | That is the model's own checksum, so `promote`, `rollback` and a new master gain too. The helper reads the bytes that a `GET` would have sent. |
 
 Only a matching answer counts. With any other answer, or none, the file is read as before. So other web servers and S3 gain nothing.
+The helper hashes a cached file of 600 MiB in 0.21 to 0.33 s (three runs).
 
 **A server exports its shards side by side.** Slow machines hand over their lead, so many servers lead two.
 
 **A network is exported while its level is measured.** Exports waited for the level, since `lr` and `fm` add it to a bias on the servers. `deep` keeps it in the report.
+
+None of the three was timed by itself, since loopback shows neither a slow link nor a slow machine.
+
+**What is left** is the upload. A weights file of 0.4 GB is one connection to one host, which the shard's number fixes, and with 100 shards on 64 hosts some take two. Several parts for a shard would spread that, but they exist only for models without embeddings. A slow host's part cannot be repeated elsewhere.

@@ -29,7 +29,8 @@ On real machines that pass made planning the deep night take about 45 s, where i
 | **Survey by heads, and then read one archive whole under that schema** | If its labels are the same at up to 33 places, its features as common as in the heads, and its rows as many as estimated, the heads were typical. Otherwise the survey starts again, as before. |
 
 With 24,000 archives of 22 MB and four held-out ones on one nginx, planning fetched over 1,101 MB, and fetches 171 MB. The old figure is of a plan that was then refused for its size, so it lacks the gate's samples.
-Our first test asked whether any frequent feature differed between the places. It fell back for two of four inputs of `generate ads`, whose campaigns come and go within a file. So only a bias of the heads counts now, if it concerns 5% of the rows.
+Our first test asked whether any frequent feature differed between the places. It fell back for two of four inputs of `generate ads`, whose campaigns come and go within a file. So only a bias of the heads counts now, if it concerns 5% of the rows. One of 20 such inputs still falls back, which costs only time.
+Planning 40 local archives of 10 million rows took 5.2 to 5.5 CPU-seconds, and takes 1.6 to 1.7 (three alternating runs).
 An input whose archives are sorted pays for one more archive. If only some of the archives are sorted, the one that is read may not show it, and the sample is then as in release 0.5.0.
 
 ## The order of a history
