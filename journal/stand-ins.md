@@ -42,9 +42,40 @@ From the model of the night's data path that [the rig](pace-rig.md) was built to
 By the same model, the night that kept its loss was 20 million rows late, and the one that lost 0.15% was 35. We took 24 as the limit, which the mean stays below.
 Three times for two is a guess: real commits took 1.7 s at the slowest 1%.
 
+## In the rig
+
+Nine machines on a quiet host of 32 cores, before the slow lane's bytes were halved. Million rows a second, over 8 s each:
+
+```sh
+bench/pace/run.py --machines 9 --files 6 --seconds 8 --seed SEED --periods 0.5 0.3,0.45,0.6 1
+```
+
+| | Seed | One machine at 0.5 | Three at 0.3, 0.45 and 0.6 | None slowed |
+| --- | --: | --: | --: | --: |
+| Before, 718e17f3 | 1 (noisy host) | 1.55 | 1.40 | 2.27 |
+| | 2 | 2.31 | 1.77 | 3.28 |
+| | 3 | 2.32 | 1.47 | 3.10 |
+| Stand-ins, three spans and yielding, a77fdab1 | 1 (noisy host) | 1.91 | 1.40 | 3.49 |
+| | 2 | 2.74 | 1.86 | 3.61 |
+| | 3 | 2.89 | 1.53 | 3.94 |
+| That with `--hide-steal`, so that nobody yields | 1 (noisy host) | 2.32 | 1.83 | 3.26 |
+| That with `--span-steps 15` | 3 | 2.64 | 1.67 | 3.72 |
+| Steps of 133,333 rows, which by a slip took turns | 2 | 2.23 | 1.74 | 3.58 |
+
+- With no machine slowed, nobody yields, so stand-ins and the third span gain 18% together. They were not measured apart.
+- With one machine at half its speed the gain is 22%, but **that machine still costs 25%, where 10% was the aim.** Its relay is 86% full. With three slowed machines nothing is gained, for the same reason.
+- The mean round trip fell from 750 to 580 ms with that machine, and from 670 to 540 without.
+- The run with turns is as quick as stand-ins where no machine is slowed. So nine shards are too few to show what waiting for the slowest costs.
+
+**Loss.** 10 million rows of `generate ads`, two workers on a busy machine: 0.119593 and 0.119606 with six steps of each task in flight, against 0.119595 and 0.119628 with three.
+The short steps, of 2,700 rows, took 15% more processor time. By default no step is halved below 24,576 rows on eight cores, and the cost there was not measured.
+An eighth of the night, on real machines and with all other changes, gave 0.10959 against the best of 0.10958. Half of its tasks had ended 2.8 s before the last.
+
+**A wrong count.** At first a step that needed no new reply was timed only after the next had taken its weights. So `late_rows` left out the time of such a step, and the eighth's median `compute` was 7 ms.
+
 ## What was not built
 
-- **Encoding a span's push beside the next span.** The plan put it at 0.18 µs a row. In a job of 10 million rows it took 0.5% of all processor time, or 0.03 µs. A night has about twice the gradients.
+- **Encoding a span's push beside the next span.** The plan put it at 0.18 µs a row. In a job of 10 million rows it took 0.5% of all processor time, or 0.03 µs. With a row for every id, and signs for small gradients, it took 0.12 µs.
 - **Taking splits back from a live attempt.** In a real night, half of the tasks ended at 1,017 s and the last at 1,021 s, at a fifth of the wanted speed. That is too little for a new rule in the grants.
 
 ## An open suspicion

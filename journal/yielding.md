@@ -16,3 +16,11 @@ Before each span the worker pauses, for 8 s at most, while all three of these ho
 | What the task holds is under a third of what each task has left | No other task can take its splits. The master deals by recent pace, so it soon holds few. | |
 
 The lag was half of the rows in flight at first. In [the rig](pace-rig.md), with one of four machines at 0.3 of its speed, that was never reached: the workers' wait for rare ids slowed the job first.
+
+## What it gains
+
+**Its gain by itself is not established.** The model of the data path gives 10%: see [the limits of stand-ins](stand-ins.md#choosing-the-limits). The rig's one pair of runs with and without it fell into a noisy spell of the host, and favoured not yielding.
+In the two quiet runs, a worker at half its speed paused for 27% and 54% of the time, and its relay stayed 86% full.
+
+The lag is counted in rows, so a job that has already slowed down reaches it later. With three slowed machines, their workers paused for only an eighth of the time.
+The next thing to try is a threshold that falls as the workers have more time to spare. It must also compare the shard with the others, or a cluster whose machines all lose time would pause itself.

@@ -205,6 +205,7 @@ class SessionImpl final : public Session {
   }
 
   Read CopyRead(Time now, std::span<const ReadId> ids) override {
+    TimeSteps(now);  // With stand-ins, a step may begin before the one before it has been polled.
     for (auto& [id, open] : outbox_.reads) open.passed = true;
     answered_at_ = now;
     Read read = stand_ins_.Complete(ReadsOf(ids));

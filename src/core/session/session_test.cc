@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "core/protocol/stage_times.h"
 #include "core/protocol/step_times.h"
 #include "core/session/testing.h"
 
@@ -532,6 +533,21 @@ class StandingSessionTest : public SessionTest {
     return job;
   }
 };
+
+TEST_F(StandingSessionTest, StepsThatWaitForNoReplyAreAllTimed) {
+  Join();
+  const std::array ids{StartRead()};
+  session_->SendReads();
+  Sent();
+  for (const ShardId shard : {0, 1}) Reply(shard, 0, ids[0]);
+  for (int step = 0; step < 2; ++step, now_ += 1s) {
+    session_->CopyRead(now_, ids);
+    ASSERT_TRUE(Commit().ok());
+  }
+  Sent(2s);
+  EXPECT_EQ(reports_.back().fast_steps(), 2);
+  EXPECT_EQ(reports_.back().stage_times(static_cast<int>(StepStage::kCompute)).seconds(), 2);
+}
 
 TEST_F(StandingSessionTest, OnlyAShardWithAReplicaOnThisMachineLagsHere) {
   Join();
