@@ -35,9 +35,9 @@ From the model of the night's data path that [the rig](pace-rig.md) was built to
 | Stand-ins, steps of 65,536, a mean of 20 million rows at most | 45.8, 45.9 | 17, 18 |
 | That, and shards without the network may lag twice as far | 48.3, 48.1 | 18, 19 |
 | That, and slowed workers [yield](yielding.md) | 53.3, 52.5 | 19, 19 |
-| That, and all shards may lag twice as far | 53.7, 52.3 | 19, 19 |
-| That but one, with steps of 43,690 | 52.5, 50.8 | 19, 18 |
-| That but two, with a mean of 26 million | 57.5, 55.0 | 24, 23 |
+| With yielding, and all shards may lag twice as far | 53.7, 52.3 | 19, 19 |
+| With yielding, and steps of 43,690 | 52.5, 50.8 | 19, 18 |
+| With yielding, and a mean of 26 million | 57.5, 55.0 | 24, 23 |
 
 By the same model, the night that kept its loss was 20 million rows late, and the one that lost 0.15% was 35. We took 24 as the limit, which the mean stays below.
 Three times for two is a guess: real commits took 1.7 s at the slowest 1%.
@@ -64,7 +64,6 @@ bench/pace/run.py --machines 9 --files 6 --seconds 8 --seed SEED --periods 0.5 0
 
 - With no machine slowed, nobody yields, so stand-ins and the third span gain 18% together. They were not measured apart.
 - With one machine at half its speed the gain is 22%, but **that machine still costs 25%, where 10% was the aim.** Its relay is 86% full. With three slowed machines nothing is gained, for the same reason.
-- The mean round trip fell from 750 to 580 ms with that machine, and from 670 to 540 without.
 - The run with turns is as quick as stand-ins where no machine is slowed. So nine shards are too few to show what waiting for the slowest costs.
 
 **Loss.** 10 million rows of `generate ads`, two workers on a busy machine: 0.119593 and 0.119606 with six steps of each task in flight, against 0.119595 and 0.119628 with three.
