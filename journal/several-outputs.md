@@ -61,6 +61,15 @@ After the guide's week of a million rows a night, the next Monday, Saturday and 
 
 ## Cost
 
+The rows of `generate ads`, with a conversion and a value added, on three cores of a busy machine. The runs alternated. The job with one output ignores the two further columns.
+
+| Rows | One output, CPU-seconds | Three outputs | More |
+| --- | --- | --- | --- |
+| 3 million | 16.8, 19.3, 16.8, 17.0 | 20.3, 20.0, 21.1, 19.9 | 16% |
+| 9.75 million | 42.1, 40.3 | 46.8, 48.0 | 15%, and 18% in wall time |
+
+The limit was 15%, so this is at it or just over, and wants measuring again on a quiet machine. The losses themselves take 0.2%, and the two further units 1%. The largest part is the level sample, whose rows now keep their slopes and have their own updates taken out. Its size does not grow with the job. Finding the slopes of folded columns took 7% of the smaller job until that loop was vectorized, and 1.6% after. Much of the rest did not stand out from the profile's noise.
+
 A job with one output lists none, and takes the same kernels as before. Its added work is one copy of each pass's slopes, and a few loops of length one or zero.
 
 ## Labels that have not arrived
