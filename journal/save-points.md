@@ -24,9 +24,36 @@ The [manual](../docs/reference/save-points.md#how-one-is-made) has the steps of 
 - **A part names itself.** Its first record has the save point and the shard, and every record has a checksum. So the store holds five numbers for a save point, and nothing for each shard.
 - **Cuts are numbered along the whole chain, and a number is saved before it is used.** Removing files is then one rule: all numbers up to the saved one, but for those that the state lists and the job's base. That also removes what a lost master or a killed upload left. It is safe in a master that was deposed long ago, since no later one can name such a number.
 - **The totals are not copied.** The continuation counts rows and loss from its ledgers. A copied count with no copied loss would have stayed without one if the cut came after the last row.
-- **The job rests nine times as long as a save point took,** but ten minutes at most, and one after a failure. Without those limits, one outage of an hour would have left the job unsaved for nine.
+- **The rest between save points follows their measured cost:** see below. It is ten minutes at most, and one after a failure, or one long outage would leave the job unsaved for several times as long.
 - **Save points make way for the model.** They take up to four times a replica's size. With room for the model alone, a job that used to succeed would have failed in its export. So a failed export removes them, and is tried again.
 - **An upload watches its own disk.** The design dropped it whenever a second later snapshot began. A busy shard takes one every 10 to 20 s (calculated), so slow storage would then have got no save point at all. It now goes on while the disk has the room.
+
+## The cost
+
+The design rested nine times as long as a save point took, on the guess that one slows training by 26%. That guess can be wrong either way. Where the replicas and `--out` share a disk, a save point may nearly stop training, and the rule then allows 10%. And on 12 real machines, a save point of 5.8 GB took 23 s and 15 s, so the rule would have redone up to 253 s.
+
+So the master now compares the rows trained during a save point with the speed before it, and rests until the seconds lost are 3% of the whole. It also rests four times as long as the save point took, since that estimate is noisy, and a custom worker may count no rows.
+
+These runs trained `deep` with `--min-count 1` on 10 million rows of `generate ads`, on four cores and one disk of a machine that was heavily loaded with other work.
+
+| Save point | It took | Training lost, by the master's estimate |
+| --: | --: | --: |
+| 0.22 GB | 0.9 s | 0.0 s |
+| 0.51 GB | 1.4 s | 0.0 s |
+| 1.03 GB | 3.9 s | 0.4 s |
+| 1.31 GB | 4.3 s | 0.3 s |
+
+One of the last size in every minute costs 0.5%. While a save point of 1.29 GB was made in a nearly idle job, all servers together used 2.4 CPU-seconds, against 2.0 in as long a time without one. A continuation trained 3.2 s after its predecessor had given up, from those 1.29 GB in the page cache.
+
+`bench/save_points.py` compares whole runs. Under the old rule, with `--save-every 1s`, it gave these. The noise is far above 3%, so the times prove nothing, but the losses agree within 0.1%.
+
+| Run | Training | CPU-seconds | Held-out loss |
+| --- | --: | --: | --: |
+| No save points | 19.0 s, 14.2 s | 71.3, 58.0 | 0.119600, 0.119611 |
+| Three and two of them | 22.7 s, 15.5 s | 63.0, 61.5 | 0.119578, 0.119623 |
+| A shard lost at 7.2 million rows, and continued from 3.0 million | | 84.4 | 0.119686 |
+
+A *thin* replica, which would count with only the changes since a save point, is sound under the eight rules of [`thin.pml`](models/thin.pml). It pays only for shards over 2 GB of which under a quarter changes between save points, and is not built.
 
 ## What the checks found
 

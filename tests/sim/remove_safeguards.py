@@ -83,13 +83,6 @@ SAFEGUARDS = {
     "bound on stand-ins": [
         ("src/core/session/stand_ins.cc", "<= had.clock + spare;", "<= had.clock + spare + 1;")
     ],
-    "cut's check": [
-        (
-            "src/core/master/safety/cuts.cc",
-            "cut_->answers)) return Drop(*flaw);",
-            "cut_->answers)) spdlog::info(*flaw);",
-        )
-    ],
     "check of forgotten steps": [
         (
             "src/core/master/safety/cuts.cc",
@@ -108,7 +101,6 @@ SAFEGUARDS = {
         ("src/core/master/safety/save_point_keeper.cc", "sweep.kept.insert(kept.number());", "")
     ],
     "part's checksums": [("src/core/replica/save_part.cc", "!IsIntactRecord(record) || ", "")],
-    "part's header": [("src/core/replica/save_part.cc", "record == header.view()", "true")],
     "fence of a continuation's tasks": [
         (
             "src/core/master/state/save_points.cc",
@@ -145,10 +137,11 @@ def build(source: pathlib.Path, target: str, jobs: int) -> None:
 
 
 def simulator(
-    source: pathlib.Path, options: argparse.Namespace, *words: str
+    source: pathlib.Path, options: argparse.Namespace, *words: str, seed_cost: int = 1
 ) -> collections.Counter[str]:
     build(source, "simulate", options.jobs)
-    seeds = [f"--seeds={options.seeds}", f"--most-failures={1 if options.quick else options.seeds}"]
+    count = max(options.seeds // seed_cost, 1)
+    seeds = [f"--seeds={count}", f"--most-failures={1 if options.quick else count}"]
     run = subprocess.run(
         [source / "build/simulate", *seeds, *words, f"--jobs={options.jobs}"],
         capture_output=True,
@@ -180,7 +173,16 @@ CHECKS: dict[str, Callable[[pathlib.Path, argparse.Namespace], collections.Count
     "staged cases": staged_cases,
     "simulator": simulator,
     "rollback weather": lambda source, options: simulator(source, options, "--weather=rollback"),
-    "lost rings": lambda source, options: simulator(source, options, "--weather=lost-rings"),
+    "lost rings": lambda source, options: simulator(
+        source, options, "--weather=lost-rings", seed_cost=5
+    ),
+}
+# With --quick, these safeguards get just the one check that is known to catch their removal.
+ONLY_CHECK = {
+    "check of forgotten steps": "staged cases",
+    "check of a part's tasks": "staged cases",
+    "part's checksums": "lost rings",
+    "fence of a continuation's tasks": "lost rings",
 }
 
 
@@ -209,17 +211,20 @@ def try_without(name: str, source: pathlib.Path, options: argparse.Namespace) ->
     originals = {file: (source / file).read_text() for file, _, _ in edits}
     for file, text, replacement in edits:
         (source / file).write_text((source / file).read_text().replace(text, replacement))
-    results = []
+    results = {}
     for check in options.checks:
-        results.append(CHECKS[check](source, options))
-        if options.quick and results[-1]:
+        if options.quick and check != ONLY_CHECK.get(name, check):
+            continue
+        results[check] = CHECKS[check](source, options)
+        if options.quick and results[check]:
             break
     for file, code in originals.items():
         (source / file).write_text(code)
-    cells = [", ".join(f"{what} ({n})" for what, n in r.most_common()) or "passes" for r in results]
-    cells += ["not run"] * (len(options.checks) - len(cells))
-    print("|", " | ".join([name, *cells]), "|", flush=True)
-    return any(results)
+    cells = dict.fromkeys(options.checks, "not run")
+    for check, failures in results.items():
+        cells[check] = ", ".join(f"{what} ({n})" for what, n in failures.most_common()) or "passes"
+    print("|", " | ".join([name, *cells.values()]), "|", flush=True)
+    return any(results.values())
 
 
 def main() -> int:

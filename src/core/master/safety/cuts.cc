@@ -9,9 +9,11 @@
 namespace nightjar {
 namespace {
 
-// The job rests from save points for nine times as long as the last one took, which bounds their
-// cost: see journal/save-points.md. One that took very long has mostly waited for storage.
-constexpr int kRestPerWork = 9;
+// After a save point, the job rests for four times as long as that took, and until the training
+// that it cost is at most this share: see journal/save-points.md. The rest has a limit, since a
+// save point that took very long has mostly waited for storage.
+constexpr int kRestPerWork = 4;
+constexpr double kMostCost = 0.03;
 constexpr Duration kLongestRest = 10min;
 constexpr Duration kLongestRestAfterDrop = 1min;
 // After a dropped cut. It doubles with each further one, up to the usual gap.
@@ -53,6 +55,9 @@ std::optional<std::string> FindFlawInCut(const pb::JobShape& job, const pb::Mast
 
 void Cuts::Review() {
   if (!cut_) {
+    if (!rest_began_ && cluster_.phase() == pb::JobStatus::RUNNING &&
+        cluster_.observed.rows_counted_at > 0)
+      rest_began_ = TakeReading();
     if (!IsDue()) return;
     cut_ = Cut{};
     cut_->save_point.set_number(state_.NumberCut());
@@ -64,6 +69,20 @@ void Cuts::Review() {
   if (cut_->stage != Stage::kNumbered) return FollowParts();
   // Once the number is saved, no other master can write files under it.
   if (cluster_.saved().cuts() == underway() && ShardsAreReady()) OrderSnapshots();
+}
+
+Cuts::Reading Cuts::TakeReading() const {
+  return {cluster_.observed.seconds, static_cast<double>(cluster_.draft.summary().rows_trained())};
+}
+
+// How much sooner the training since the cut would have been done at the speed before it.
+double Cuts::SecondsLost() const {
+  const Reading cut = cut_->ordered_at;
+  if (cut_->stage == Stage::kNumbered || !rest_began_ || cut.rows <= rest_began_->rows) return 0;
+  const Reading now = TakeReading();
+  const double seconds_per_row =
+      (cut.seconds - rest_began_->seconds) / (cut.rows - rest_began_->rows);
+  return std::max(now.seconds - cut.seconds - (now.rows - cut.rows) * seconds_per_row, 0.0);
 }
 
 bool Cuts::IsDue() const {
@@ -93,6 +112,7 @@ bool Cuts::ShardsAreReady() const {
 void Cuts::OrderSnapshots() {
   cut_->stage = Stage::kOrdered;
   cut_->advanced = cluster_.clock.now();
+  cut_->ordered_at = TakeReading();
   cut_->save_point.set_job(cluster_.job.id());
   cut_->save_point.set_seconds(cluster_.observed.seconds);
   for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) {
@@ -158,9 +178,9 @@ void Cuts::WriteManifest() {
   *manifest.mutable_state() = cut_->state;
   host_.WriteManifest(manifest, [this](const absl::Status& status) {
     if (!status.ok()) return Drop(absl::StrCat("its manifest: ", status.message()));
-    spdlog::info("save point {} has {} rows in {} bytes, and took {:.1f} s", underway(),
-                 cut_->save_point.rows(), cut_->save_point.bytes(),
-                 cluster_.observed.seconds - cut_->save_point.seconds());
+    spdlog::info("save point {} has {} rows in {} bytes, took {:.1f} s, and cost about {:.1f} s",
+                 underway(), cut_->save_point.rows(), cut_->save_point.bytes(),
+                 cluster_.observed.seconds - cut_->save_point.seconds(), SecondsLost());
     state_.AddSavePoint(cut_->save_point);
     steps_in_last_ = CountSteps(cut_->state);
     dropped_in_a_row_ = 0;
@@ -186,8 +206,11 @@ void Cuts::Order(ShardId shard, pb::CutOrder::Step step) {
 void Cuts::End(Duration least_gap, Duration longest_rest) {
   const double now = cluster_.observed.seconds;
   const double began = cut_->stage == Stage::kNumbered ? now : cut_->save_point.seconds();
-  const double rest = std::min(kRestPerWork * (now - began), Seconds(longest_rest));
-  state_.PutOffNextCut(std::max(began + Seconds(least_gap), now + rest));
+  const double rest =
+      std::max(kRestPerWork * (now - began), SecondsLost() / kMostCost - (now - began));
+  state_.PutOffNextCut(
+      std::max(began + Seconds(least_gap), now + std::min(rest, Seconds(longest_rest))));
+  rest_began_ = TakeReading();
   cut_.reset();
 }
 

@@ -42,15 +42,23 @@ class Cuts {
     uint64_t bytes = 0;
     bool done = false;
   };
+  // How far training had got at some age of the job.
+  struct Reading {
+    double seconds = 0;
+    double rows = 0;
+  };
   struct Cut {
     pb::SavePoint save_point;
     Stage stage = Stage::kNumbered;
     Moment advanced{};
+    Reading ordered_at;
     std::vector<Part> parts;
     std::vector<pb::CutAnswer> answers;
     pb::MasterState state;
   };
 
+  Reading TakeReading() const;
+  double SecondsLost() const;
   bool IsDue() const;
   bool ShardsAreReady() const;
   void OrderSnapshots();
@@ -67,6 +75,7 @@ class Cuts {
   MasterHost& host_;
   std::optional<Cut> cut_;
   uint32_t dropped_in_a_row_ = 0;
+  std::optional<Reading> rest_began_;  // Training has gone on without a cut since then.
   uint64_t steps_in_last_ = 0;  // Of all tasks, in the last save point that this master made.
 };
 
