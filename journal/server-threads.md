@@ -90,7 +90,8 @@ Under the thread sanitizer, two `deep` jobs of 250,000 rows each lost two server
 
 **A wrong guess:** we expected the audit to need no change. But it took a step's first apply for its commit, and a worker may now hear of the commit sooner, so 22 of 58 seeds failed. It now runs waiting tasks until it knows the steps that a worker or the master was told of, and then judges as before.
 
-**A bug that 4,850 seeds let pass:** a checkpoint counted as under way while its first piece was still queued, so a primary could open a draft for a joiner before the file existed. It took that for damage and wrote another snapshot, which hid the fault until a later seed had a healthy server replaced for it. A checkpoint's first piece is now waited for.
+**A bug that 4,850 seeds let pass:** a primary chose a snapshot's draft for a joiner, but opened it only once a piece was written. By then the draft could be finished and renamed, and the primary took the missing file for damage. It wrote another snapshot, which hid the fault until a later seed had a healthy server replaced for it.
+A snapshot of one piece used to be known as finished at once, but now its piece waits in the queue. We first waited for that piece (9187fc9a), which took the missing file from 12 of 400 seeds to 2, and so was the wrong cure. A draft is now chosen again until it can be opened at once.
 
 ## Not done
 

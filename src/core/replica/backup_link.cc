@@ -427,6 +427,8 @@ void BackupLink::SendCheckpoints() {
         storage_.checkpointer().Supply(*source_->draft, snapshot_sent_ + window);
     if (source_->written_bytes <= snapshot_sent_) {
       if (snapshot_written_ == snapshot_sent_) progressed_at_ = context_.now;
+      // A draft that is not yet open may be finished and renamed by the next poll, so choose again.
+      if (snapshot_sent_ == 0) source_.reset();
       return;
     }
   }

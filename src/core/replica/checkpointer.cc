@@ -170,8 +170,6 @@ void Checkpointer::Begin() {
   demanded_ = snapshot_demanded_ = false;
   demanded_from_.reset();
   EncodePiece(state_.HeadRecord(name));
-  // The first piece creates the draft's file, which a joiner may ask for as soon as this returns.
-  state_.weights.Drain();
 }
 
 void Checkpointer::EncodePiece(Bytes head) {

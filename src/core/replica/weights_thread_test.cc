@@ -90,15 +90,19 @@ TEST_F(WeightsThreadTest, AFormerPrimaryDropsTheReadsThatItHadQueued) {
   EXPECT_FALSE(Answered(worker, 1));
 }
 
-TEST_F(WeightsThreadTest, ADraftIsNotReadForAJoinerBeforeItsFileExists) {
+TEST_F(WeightsThreadTest, ADraftThatIsFinishedBeforeItIsOpenedIsNoDamage) {
   Puppet& worker = Join(0);
   for (StepNumber number = 0; number < 100; ++number) PushBriefly(worker, number, 5);
   for (const ServerId id : {1, 2}) processes_[id]->Kill();
   disks_[2].Restore({});
   Start(2);
   weights_stand_still_[0] = true;
+  processes_[0]->extra_work_delay = 1s;  // So that damage would last until a report.
   Place(0, {0}, {2});
-  EXPECT_FALSE(master_.reports[0].files_damaged());
+  for (int look = 0; look < 120; ++look) {
+    ASSERT_FALSE(master_.reports[0].files_damaged());
+    world_.RunFor(250ms);
+  }
   EXPECT_EQ(master_.reports[0].caught_up_size(), 1);
 }
 
