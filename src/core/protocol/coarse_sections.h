@@ -2,7 +2,7 @@
 // bias becomes a small multiple of its row's scale. See journal/bytes-of-a-row.md.
 //
 //   nibble row = a bfloat16 for each bias and for the scale, then 4 bits for each other value
-//   sign row   = a byte for each bias and for the scale, then a bit for each other value
+//   sign row   = a bfloat16 for each bias, a byte for the scale, then a bit for each other value
 //   push       = EmbeddingHead, CoarseHead, two masks, marks, sign rows, nibble rows
 //
 // A reply has nibble rows. A push has them for its large gradients, and sign rows for the others.
@@ -33,7 +33,8 @@ struct CoarseShape {
   constexpr size_t width() const { return biases + others; }
   constexpr size_t runs() const { return (others + kRun - 1) / kRun; }
   constexpr size_t nibble_row_bytes() const { return 2 * (biases + 1) + runs() * kRun / 2; }
-  constexpr size_t sign_row_bytes() const { return biases + 1 + runs() * kRun / 8; }
+  constexpr size_t scale_offset() const { return 2 * biases; }
+  constexpr size_t sign_row_bytes() const { return 2 * biases + 1 + runs() * kRun / 8; }
 
   size_t biases = 0;
   size_t others = 0;
@@ -49,16 +50,14 @@ constexpr int HadamardEntry(uint32_t bit, uint32_t value) {
 
 // What all sign rows of a push share.
 //
-// A magnitude's rank is a float's exponent and the 3 bits after it. A sign row's byte holds the
-// rank less its push's floor, or 0 for a value of 0. A bias has its sign in the highest bit.
+// A scale's rank is a float's exponent and the 3 bits after it. A sign row's byte holds the rank
+// less its push's floor, or 0 for a scale of 0.
 struct SignCoding {
   static constexpr int kRankShift = 20;
   static constexpr uint32_t kFiniteRanks = 0x7f800000 >> kRankShift;
-  static constexpr uint32_t kBiasRanks = 127;
   static constexpr uint32_t kScaleRanks = 254;
 
-  uint16_t bias_floor = 0;
-  uint16_t scale_floor = 0;
+  uint32_t scale_floor = 0;
   uint32_t negated = 0;  // A bit for each value of a run.
 };
 

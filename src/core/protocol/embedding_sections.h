@@ -62,11 +62,12 @@ inline size_t MostPushBytes(const pb::MatrixSpec& matrix, const SectionHeader& s
 // Whether every row of `row_bytes` begins with this many finite values of bfloat16.
 inline bool RowsBeginFinite(ByteView rows, size_t row_bytes, size_t values) {
   constexpr uint16_t kExponent = 0x7f80;
-  const auto halves = AsSpan<uint16_t>(rows);
   uint32_t carries = 0;  // Only the exponent of a value that is not finite overflows.
   for (size_t value = 0; value < values; ++value) {
-    for (size_t i = value; i < halves.size(); i += row_bytes / sizeof(uint16_t)) {
-      carries |= (halves[i] & kExponent) + 0x80U;
+    for (size_t at = value * sizeof(uint16_t); at < rows.size(); at += row_bytes) {
+      uint16_t bits = 0;
+      std::memcpy(&bits, rows.data() + at, sizeof bits);
+      carries |= (bits & kExponent) + 0x80U;
     }
   }
   return carries < 0x8000;

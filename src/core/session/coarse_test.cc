@@ -162,13 +162,13 @@ TEST(CoarseTest, EveryGradientArrivesAndTheNoiseIsSmall) {
       matrix.set_bias_values(biases);
       std::vector<float> sent = ClickGradients(1000, width, 1);
       for (size_t i = 0; i < width; ++i) sent[i] = 0;
-      for (size_t i = width; i < 2 * width; ++i) sent[i] *= 1e-15F;  // Below the bytes' ranks.
+      for (size_t i = width; i < 2 * width; ++i) sent[i] *= 1e-15F;  // Below the scale's ranks.
       const std::vector<float> received = SentCoarsely(matrix, sent).first;
       double squares = 0;
       double noise = 0;
       for (size_t row = 0; row < sent.size(); row += width) {
         for (size_t i = row; i < row + biases; ++i) {
-          ASSERT_NEAR(received[i], sent[i], std::abs(sent[i]) / 16);
+          ASSERT_NEAR(received[i], sent[i], std::abs(sent[i]) / 256);
         }
         const auto given = std::span(sent).subspan(row + biases, others);
         const auto got = std::span(received).subspan(row + biases, others);
@@ -201,7 +201,7 @@ TEST(CoarseTest, TheErrorsOfLikeGradientsCancel) {
 TEST(CoarseTest, WhatIsSmallDependsOnNoUnit) {
   const pb::MatrixSpec matrix = CoarseJob(17).matrices(0);
   const auto [usual, bytes] = SentCoarsely(matrix, ClickGradients(20'000, 17, 1));
-  EXPECT_LT(bytes, 4.6 * 20'000);
+  EXPECT_LT(bytes, 5.6 * 20'000);
   for (const float unit : {0x1p-30F, 0x1p30F}) {
     auto [received, scaled_bytes] = SentCoarsely(matrix, ClickGradients(20'000, 17, 1, unit));
     for (float& value : received) value /= unit;
@@ -244,7 +244,7 @@ TEST(CoarseTest, TheLargestGradientsLeaveEveryValueFinite) {
   for (const float value : shard.Pull(keys)) EXPECT_LT(std::abs(value), 0.2);
 }
 
-TEST(CoarseTest, NumbersChangeNoBitAndHalveTheLog) {
+TEST(CoarseTest, NumbersChangeNoBitAndShortenTheLog) {
   for (const bool restarts : {false, true}) {
     pb::JobShape job = CoarseJob(17, /*min_count=*/3);
     job.mutable_matrices(0)->set_restarts_each_epoch(restarts);
@@ -265,7 +265,7 @@ TEST(CoarseTest, NumbersChangeNoBitAndHalveTheLog) {
       }
       ASSERT_TRUE(SnapshotOf(*keyed.weights) == SnapshotOf(*numbered.weights)) << round;
     }
-    EXPECT_LT(numbered_bytes, 0.55 * static_cast<double>(keyed_bytes));
+    EXPECT_LT(numbered_bytes, 0.6 * static_cast<double>(keyed_bytes));
   }
 }
 
@@ -333,7 +333,7 @@ TEST(CoarseTest, EveryProcessorGivesTheSameBits) {
       shard.Push(*keys, gradients);
     }
     for (const char byte : SnapshotOf(*shard.weights)) digest = Mix64(digest + (byte & 255));
-    EXPECT_EQ(digest, 12337757455515024638U);
+    EXPECT_EQ(digest, 15200633094128397678U);
   });
 }
 

@@ -5,7 +5,6 @@
 
 #include "base/prefetch.h"
 #include "base/vectorize.h"
-#include "core/table/coarse_rows.h"
 
 namespace nightjar {
 namespace {
@@ -89,7 +88,7 @@ CoarsePushWriter::CoarsePushWriter(const pb::MatrixSpec& matrix, std::span<const
       const char* const row = sign_rows + rows[i] * row_bytes;
       const uint64_t has_gradient = marks[i] / kHasGradient;
       const uint64_t needs_nibbles =
-          has_gradient & (static_cast<uint8_t>(row[shape.biases]) == kIsLarge);
+          has_gradient & (static_cast<uint8_t>(row[shape.scale_offset()]) == kIsLarge);
       std::memcpy(next_small, row, row_bytes);
       next_small += (has_gradient - needs_nibbles) * row_bytes;
       *next_large =
@@ -139,7 +138,7 @@ CoarsePushReader::CoarsePushReader(const pb::MatrixSpec& matrix, const Section& 
   const size_t small = gradients_ - head_.large;
   sign_rows_ = AsSpan<uint8_t>(*reader.TakePadded(small * shape_.sign_row_bytes())).data();
   nibble_rows_ = reader.rest().data();
-  widened_.Resize(kBatch * stride_);
+  widened_.Resize(kCoarseBatch * stride_);
   for (size_t i = 0; i < negated_.size(); ++i)
     negated_[i] = (head_.coding.negated >> i & 1) != 0 ? -1 : 0;
 }
@@ -147,8 +146,8 @@ CoarsePushReader::CoarsePushReader(const pb::MatrixSpec& matrix, const Section& 
 NJ_VECTORIZED bool CoarsePushReader::IsSound() const {
   if (!FitsCount(has_mark_, count_) || CountBits(has_mark_) != head_.marks ||
       !FitsCount(is_large_, count_) || CountBits(is_large_) != head_.large ||
-      head_.coding.bias_floor + SignCoding::kBiasRanks >= SignCoding::kFiniteRanks ||
-      head_.coding.scale_floor + uint32_t{UINT8_MAX} >= SignCoding::kFiniteRanks) {
+
+      head_.coding.scale_floor >= SignCoding::kFiniteRanks - UINT8_MAX) {
     return false;
   }
   size_t gradients = count_;
@@ -160,7 +159,10 @@ NJ_VECTORIZED bool CoarsePushReader::IsSound() const {
     if ((without & is_large_[batch]) != 0) return false;
     gradients -= std::popcount(without);
   }
+  const size_t small_bytes = (gradients_ - head_.large) * shape_.sign_row_bytes();
   return gradients == gradients_ &&
+         RowsBeginFinite(AsBytes<uint8_t>({sign_rows_, small_bytes}), shape_.sign_row_bytes(),
+                         shape_.biases) &&
          RowsBeginFinite({nibble_rows_, head_.large * shape_.nibble_row_bytes()},
                          shape_.nibble_row_bytes(), shape_.biases + 1);
 }
@@ -176,9 +178,8 @@ NJ_VECTORIZED bool CoarsePushReader::IsSound() const {
       small, [&](size_t key) __attribute__((always_inline)) {
         char* const to = widened + key * WidenedBytes(shape);
         auto* const halves = reinterpret_cast<uint16_t*>(to);
-        for (size_t i = 0; i < shape.biases; ++i, ++signs) {
-          halves[i] = Bfloat16OfRank(*signs & 0x7f, coding.bias_floor) | (*signs & 0x80) << 8;
-        }
+        std::memcpy(to, signs, shape.scale_offset());
+        signs += shape.scale_offset();
         halves[shape.biases] = Bfloat16OfRank(*signs++, coding.scale_floor);
         for (size_t run = 0; run < shape.runs(); ++run, signs += 2) {
           const auto rotated = std::bit_cast<Multiples>(kMultiplesOfSigns[0][signs[0]]) +
@@ -205,7 +206,7 @@ NJ_VECTORIZED bool CoarsePushReader::IsSound() const {
 }
 
 NJ_VECTORIZED uint64_t CoarsePushReader::Next() {
-  uint64_t with_gradient = MaskOfFirst(std::min(kBatch, count_ - batch_ * kBatch));
+  uint64_t with_gradient = MaskOfFirst(std::min(kCoarseBatch, count_ - batch_ * kCoarseBatch));
   std::ranges::fill(batch_marks_, kOnlyGradient);
   const uint8_t* mark = marks_;
   ForEachBit(has_mark_[batch_], [&](size_t i) {

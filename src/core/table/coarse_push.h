@@ -4,6 +4,7 @@
 #include <array>
 
 #include "core/protocol/embedding_sections.h"
+#include "core/table/coarse_rows.h"
 
 namespace nightjar {
 
@@ -32,8 +33,6 @@ class CoarsePushWriter {
 // gives the same bits.
 class CoarsePushReader {
  public:
-  static constexpr size_t kBatch = 64;
-
   // `section` has been parsed, and has keys.
   CoarsePushReader(const pb::MatrixSpec& matrix, const Section& section);
 
@@ -62,7 +61,7 @@ class CoarsePushReader {
   const uint8_t* marks_;  // These three point to the next batch's.
   const uint8_t* sign_rows_;
   const char* nibble_rows_;
-  uint8_t batch_marks_[kBatch] = {};
+  uint8_t batch_marks_[kCoarseBatch] = {};
   Bytes widened_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/numbers.h"
 #include "base/prefetch.h"
+#include "base/status.h"
 
 // Highway compiles this file once for each instruction set.
 #undef HWY_TARGET_INCLUDE
@@ -21,7 +22,6 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kRun = CoarseShape::kRun;
 constexpr size_t kHalfRun = kRun / 2;
-constexpr size_t kRowsAtOnce = 64;
 
 using Floats = hn::CappedTag<float, kHalfRun>;
 using Integers = hn::RebindToSigned<Floats>;
@@ -59,35 +59,43 @@ HWY_INLINE hn::Vec<Integers> NibblesOf(hn::Vec<Floats> values, float inverse) {
   return hn::ConvertTo(Integers(), hn::Add(halves, hn::Set(Floats(), 8.0F)));
 }
 
+// For at most kCoarseBatch rows, whose divisions are done together.
 template <typename Value>
 HWY_INLINE void EncodeNibblesAs(CoarseShape shape, std::span<char* const> rows, char* out) {
   constexpr float kSmallestScale = 1e-30F;  // Its inverse is finite.
+  const auto row_at = [&](size_t i) { return reinterpret_cast<const Value*>(rows[i]); };
   WholeRuns<Value> runs(shape);
-  for (const char* const address : rows) {
-    const auto* row = reinterpret_cast<const Value*>(address);
-    const Value* const values = runs.Of(row);
-    auto largest = hn::Zero(Floats());
+  int32_t largest[kCoarseBatch] = {};  // Magnitudes rank like their bits.
+  for (size_t row = 0; row < rows.size(); ++row) {
+    const Value* const values = runs.Of(row_at(row));
+    auto most = hn::Zero(Integers());
     for (size_t i = 0; i < shape.runs() * kRun; i += hn::Lanes(Floats())) {
-      largest = hn::Max(largest, hn::Abs(LoadValues(values + i)));
+      most = hn::Max(most, hn::BitCast(Integers(), hn::Abs(LoadValues(values + i))));
     }
+    largest[row] = hn::GetLane(hn::MaxOfLanes(Integers(), most));
+  }
+  uint16_t scales[kCoarseBatch];
+  float inverses[kCoarseBatch];
+  for (size_t row = 0; row < kCoarseBatch; ++row) {
     // Rounded down, so that 15 times it is finite. The largest value is still below 16 times it.
-    const float exact = hn::GetLane(hn::MaxOfLanes(Floats(), largest)) * (1.0F / 15);
-    const auto scale = static_cast<uint16_t>(std::bit_cast<uint32_t>(exact) >> 16);
-    const float inverse = 0.5F / std::max(FromBfloat16(scale), kSmallestScale);
-
+    scales[row] = std::bit_cast<uint32_t>(std::bit_cast<float>(largest[row]) * (1.0F / 15)) >> 16;
+    inverses[row] = 0.5F / (FromBfloat16(scales[row]) + kSmallestScale);
+  }
+  for (size_t row = 0; row < rows.size(); ++row, out += shape.nibble_row_bytes()) {
+    const Value* const biases = row_at(row);
+    const Value* const values = runs.Of(biases);
     auto* const halves = reinterpret_cast<uint16_t*>(out);
-    for (size_t i = 0; i < shape.biases; ++i) halves[i] = AsBfloat16(row[i]);
-    halves[shape.biases] = scale;
+    for (size_t i = 0; i < shape.biases; ++i) halves[i] = AsBfloat16(biases[i]);
+    halves[shape.biases] = scales[row];
     auto* const nibbles = reinterpret_cast<uint8_t*>(halves + shape.biases + 1);
     for (size_t run = 0; run < shape.runs(); ++run) {
       for (size_t i = 0; i < kHalfRun; i += hn::Lanes(Floats())) {
-        const auto low = NibblesOf(LoadValues(values + run * kRun + i), inverse);
-        const auto high = NibblesOf(LoadValues(values + run * kRun + kHalfRun + i), inverse);
+        const auto low = NibblesOf(LoadValues(values + run * kRun + i), inverses[row]);
+        const auto high = NibblesOf(LoadValues(values + run * kRun + kHalfRun + i), inverses[row]);
         hn::StoreU(hn::DemoteTo(Octets(), hn::Or(low, hn::ShiftLeft<4>(high))), Octets(),
                    nibbles + run * kHalfRun + i);
       }
     }
-    out += shape.nibble_row_bytes();
   }
 }
 
@@ -210,11 +218,6 @@ HWY_INLINE uint32_t RankOf(float value) {
   return ((std::bit_cast<uint32_t>(value) & INT32_MAX) + kHalf) >> SignCoding::kRankShift;
 }
 
-// The floor under which `ranks` ranks end at `highest`.
-HWY_INLINE uint16_t FloorFor(uint32_t highest, uint32_t ranks) {
-  return std::clamp(highest, ranks, SignCoding::kFiniteRanks - 2) - ranks;
-}
-
 // Only the digits of some values count, so a unit that is a power of 2 changes nothing.
 uint16_t DrawFrom(std::span<const float> gradients) {
   constexpr uint32_t kDigits = 0x7fffff;
@@ -230,13 +233,8 @@ uint16_t DrawFrom(std::span<const float> gradients) {
 constexpr double kSmallShare = 1.0 / 32;
 
 SignCoding ChooseCodingKernel(CoarseShape shape, std::span<const float> gradients) {
-  constexpr size_t kSampledRows = 8192;
-  constexpr uint32_t kSpareBiasRanks = 8;  // A factor of 2, for the rows beside the sample.
-  struct Tally {
-    double squares = 0;
-    uint32_t bias_rank = 0;
-  };
-  std::vector<Tally> by_scale(SignCoding::kFiniteRanks);
+  constexpr size_t kSampledRows = 4096;
+  std::vector<double> by_scale(SignCoding::kFiniteRanks);
   const uint32_t negated = DrawFrom(gradients);
   Rotation rotation(shape, negated);
   std::vector<float> rotated(shape.runs() * kRun);
@@ -249,67 +247,65 @@ SignCoding ChooseCodingKernel(CoarseShape shape, std::span<const float> gradient
     const Sums sums = SumsOf(shape, rotated.data());
     const uint32_t rank = RankOf(sums.scale());
     if (rank >= by_scale.size()) continue;
-    Tally& tally = by_scale[rank];
-    tally.squares += sums.squares;
+    by_scale[rank] += sums.squares;
     squares += sums.squares;
-    for (const float bias : std::span(row, shape.biases)) {
-      tally.bias_rank = std::max(tally.bias_rank, RankOf(bias));
-    }
   }
-  uint32_t scale_rank = 0;
-  uint32_t bias_rank = 0;
+  uint32_t highest = SignCoding::kScaleRanks;
   double left = kSmallShare * squares;
-  for (uint32_t rank = 0; rank < by_scale.size() && by_scale[rank].squares <= left; ++rank) {
-    left -= by_scale[rank].squares;
-    bias_rank = std::max(bias_rank, by_scale[rank].bias_rank);
-    scale_rank = rank;
+  for (uint32_t rank = 0; rank < SignCoding::kFiniteRanks - 1 && by_scale[rank] <= left; ++rank) {
+    left -= by_scale[rank];
+    highest = std::max(highest, rank);
   }
-  return {FloorFor(bias_rank + kSpareBiasRanks, SignCoding::kBiasRanks),
-          FloorFor(scale_rank, SignCoding::kScaleRanks), negated};
+  return {highest - SignCoding::kScaleRanks, negated};
 }
 
-HWY_INLINE void EncodeSignRow(CoarseShape shape, SignCoding coding, const float* biases,
-                              const float* rotated, uint8_t* out) {
-  bool is_small = true;
-  const auto code = [&](float value, bool is_zero, uint32_t floor, uint32_t ranks) {
-    const uint32_t above = RankOf(value) - floor;
-    is_small &= is_zero | (above - 1 < ranks);
-    return is_zero ? 0 : above;
-  };
-  for (size_t i = 0; i < shape.biases; ++i) {
-    out[i] = code(biases[i], biases[i] == 0, coding.bias_floor, SignCoding::kBiasRanks) |
-             (std::bit_cast<uint32_t>(biases[i]) >> 31 << 7);
-  }
-  const Sums sums = SumsOf(shape, rotated);
-  const uint32_t scale =
-      code(sums.scale(), sums.sizes == 0, coding.scale_floor, SignCoding::kScaleRanks);
-  out[shape.biases] = scale | (kIsLarge * !is_small);
+// The byte for a scale, or kIsLarge if its rank is not among those that the byte can hold.
+HWY_INLINE uint32_t ByteOfScale(Sums sums, uint32_t floor) {
+  const uint32_t above = RankOf(sums.scale()) - floor;
+  return sums.sizes == 0 ? 0 : above - 1 < SignCoding::kScaleRanks ? above : kIsLarge;
+}
+
+HWY_INLINE void WriteSigns(CoarseShape shape, const float* rotated, uint8_t* out) {
   for (size_t byte = 0; byte < 2 * shape.runs(); ++byte) {
     uint64_t signs = 0;
     for (size_t i = 0; i < kHalfRun; i += hn::Lanes(Floats())) {
       const auto some = LoadValues(rotated + byte * kHalfRun + i);
       signs |= MaskBits(Floats(), hn::Lt(some, hn::Zero(Floats()))) << i;
     }
-    out[shape.biases + 1 + byte] = signs;
+    out[byte] = signs;
   }
 }
 
-// A batch is rotated first, since a wide load just after narrower stores would wait for them.
+// A batch is rotated first, since a wide load just after narrower stores would wait for them. Its
+// scales and ranks are then found together.
 HWY_INLINE void EncodeSignsAs(CoarseShape shape, SignCoding coding,
                               std::span<const float> gradients, uint8_t* out) {
   const size_t rows = gradients.size() / shape.width();
   const size_t stride = shape.runs() * kRun;
+  const size_t row_bytes = shape.sign_row_bytes();
   Rotation rotation(shape, coding.negated);
-  std::vector<float> rotated(kRowsAtOnce * stride);
-  for (size_t first = 0; first < rows; first += kRowsAtOnce) {
-    const size_t count = std::min(kRowsAtOnce, rows - first);
+  std::vector<float> room(kCoarseBatch * stride);
+  float* const rotated = room.data();
+  for (size_t first = 0; first < rows; first += kCoarseBatch, out += kCoarseBatch * row_bytes) {
+    const size_t count = std::min(kCoarseBatch, rows - first);
     const float* const batch = &gradients[first * shape.width()];
     for (size_t i = 0; i < count; ++i) {
-      rotation.Apply(batch + i * shape.width(), rotated.data() + i * stride);
+      Prefetch(batch, (kCoarseBatch + i) * shape.width(), shape.width());
+      rotation.Apply(batch + i * shape.width(), rotated + i * stride);
     }
-    for (size_t i = 0; i < count; ++i, out += shape.sign_row_bytes()) {
-      Prefetch(batch, (kRowsAtOnce + i) * shape.width(), shape.width());
-      EncodeSignRow(shape, coding, batch + i * shape.width(), rotated.data() + i * stride, out);
+    Sums sums[kCoarseBatch] = {};
+    for (size_t i = 0; i < count; ++i) {
+      sums[i] = SumsOf(shape, rotated + i * stride);
+      WriteSigns(shape, rotated + i * stride, out + i * row_bytes + shape.scale_offset() + 1);
+    }
+    uint32_t scales[kCoarseBatch];
+    for (size_t i = 0; i < kCoarseBatch; ++i) scales[i] = ByteOfScale(sums[i], coding.scale_floor);
+    for (size_t i = 0; i < count; ++i) {
+      for (size_t bias = 0; bias < shape.biases; ++bias) {
+        const uint16_t rounded = ToBfloat16(batch[i * shape.width() + bias]);
+        std::memcpy(out + i * row_bytes + bias * sizeof rounded, &rounded, sizeof rounded);
+      }
+      out[i * row_bytes + shape.scale_offset()] = scales[i];
     }
   }
 }
@@ -332,6 +328,7 @@ HWY_EXPORT(ChooseCodingKernel);
 HWY_EXPORT(EncodeSignRowsKernel);
 
 void EncodeNibbleRows(CoarseShape shape, std::span<char* const> rows, bool bfloat16, char* out) {
+  NJ_CHECK(rows.size() <= kCoarseBatch);
   HWY_DYNAMIC_DISPATCH(EncodeNibbleRowsKernel)(shape, rows, bfloat16, out);
 }
 

@@ -5,7 +5,9 @@
 
 namespace nightjar {
 
-// Writes nibble rows end to end. `rows` point to floats, or to bfloat16 values.
+constexpr size_t kCoarseBatch = 64;
+
+// Writes at most that many nibble rows, end to end. `rows` point to floats, or to bfloat16 values.
 void EncodeNibbleRows(CoarseShape shape, std::span<char* const> rows, bool bfloat16, char* out);
 // Writes the floats of nibble rows end to end.
 void DecodeNibbleRows(CoarseShape shape, std::span<char* const> rows, float* out);
@@ -17,7 +19,7 @@ constexpr uint8_t kIsLarge = SignCoding::kScaleRanks + 1;
 // they hold a fixed share of all squares. That depends on no unit, label or rate of clicks. The
 // rotation is drawn from the gradients' own bits.
 SignCoding ChooseCoding(CoarseShape shape, std::span<const float> gradients);
-// Writes a sign row for each gradient. One that has a rank beyond its byte's range is large.
+// Writes a sign row for each gradient. One whose scale is beyond its byte's range is large.
 void EncodeSignRows(CoarseShape shape, SignCoding coding, std::span<const float> gradients,
                     uint8_t* out);
 

@@ -217,7 +217,7 @@ class EmbeddingTable final : public Table {
   static constexpr size_t kBatch = KeyIndex::Search::kMostKeys;
   static_assert(kBatch == 64, "a batch fills one word of a reply's mask");
   static_assert(kBatch <= RowwiseAdagrad::kMostUpdates);
-  static_assert(kBatch == CoarsePushReader::kBatch);
+  static_assert(kBatch == kCoarseBatch);
   static constexpr size_t kAhead = 32;
   static constexpr size_t kCachedNewcomers = 4096;
 
