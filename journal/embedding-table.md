@@ -14,7 +14,7 @@ So the index of the other sparse tables would do, and rows are dropped only at a
 But a worker's threads already share a step, the sum would cost the primary a look-up for every id, and it would be rounded to 8 bits a second time.
 
 **Keys in the log, and not row numbers** as in the other sparse tables. Numbers would spare backups their look-ups. But the primary numbers a step before it has applied the earlier ones,
-and whether an id has a row depends on those: see [admission](admission.md).
+and whether an id has a row depends on those: see [admission](admission.md). The slow lane has since [taken its numbers from the pull](bytes-of-a-row.md).
 
 **Random rounding** is seeded by the key, the row's sum and the push's clock. A counter of updates would be state outside the rows. The sum alone stops changing once it is large, and every draw would then be the same.
 Unit tests check that 200 steps of a fiftieth of the last bit add up, and pin the resulting bits. SSE2, AVX2 and AVX-512 gave the same ones.

@@ -25,6 +25,7 @@ class Reading:
         self.time, self.status, self.ticks = time.monotonic(), status, processor_ticks()
         self.stolen_ticks = int(Path("/proc/stat").read_text().split()[8])
         self.relays = cluster.relay_totals()
+        self.owners = [cluster.port_owners(machine) for machine in range(cluster.machines)]
         self.spans = spans_file.read_text().splitlines()
         # By machine and thread of a server: its seconds on a core, and those waiting for one.
         self.running: list[dict[str, float]] = [{} for _ in range(cluster.machines)]
@@ -74,7 +75,8 @@ class Period:
         roles = {
             one["pid"]: role for role in ("tasks", "servers") for one in self.after.status[role]
         }
-        owners = [self.cluster.port_owners(machine) for machine in range(hub)]
+        # A slowed machine hands over its lead, which closes connections within the period.
+        owners = [old | new for old, new in zip(self.before.owners, self.after.owners, strict=True)]
         kinds: Counter[str] = Counter()
         for sign, reading in (-1, self.before), (1, self.after):
             for source, relay in enumerate(reading.relays):
