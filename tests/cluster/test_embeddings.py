@@ -49,7 +49,7 @@ def test_the_example_trains_three_nights_and_serves_what_it_scored(lab):
     labels = held_out.pop("click")
     chances = embeddings.predict(model, held_out)
     loss = -np.log(np.where(labels, chances, 1 - chances)).mean()
-    assert loss == pytest.approx(report["eval"]["logloss"], rel=1e-3)
+    assert loss == pytest.approx(report["eval"]["logloss"], rel=1e-6)
     assert report["eval"]["auc"] > 0.68
     rows = model.encode({"geo": ["g1", "g2"], "site": ["s1", "s1"], "price": [0.25, None]})
     assert np.array_equal(rows.numbers[0], [0.25, np.nan], equal_nan=True)

@@ -444,7 +444,9 @@ void Task::Finish(const std::function<Scores(const RowSource&)>& score,
           split.purpose() == pb::Split::HELD_OUT || split.purpose() == pb::Split::COMPARISON;
       if (reads_held_out && !state_->knows_null_words) {
         const pb::JobSpec job = WithCountedNullWords(worker);
-        state_->input = WithNumbersOf(job.module(), job.input());
+        const bool has_numbers =
+            std::ranges::any_of(state_->input.encodings(), &pb::ColumnEncoding::raw_number);
+        state_->input = has_numbers ? WithRawNumbers(job.input()) : job.input();
         state_->job.spec = job.SerializeAsString();
         state_->knows_null_words = true;
       }
