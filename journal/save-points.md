@@ -66,4 +66,6 @@ The simulator loads the parts of every save point that the store names. For each
 | Real processes | That cure asked again as soon as storage answered, so the answer never counted. | An answer is looked at first. |
 | Real processes | The pattern for the new file names was inside another's group, so no file was ever removed. | The tests list the folder. |
 
+The simulator at first passed 420 seeds with the master's check removed, because its faults never spoiled a cut that all primaries answered. Its storms now delay one machine's orders in the middle of a cut. That spoils a cut in 7 of 120 seeds, and the simulator fails without the check.
+
 I had expected the hold of acknowledgements to make healthy servers look stalled. No seed replaced one.

@@ -83,6 +83,13 @@ SAFEGUARDS = {
     "bound on stand-ins": [
         ("src/core/session/stand_ins.cc", "<= had.clock + spare;", "<= had.clock + spare + 1;")
     ],
+    "cut's check": [
+        (
+            "src/core/master/safety/cuts.cc",
+            "cut_->answers)) return Drop(*flaw);",
+            "cut_->answers)) spdlog::info(*flaw);",
+        )
+    ],
     "check of forgotten steps": [
         (
             "src/core/master/safety/cuts.cc",

@@ -89,6 +89,8 @@ void Faults::OnFrame(Process& sender, Process& receiver, FrameType type, ByteVie
     const pb::Control message = ParseControl(payload).value_or(pb::Control());
     stage_.audit.probes.See(message);
     kind = KindOf(message);
+    if (message.has_cut_order() && message.cut_order().step() == pb::CutOrder::SNAPSHOT)
+      OnCutOrder();
     if (message.worker_report().warmed_up()) warmed_up_.insert(&sender);
     for (const pb::ReplicaReport& replica : message.server_report().replicas()) {
       log_ends_[{replica.shard(), message.server_report().member().server()}] = {
@@ -99,6 +101,18 @@ void Faults::OnFrame(Process& sender, Process& receiver, FrameType type, ByteVie
   Process* victim = random_.OneIn(2) ? &sender : &receiver;
   const Duration soon = random_.OneIn(2) ? 0s : random_.Around(world_.options().work_delay);
   world_.After(soon, [this, victim] { Strike(victim); });
+}
+
+// A cut has a flaw only if one primary hears of it after the others have stopped withholding their
+// acknowledgements. Random faults hardly ever do that, so this delays one machine's orders.
+void Faults::OnCutOrder() {
+  if (!active_ || stage_.scenario.weather != Weather::kStorm || !random_.OneIn(24)) return;
+  Machine& machine = machines_[random_.Below(stage_.scenario.server_machines)];
+  if (!machine.up()) return;
+  Process* agent = machine.processes().front();
+  stage_.audit.Struck(machine.id());
+  agent->Pause();
+  world_.After(kLongestHold + random_.Between(0s, 1s), [agent] { agent->Resume(); });
 }
 
 // No frame marks the moment between a publication and its record, and random faults seldom meet it.

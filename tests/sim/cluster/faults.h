@@ -32,6 +32,7 @@ class Faults {
 
   void Schedule();
   void OnFrame(Process& sender, Process& receiver, FrameType type, ByteView payload);
+  void OnCutOrder();
   void OnPublished(Process& master);
   void OnGivingUp(Process& master);
   void Strike(Process* victim);
