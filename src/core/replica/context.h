@@ -16,6 +16,11 @@ constexpr Duration kMissedAfter = 2 * kHeartbeatInterval;
 constexpr Duration kLongestResending = 8s;
 
 struct ServerContext {
+  struct ExportStart {
+    uint32_t lane;
+    Time began;
+  };
+
   ServerSetup setup;
   Network& network;
   Disk& disk;
@@ -30,6 +35,7 @@ struct ServerContext {
   size_t parked_bytes = 0;               // Keys of the reads that wait, over all shards.
   bool checkpoint_underway = false;      // In one of this server's replicas.
   std::optional<Time> slow_write_ended;  // The latest piece of disk work that took long.
+  std::optional<ExportStart> latest_export;
   TimesByStage stage_times;
   LogTurns log_turns;
   LinkShare link_share;

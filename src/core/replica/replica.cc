@@ -131,15 +131,26 @@ bool Replica::Poll() {
   return more;
 }
 
+// A server may lead several shards, and one upload does not fill its link, so each has a lane. But
+// exports share one sign of progress. If the latest stands still, this one therefore queues behind
+// it, or its progress would hide that the other hangs.
+uint32_t Replica::TakeExportLane() {
+  constexpr uint32_t kFirstLane = 1U << 31;  // Far from those of disks, save points and weights.
+  constexpr Duration kStandsStillAfter = 2s;
+  std::optional<ServerContext::ExportStart>& latest = context_.latest_export;
+  if (!latest || context_.now - std::max(latest->began, storage_.advanced()) < kStandsStillAfter) {
+    latest = {kFirstLane + storage_.shard().value(), context_.now};
+  }
+  return latest->lane;
+}
+
 // Another thread can read the weights, because every task has retired and they no longer change.
 void Replica::Export() {
-  constexpr uint32_t kFirstExportLane = 1U << 30;  // Far from those of disks and of weights.
   exporting_ = storage_.LendWeights();
   export_began_ = context_.now;
   auto part = std::make_shared<absl::StatusOr<std::string>>();
-  // A server may lead several shards, and one upload does not fill its link.
   context_.background.Run(
-      kFirstExportLane + storage_.shard().value(),
+      TakeExportLane(),
       [this, part, settlement = export_order_->settlement(),
        keyed = storage_.state().ledger.totals().keyed_counters.Serialize()] {
         *part = context_.setup.export_part({storage_.shard(), *exporting_, settlement, keyed});

@@ -35,6 +35,7 @@ class Replica {
   bool IsMember() const;
   void UpdateRole();
   void StepDown();
+  uint32_t TakeExportLane();
   void Export();
 
   ServerContext& context_;
