@@ -49,7 +49,7 @@ Held-out loss on [returning users](rare-ids.md): 20 million rows, default settin
 | **Rotated signs for a 32nd or 33rd** | +0.01 ± 0.02% (11) | +0.04 ± 0.04% (18) | +0.09 ± 0.04% (15) |
 
 The last three lines also have the [network in bytes](whole-numbers.md). Between the first and last of them, the chosen signs cost 0.02, 0.09 and 0.04%, each ± 0.04 to 0.06%. So a cost of 0.05% is likely, and one of 0.1% with weights is not excluded.
-In all these runs a small gradient's linear part had only a byte, as told below.
+In all these runs a small gradient's linear part had only a byte, as told below. With a bfloat16, and that day's other changes to training, three runs each gave +0.06, +0.03 and +0.18%. Rare clicks need more runs.
 
 - **Signs are not free,** as the trial had suggested. We began with an eighth, and only 4 bits cost nothing.
 - **Plain signs cost as much for a 33rd as for an eighth,** with rare clicks. So that cost was not noise. We think that an id's gradients are much alike, so that their signs err the same way in every push, and its clicks, which travel in 4 bits, do not undo that.
