@@ -78,10 +78,6 @@ absl::StatusOr<BlobInfo> StatBlob(const std::string& url) {
   return backend->Stat(url);
 }
 
-std::optional<uint64_t> AskForChecksum(const std::string& url) {
-  return IsWebUrl(url) ? HttpBackend().Checksum(url) : std::nullopt;
-}
-
 std::string BareVersion(const std::string& version) {
   return version.substr(version.starts_with("W/") ? 2 : 0);
 }

@@ -240,6 +240,12 @@ std::optional<uint64_t> RemoteBackend::Checksum(const std::string& url) {
   return absl::SimpleAtoi(text, &checksum) ? std::optional(checksum) : std::nullopt;
 }
 
+// Not in blob.cc, which libnightjar_model links without RemoteBackend: under UBSan, this call needs
+// that class's type information even if nothing makes the call.
+std::optional<uint64_t> AskForChecksum(const std::string& url) {
+  return IsWebUrl(url) ? HttpBackend().Checksum(url) : std::nullopt;
+}
+
 absl::Status RemoteBackend::CheckSyncs(const std::string& url) {
   NJ_ASSIGN_OR_RETURN(const HttpResponse head, HeadEvenIfAbsent(url));
   if (head.syncs) return absl::OkStatus();
