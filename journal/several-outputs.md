@@ -82,4 +82,4 @@ No check can see a share that is missing from every hour of every night. That lo
 
 `leak` compared a column with the parent's best, so a first night passed. Now a first night is refused if a column has one value in all rows without a click, and others in at least 20 clicks.
 
-A column that marks *every* click passes in a job with one label of clicks. Small made-up logs look like that, and so does a label that is a function of one column.
+A column of few values that marks *every* click passes in a job with one label of clicks. Small made-up logs look like that, and so does a label that is a function of one column.

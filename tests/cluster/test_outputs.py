@@ -100,6 +100,26 @@ def test_each_output_learns_from_its_own_rows_and_has_its_own_scores(lab):
     )
 
 
+def test_a_conversion_without_a_click_teaches_no_value(lab):
+    rows = generate(lab, 1, 20_000)
+    values = column(rows, "value")[column(rows, "conversion") > 0]
+    for row in rows[::20]:
+        if row["click"] == "0":
+            row |= {"conversion": 1, "value": 5000}
+    report = start(lab, write(lab, "night.csv", rows), accept="all").finish()
+    assert int(report["gate"]["nights"][-1]["outputs"][LABELS[2]]["rows"]) == len(values)
+    scale = report["model"]["job"]["input"]["outputs"][2]["scale"]
+    assert scale["mean"] == pytest.approx(values.mean(), rel=0.05)
+
+
+def test_onnx_refuses_a_label_with_the_name_of_an_input(lab):
+    rows = [row | {"keys": row["conversion"]} for row in generate(lab, 1, 5000)]
+    start(lab, write(lab, "night.csv", rows), ["click", "keys"], accept="all").finish()
+    done = lab.run("export", "model", "--format", "onnx", "--out", "network.onnx", check=False)
+    assert done.returncode == 2 and "the label 'keys'" in done.stderr
+    assert not (lab.folder / "network.onnx").exists()
+
+
 @pytest.fixture(params=[0, 1], ids=["plain", "crossed"])
 def scored(lab, request):
     """Trains a model, and returns some rows and what `predict` gives for them."""
@@ -350,10 +370,12 @@ def test_an_only_label_of_amounts_is_predicted_by_its_mean_despite_an_absurd_one
         (LABELS, {"model": "lr", "width": None, "layers": None}, "needs --model deep"),
         (["click"], {"features": "topic,conversion"}, "'conversion' gives the label away"),
         (LABELS[:2], {"features": "topic,value"}, "'value' gives the label away"),
+        (["click"], {"features": "topic,cost"}, "'cost' gives the label away"),
     ],
 )
 def test_unsound_labels_are_refused_with_their_cause(lab, labels, options, reason):
     rows = [row | {"refund": int(row["conversion"]) * -3} for row in generate(lab, 1, 10_000)]
+    rows = [row | {"cost": int(row["click"]) * (1 + n % 90)} for n, row in enumerate(rows)]
     write(lab, "clicks.csv", [{name: row[name] for name in [*FEATURES, "click"]} for row in rows])
     assert reason in refusal(lab, write(lab, "night.csv", rows), labels, **options)
     assert not (lab.folder / "model/report.json").exists()

@@ -3,6 +3,7 @@
 #include <absl/strings/str_format.h>
 
 #include <cmath>
+#include <set>
 
 #include "data/input/encode/column_encoder.h"
 
@@ -22,11 +23,16 @@ std::optional<size_t> RowsApart(std::span<const Feature> column, std::span<const
   return apart;
 }
 
+bool HasManyValues(std::span<const Feature> column) {
+  constexpr size_t kMany = 6;
+  return std::set(column.begin(), column.end()).size() >= kMany;
+}
+
 }  // namespace
 
 // Such a column is 0 or empty in every row without a click, and is something else in some clicks.
-// Where it marks every click, it may be the one cause of them, as in a made-up example. Only a job
-// of several outputs or of amounts is sure to have such outcomes among its columns.
+// A column of few values that marks every click may be their one cause, as in a made-up example, so
+// it passes in a job with one label of clicks. A click's cost or time has many values.
 void CheckGiveaways(const pb::InputSpec& input, const Rows& sample, Findings& findings) {
   constexpr size_t kLeastRowsApart = 20;
   constexpr size_t kLeastOtherRows = 2000;
@@ -35,7 +41,9 @@ void CheckGiveaways(const pb::InputSpec& input, const Rows& sample, Findings& fi
   if (input.format() != pb::InputSpec::CSV || others < std::max(positive, kLeastOtherRows)) return;
   for (int column = 0; column < PlainColumns(input); ++column) {
     const size_t apart = RowsApart(sample.columns[column], sample.labels).value_or(0);
-    if (apart < kLeastRowsApart || (apart == positive && input.outputs().empty())) continue;
+    if (apart < kLeastRowsApart) continue;
+    if (apart == positive && input.outputs().empty() && !HasManyValues(sample.columns[column]))
+      continue;
     const std::string& name = input.columns(column);
     findings.Add(Check::kLeak, {name},
                  absl::StrFormat("'%s' gives the label away: it has one value in all %d sampled "

@@ -16,6 +16,9 @@ namespace {
 constexpr int64_t kOnnxFormat = 7;
 constexpr int64_t kOnnxOperators = 13;
 
+constexpr char kRowsInput[] = "rows";
+constexpr char kKeysInput[] = "keys";
+
 using LayerValues = std::vector<std::vector<float>>;  // By matrix, row after row.
 
 absl::Status CheckHasNetwork(const pb::JobSpec& job) {
@@ -25,6 +28,15 @@ absl::Status CheckHasNetwork(const pb::JobSpec& job) {
                       ? "this model's formula is in your own code, so it cannot be written as ONNX"
                       : "only a deep model has a network to write as ONNX") +
       "; --format parquet writes the tables of any model");
+}
+
+absl::Status CheckOutputNames(const pb::InputSpec& input) {
+  for (const std::string& name : NamesOfOutputs(input)) {
+    if (name != kRowsInput && name != kKeysInput) continue;
+    return absl::InvalidArgumentError("the label '" + name +
+                                      "' cannot name an ONNX output, since an input has that name");
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<LayerValues> ReadLayers(const std::string& model, const pb::ModelIndex& index) {
@@ -65,10 +77,10 @@ class NetworkGraph {
   void Build() {
     const auto columns = static_cast<int64_t>(InputColumns(job_.input()));
     const int64_t width = job_.matrices(kEmbeddingMatrix).width();
-    const std::string rows = graph_.Input("rows", onnx::TensorProto::FLOAT, {columns, width});
+    const std::string rows = graph_.Input(kRowsInput, onnx::TensorProto::FLOAT, {columns, width});
     // Only day levels need the keys. A later night may add those, so every version takes them.
     // They are signed, since Java has no tensor of uint64.
-    const std::string keys = graph_.Input("keys", onnx::TensorProto::INT64, {columns});
+    const std::string keys = graph_.Input(kKeysInput, onnx::TensorProto::INT64, {columns});
     const std::string units = Network(graph_.Apply("Flatten", {graph_.Slice(rows, 2, 1, width)}));
     const std::string linear = graph_.Apply(
         "ReduceSum", {graph_.Slice(rows, 2, 0, 1), graph_.Integers({1})}, {{"keepdims", 0}});
@@ -188,6 +200,7 @@ absl::Status ExportNetwork(const std::string& model, const std::string& url) {
   NJ_RETURN_IF_ERROR(ReadCurrentModel(model, [&](const Manifest& version) -> absl::Status {
     job = version.job();
     NJ_RETURN_IF_ERROR(CheckHasNetwork(job));
+    NJ_RETURN_IF_ERROR(CheckOutputNames(job.input()));
     NJ_ASSIGN_OR_RETURN(layers, ReadLayers(model, version.index));
     return absl::OkStatus();
   }));

@@ -27,8 +27,9 @@ void SplitOffFurtherLabels(const pb::InputSpec& spec, Rows& rows) {
       const double condition = given < 0    ? 1
                                : given == 0 ? rows.labels[row]
                                             : labels[given - 1][row];
-      const bool teaches = condition > 0 && !std::isnan(labels[i][row]);
-      rates[row] = teaches ? static_cast<float>(RateOf(output, labels[i][row])) : NAN;
+      double& label = labels[i][row];
+      if (!(condition > 0)) label = NAN;  // It is then no later output's condition either.
+      rates[row] = std::isnan(label) ? NAN : static_cast<float>(RateOf(output, label));
     }
   }
   rows.numbers.resize(rows.numbers.size() - count);

@@ -59,10 +59,9 @@ absl::StatusOr<std::vector<LabelSample>> SampleLabels(const InputSurvey& survey,
           is_click ? clicks.Read(text).value_or(NAN) : ReadOutputLabel(output.loss(), text);
       LabelSample& sample = samples[place];
       if (!label && sample.misfits++ == 0) sample.misfit = text;
-      labels[place] = label.value_or(NAN);
       const std::optional<int> given = PlaceOfOutput(spec, output.given());
-      if (!std::isnan(labels[place]) && (!given || labels[*given] > 0))
-        sample.labels.push_back(labels[place]);
+      labels[place] = !given || labels[*given] > 0 ? label.value_or(NAN) : NAN;
+      if (!std::isnan(labels[place])) sample.labels.push_back(labels[place]);
     }
   }
   return samples;
