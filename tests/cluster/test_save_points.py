@@ -80,7 +80,7 @@ def test_a_damaged_save_point_gives_way_to_the_one_before(brake, lab, etcd, coun
     job = lab.train(**counted.slow_options(store=etcd.url, **ON_A_RING))
     first = await_save_point(job, after=await_save_point(job)["save_point"]["number"])
     older, newest = stop_and_list(job, ring, first)
-    (part,) = job.out.glob(f"parts/*-save{newest}-shard1.snapshot")
+    (part,) = job.out.glob(f"parts/*-save{newest}-shard1-part.snapshot")
     if harm == "removed":
         part.unlink()
     else:
@@ -192,3 +192,20 @@ def test_save_points_that_nothing_could_use_are_refused(lab, counted):
     ]:
         job = lab.train(**counted.options(**options))
         assert job.process.wait() == 2 and words in job.process.output
+
+
+def test_the_redirects_that_spread_a_models_parts_also_spread_its_save_points(
+    brake, lab, etcd, counted
+):
+    """The rule is that of deploy/storage.sh. Without it, one host would take every part."""
+    home = start_nginx(lab, lab.folder / "home")
+    deal = f"location ~ -shard1- {{ return 307 {home}$request_uri; }}"
+    out = start_nginx(lab, lab.folder / "front", extra=deal) + "/model"
+    Ring(lab, etcd.url)
+    job = lab.train(**counted.slow_options(store=etcd.url, out=out, **ON_A_RING))
+    await_save_point(job)
+    assert list(lab.folder.glob("home/model/parts/*-shard1*.snapshot"))
+    assert not list(lab.folder.glob("front/model/parts/*-shard1*.snapshot"))
+    brake.release()
+    assert job.process.wait() == 0, job.process.output
+    assert not list(lab.folder.glob("*/model/parts/*.snapshot"))

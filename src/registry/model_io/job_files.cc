@@ -59,9 +59,10 @@ std::string ClaimUrl(const pb::JobSpec& job) {
   return InVersions(job.out(), JobPrefix(job) + "candidate.claim");
 }
 
+// As in the name of an exported part, a dash follows the shard. Web servers spread parts by that.
 std::string SavePartUrl(const pb::JobSpec& job, uint32_t number, uint32_t shard) {
   return JoinUrl(JoinUrl(job.out(), kPartsFolder),
-                 absl::StrCat(JobPrefix(job), "save", number, "-shard", shard, ".snapshot"));
+                 absl::StrCat(JobPrefix(job), "save", number, "-shard", shard, "-part.snapshot"));
 }
 
 std::string SaveManifestUrl(const pb::JobSpec& job, uint32_t number) {
@@ -74,7 +75,7 @@ std::optional<FolderFile> ParseFolderFile(const std::string& name) {
   static const std::regex kName(
       R"((\d+)-(\w+)-(?:(shard\d+-server\d+-attempt\d+(?:-[0-9a-f]{16})?\.(?:weights|state)))"
       R"(|(trained\.inputs)|(repeated\.inputs)|from-(\w+)\.hold|run(\d{1,9})\.withdrawn)"
-      R"(|(candidate\.claim)|save(\d{1,9})(?:-shard\d+\.snapshot|\.manifest))"
+      R"(|(candidate\.claim)|save(\d{1,9})(?:-shard\d+-part\.snapshot|\.manifest))"
       R"(|initial\.values|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
       R"(|from\d+\.pieces?|initial\.vectors|probe|previous|sampled)"
       R"(|parent\d*\.(?:weights|state|json))))");
