@@ -117,12 +117,12 @@ class AuditedWeights : public Weights {
         audit_.probes.Hit(Probe::kIdsNumbered, ids.numbered > 0);
         audit_.probes.Hit(Probe::kIdsNumberedAfterDelta, ids.numbered > 0 && has_delta_);
         MixPlane(Plane::kValues, section.matrix);
-        continue;
+      } else {
+        section.encoding = Encoding::kFloat32;
+        Bytes values;
+        real_->Read({&section, 1}, values);
+        Mix(values.view());
       }
-      section.encoding = Encoding::kFloat32;
-      Bytes values;
-      real_->Read({&section, 1}, values);
-      Mix(values.view());
       if (history_.steps % 32 != 0) continue;
       for (const Plane plane : {Plane::kRowState, Plane::kCounts}) MixPlane(plane, section.matrix);
     }

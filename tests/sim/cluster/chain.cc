@@ -33,9 +33,11 @@ bool Chain::HasLostShard() const {
   });
 }
 
+// Damage that came after the job had loaded its save point, and that it never met, is no excuse.
 bool Chain::HasDamagedBase() const {
   const pb::SavePoint* base = NewestSavePoint(last_job().origin);
-  return base != nullptr && stage_.saves.IsDamaged(base->number());
+  return base != nullptr && stage_.saves.IsDamaged(base->number()) &&
+         !last_masters().SavedState().base_failure().empty();
 }
 
 // A continuation may pass over only the damaged ones among the save points that the store has

@@ -198,6 +198,7 @@ TEST_P(DeepBatchTest, GradientsInBytesAreCloseAndDoNotDependOnTiming) {
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     SCOPED_TRACE(hwy::TargetName(target));
     hwy::SetSupportedTargetsForTest(target);
+    EXPECT_LT(RelativeDistance(Gradients(kByteMultiplier, 1), exact), 0.05);
     const std::vector<float> shared = Gradients(kByteMultiplier, 3);
     EXPECT_LT(RelativeDistance(shared, exact), 0.05);
     EXPECT_LT(RelativeDistance(Gradients(kByteMultiplier, 3), shared), 1e-5);
