@@ -80,4 +80,4 @@ That was too quick. Those two worlds have the same rows only if the gap is fille
 
 The simpler rule, that a night far ahead is a stray once the series goes on behind it, would have given every late backfill the level. Refusing such a night would have refused every series that pauses.
 
-The jobs must lie three days ahead of the next one, since nights 3, 6, 5 and 4 are an ordinary way to make up for a weekend. A smaller error heals by itself within those days. Where no hole shows, as when the series' first night is misdated or another source's job has filled the day, the rows are those of a series that took up its latest night first. Those do remain two worlds, and the manual says to roll back.
+The jobs must lie three days ahead of the next one, since nights 3, 6, 5 and 4 are an ordinary way to make up for a weekend. A smaller error heals by itself within those days. Where no hole shows, as when the series' first night is misdated or another source's job has filled the day, the rows are those of a series that took up its latest night first. Those do remain two worlds, [unless the paths have dates](changed-tests-of-speed.md#the-two-worlds).
