@@ -176,7 +176,9 @@ def test_each_model_counts_its_rows_and_clicks_once(brake, lab, etcd, clicks, mo
         words = [ROOT / "examples/torch_clicks.toml", "--", TORCH, "torch_clicks.py"]
         options = {"command": "run", "code": ROOT / "examples", "param": "width=8"}
     ring = Ring(lab, etcd.url, allow_code=True)
-    shape = {"workers": 1, "servers": 3, "staleness": 0, "step_rows": 32}
+    # Under the thread sanitizer, a step of `deep` takes 0.2 s however few rows it has.
+    step_rows = 160 if model == "deep" else 32
+    shape = {"workers": 1, "servers": 3, "staleness": 0, "step_rows": step_rows}
     job = lab.train(*words, store=etcd.url, **ON_A_RING, **shape, **clicks, **options)
     ring.wipe(await_save_point(job))
     report = job.finish()
