@@ -87,7 +87,11 @@ class Night:
 
     def exported(self) -> dict[str, float]:
         times = {}
-        for host, stretch in self.stretches(self.trained, self.end["seconds"] + 1).items():
+        stretches = self.stretches(self.trained, self.end["seconds"] + 1)
+        usual = statistics.median(stretch.total("sent") for stretch in stretches.values())
+        for host, stretch in stretches.items():
+            if stretch.total("sent") < usual / 10:  # It leads no shard.
+                continue
             left = EXPORTED_SHARE * stretch.total("sent")
             for sample in stretch.samples:
                 times[host] = sample["time"] - self.launch

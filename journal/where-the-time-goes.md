@@ -77,6 +77,24 @@ One machine cannot show real steal, tunnels or storage hosts. Twelve machines ca
 2. Does the loss hold at 1.5 billion rows, where the best was 0.10958?
 3. What do save points cost, and how long does the loss of a whole ring take?
 
+## The eighth at 8f036817
+
+1.5 billion rows of `--seed 901`, on twelve machines of eight cores and twelve storage hosts. One run each, in one loan. All three trained exactly 1.5 billion rows, to a loss of 0.10959.
+
+| | 69e350d6, calm | Calm | With faults |
+| --- | --: | --: | --: |
+| Launch to published model | 310 s | **143 s** | **162 s** |
+| Planning; the end | 11.6 s; 10.7 s | 2.8 s; 7.4 s | 3.3 s; 8.7 s |
+| µs for a row: workers; servers | 5.25; 1.67 | 3.22; 1.31 | |
+| Rows a CPU-second | 142,000 | 205,000 | 200,000 |
+| Bytes for a row: links; disks | 737; 360 | 399; 145 | |
+| Longest stall | 2.3 s | 0.9 s | 2.4 s |
+
+The faults: the master was killed, a machine paused for 40 s, two machines went silent at once and came back empty 35 s later, and a machine's servers were killed as the export began.
+In the calm run the median machine was 73% busy, so the eighth is within twice its limit. Half of the machines had taken their last step at 133 s, and the last at 136.
+
+**A lost ring found no save point.** We killed a shard's three machines 40 s after the first cut, which was still being uploaded. The continuation began from nothing after 60 s, and we cancelled it. The next night showed why.
+
 ## Questions for the night, after the first changes
 
 The eighth met its target with faults. Twelve machines cannot show what a hundred shards cost, or the worst of a hundred machines:
@@ -84,3 +102,72 @@ The eighth met its target with faults. Twelve machines cannot show what a hundre
 1. Do stand-ins and yielding keep the pace when one machine in six is slowed, and what binds then?
 2. Does the loss return to within 0.1% of 0.118185?
 3. What does the loss of a random fifth cost? The fifth is `random.Random(2027).sample(range(100), 20)`, fixed before any placement was seen.
+
+## The night that filled a disk
+
+At 8f036817 the night ran at up to 77 million rows a second, and stopped at 72%: etcd had died of a full disk. `deploy/storage.sh` spreads the files with `-shardN-` in their names, and a save point's parts ended in `-shardN.snapshot`. So all of them went to the one host that also ran etcd. No test had used both features.
+The parts now have the dash (ad8321ea). The runs below had a script that matched either name.
+
+## The calm night at 1a12758a
+
+One run. **It took 270 s, and the limit was 107 s.** It trained exactly 12 billion rows and 355,873,914 clicks, to a loss of 0.11847 and a calibration of 0.999. It cost 17 core-hours of CPU, or 195,000 rows a CPU-second.
+
+A row took 5.6 µs: 3.45 in workers, 1.40 in servers and 0.73 in the tunnels. Neighbours took 8% of the cores and the hosts' own programs 6%, which leaves 692. That is 97 s of training, with 10 s for planning and the export as before.
+**These hosts were quicker than those of the 1,061 s.** On twelve of them the old program's workers took 5.25 µs a row, and not 9.1. So the eighth's factor of 2.2 is the only gain that one loan shows.
+
+| Seconds since launch | Half of the machines | 90% | The last | Tail |
+| --- | --: | --: | --: | --: |
+| Planning, on one machine | | | 3.6 | |
+| Its shard serves | 4.5 | 4.5 | 4.5 | 0 |
+| Its first step | 6.8 | 7.4 | 7.4 | 0 |
+| Its last step | 252.5 | 253.1 | 254.2 | 1.1 |
+| Its part of the model is sent | 262 | 265 | 268 | 3 |
+| Published | | | 270 | |
+
+| During training | Least | Median machine | 90% | Most | The most frequent pace setter |
+| --- | --: | --: | --: | --: | --: |
+| Cores computing, in the worker | 6% | 22% | 23% | 25% | 10% |
+| Cores in the server | 5% | 8% | 10% | 12% | 8% |
+| Cores sending, in the tunnel | | 4% | | | |
+| Cores idle | 30% | **49%** | 53% | 55% | 33% |
+| Cores idle with a thread on disk | 0% | 0% | 0% | 1% | 1% |
+| Cores lost to neighbours | 1% | 5% | 17% | 42% | 42% |
+| The server's busiest thread runs | 13% | 23% | 27% | 33% | 20% |
+| The disk is busy | 5% | 7% | 9% | 18% | 18% |
+
+A row took 457 bytes through the machines' links, and 162 to their disks. Storage hosts sent 68 MB/s each, and were 75% idle. Workers' threads waited for weights for 94% of a second in each second, and for input for 16%.
+
+| A step's stage, ms | Median | Slowest 1% |
+| --- | --: | --: |
+| Waiting for its turn | 0 | 512 |
+| The pull | 152 | 1,448 |
+| Computing | 38 | 91 |
+| Waiting for the log | 27 | 256 |
+| The primary's sync | 3 | 38 |
+| Replication | 91 | 1,024 |
+| The round trip | 215 | 1,448 |
+
+The network's gradients were 16 million rows late on average. Save points of 22, 36 and 54 GB took 11, 15 and 21 s, and by the master's estimate cost 3.3 s together, or 1.3%. The first cut was spoiled when a slowed machine handed over its lead.
+
+**Why the last ones were last.** The tails are now short, and the time goes in every step. In each 20 s the worst machine lost about half of its time, and the master nearly always named it or the next worst: commits waited for it alone. Its worker had yielded, down to 4% of the cores, and it was 15 to 25% busy. So its threads ran for 0.2 to 0.33 of the time when they wanted to. Its server's busiest thread ran for 0.18 to 0.35, and its tunnel for 0.16 to 0.29.
+**Both are full now,** and the speed followed them: 44 million rows a second where the thread got 0.18, and 63 where it got 0.34. We did not record which of the server's threads was the busiest.
+
+## The night with faults at 1a12758a
+
+One run, in the same loan. The master was killed at 35 s, and a machine paused from 55 to 95 s. At 140 s the drawn fifth went silent, and it came back empty 35 s later. A server was killed during the export.
+**The draw took all replicas of a shard, and the night ended after 372 s,** against a target of 450. It counted exactly 12 billion rows and 355,873,914 clicks, with a loss of 0.11847.
+
+| Stretch | Seconds |
+| --- | --: |
+| Until the loss, with 6.46 billion rows | 144 |
+| Waiting for the shard | 61 |
+| The continuation loads a save point of 34 GB | 12 |
+| Training, with 0.72 billion rows again | 134 |
+| The end, with a server lost in the export | 22 |
+
+A draw that spares every shard was not run. The loan took 476 core-hours, of which the filled disk and our slow noticing cost about 150.
+
+## What stands in the way
+
+- **Speed: the slowest backup.** Every commit waits for all three replicas, and one machine in a hundred runs at a quarter of its speed. Half of the cores wait for it. Its worker has already yielded, and a backup that cannot keep up gains nothing from a commit on two of three. What remains is to take replicas off a machine that stays slow, or to give a backup fewer bytes and less to apply. The first 25 s also run at two thirds of the speed.
+- **Loss: 0.24% above the best earlier night, where 0.1% is allowed.** The two calm nights had very different delays and roundings, and their losses agree to 0.01%. So today's changes are probably not the cause, and it lies between cb3e2a31 and 69e350d6. The eighth does not show it. We blamed 150 round trips for the 0.11836 of 15cce076, and that may have been the same fault. [Stand-ins](stand-ins.md) names one suspect.
