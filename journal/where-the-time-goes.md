@@ -121,7 +121,7 @@ A row took 5.6 µs: 3.45 in workers, 1.40 in servers and 0.73 in the tunnels. Ne
 | Its shard serves | 4.5 | 4.5 | 4.5 | 0 |
 | Its first step | 6.8 | 7.4 | 7.4 | 0 |
 | Its last step | 252.5 | 253.1 | 254.2 | 1.1 |
-| Its part of the model is sent | 262 | 265 | 268 | 3 |
+| Its part of the model is sent | 262 | 264 | 268 | 4 |
 | Published | | | 270 | |
 
 | During training | Least | Median machine | 90% | Most | The most frequent pace setter |
