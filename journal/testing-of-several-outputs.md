@@ -25,9 +25,11 @@ A second reader followed [the guide's page](../docs/several-outputs.md) on logs 
 - **A click's cost or time passed `leak`,** because it marks every click. That exception was meant for a made-up log whose label is a function of one column. It now covers only columns of under six values, so a copy of the label under another name still passes.
 - **A label named `keys` or `rows` gave an ONNX file that no runtime loads.** The export is now refused.
 
-## What stays open
+## Placeholders and cut amounts
 
 - **Many absurd amounts on a first night.** With 999999999 in 0.8% of the conversions, values came out at 2.1. With 1.7%, the range follows the placeholder, and they came out at 276,000. The first of these was refused as a later night. A first night cannot tell them from a real tail by size alone, though it could notice that they are all equal.
 - **Cut amounts are not counted.** Nothing says how many lay beyond the range. With five orders of one advertiser at 100 times their usual value, `eval` gave a calibration of 0.985 where the uncut amounts give 0.971.
+
+A first night now refuses an amount that repeats far beyond the others. Its thresholds were reasoned, not tuned on real logs. Cut training amounts get a warning and no refusal, since one absurd amount can hold nearly all of the sum and must not stop a night. Smaller placeholders, and cut held-out amounts, are [known issues](../docs/known-issues.md).
 
 The C library and PyTorch modules were not tried here.

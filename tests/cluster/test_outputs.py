@@ -353,6 +353,62 @@ def test_an_only_label_of_amounts_is_predicted_by_its_mean_despite_an_absurd_one
     assert np.corrcoef(predicted, means[10_000:])[0, 1] > 0.6
 
 
+def payments(lab, name, odd=None, every=1, spread=1):
+    """Writes log-normal amounts, with `odd` in place of one in `every`. Returns the amounts."""
+    amounts = np.random.default_rng(1).lognormal(3, spread, 5000).round(2)
+    if odd is not None:
+        amounts[::every] = odd
+    write(lab, name, [{"topic": f"t{n % 7}", "paid": paid} for n, paid in enumerate(amounts)])
+    return amounts
+
+
+def start_on_payments(lab, loss="poisson", **options):
+    return start(lab, "night.csv", [f"paid:loss={loss}"], features="topic", **options)
+
+
+@pytest.mark.parametrize(
+    ("loss", "placeholder", "every"),
+    [
+        ("gamma", 999999999, 125),
+        ("poisson", 999999999, 60),
+        ("squared", -999999999, 125),
+        pytest.param(
+            "poisson", 9999, 125, marks=pytest.mark.xfail(strict=True, reason="a known issue")
+        ),
+    ],
+)
+def test_a_first_night_with_a_placeholder_is_refused(lab, loss, placeholder, every):
+    payments(lab, "night.csv", placeholder, every)
+    job = start_on_payments(lab, loss)
+    assert job.process.wait() != 0 and f"'paid' is {placeholder} in" in job.process.output
+    assert not (lab.folder / "model/report.json").exists()
+
+
+def test_repeated_large_amounts_may_be_accepted_and_their_cut_is_told(lab):
+    payments(lab, "night.csv", 100_000, 1000)
+    job = start_on_payments(lab)
+    assert job.process.wait() != 0 and "give --accept calibration" in job.process.output
+    job = start_on_payments(lab, accept="calibration,constant")
+    job.finish()
+    assert "Training and scores cut such amounts" in job.process.output
+
+
+def test_a_heavy_tail_is_no_placeholder(lab):
+    payments(lab, "night.csv", spread=3)
+    start_on_payments(lab, accept="constant", workers=1).finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_eval_shows_that_held_out_amounts_were_cut(lab):
+    payments(lab, "night.csv")
+    start_on_payments(lab, accept="all").finish()
+    amounts = payments(lab, "held.csv", 20_000, 1000)
+    done = lab.run("eval", "model", "--data", "held.csv", "--json")
+    uncut = predict(lab, "held.csv").sum() / amounts.sum()
+    shown = json.loads(done.stdout)["calibration"]
+    assert "'paid' lies outside" in done.stderr or shown == pytest.approx(uncut, rel=0.05)
+
+
 @pytest.mark.parametrize(
     ("labels", "options", "reason"),
     [

@@ -281,7 +281,10 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   const std::vector<std::string> dropped =
       overlaps ? IgnoreDroppedColumns(previous.input(), spec) : std::vector<std::string>();
   NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
-  if (train.estimated_rows > 0) NJ_RETURN_IF_ERROR(MeasureOutputs(train));
+  const bool accepts_placeholders = std::ranges::any_of(
+      options.accept,
+      [](const std::string& check) { return check == "calibration" || check == "all"; });
+  if (train.estimated_rows > 0) NJ_RETURN_IF_ERROR(MeasureOutputs(train, accepts_placeholders));
   if (IsAmount(OutputOf(spec, 0)) && hints.previous == nullptr) {
     // The survey has had no scale to read the first label with.
     *spec.mutable_outputs() = train.spec.outputs();

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
+#include <spdlog/spdlog.h>
 
 #include <cmath>
 #include <numeric>
@@ -137,6 +138,73 @@ absl::Status ChooseScale(LabelSample sample, double night_rows, pb::Output& outp
   return absl::OkStatus();
 }
 
+// The amount from which a scale reaches out.
+double OriginOf(const pb::Output& output) {
+  return TakesNegatives(output.loss())
+             ? std::midpoint(output.scale().lowest(), output.scale().highest())
+             : 0;
+}
+
+// The sum of the labels' distances from the origin, once they are cut to the scale.
+double SumWithinScale(const pb::Output& output, const LabelSample& sample) {
+  const pb::AmountScale& scale = output.scale();
+  double sum = 0;
+  for (const double label : sample.labels)
+    sum += std::abs(std::clamp(label, scale.lowest(), scale.highest()) - OriginOf(output));
+  return sum;
+}
+
+// A log may write 999999999 for an unknown amount. A real tail is as large at times, but does not
+// repeat itself. So an amount is refused if it repeats, lies 100 times as far out as 99% of the
+// nearer ones, and holds over 5% of the sum even when cut.
+absl::Status CheckNoPlaceholder(const pb::Output& output, const LabelSample& sample) {
+  const double origin = OriginOf(output);
+  const auto distance = [&](double label) { return std::abs(label - origin); };
+  std::vector<double> labels = sample.labels;
+  std::erase_if(labels, [&](double label) {  // The midpoint may be rounded.
+    return distance(label) <= 1e-9 * std::abs(origin);
+  });
+  std::ranges::sort(labels, {}, distance);
+  const double sum = SumWithinScale(output, sample);
+  for (size_t first = 0, end = 0; first < labels.size(); first = end) {
+    const double label = labels[first];
+    while (end < labels.size() && labels[end] == label) ++end;
+    const size_t copies = end - first;
+    if (copies < 2 || 2 * first < labels.size()) continue;
+    const double cut = std::clamp(label, output.scale().lowest(), output.scale().highest());
+    if (distance(label) > 100 * distance(labels[first * 99 / 100]) &&
+        static_cast<double>(copies) * distance(cut) > 0.05 * sum) {
+      return RefuseSampled(
+          output,
+          absl::StrFormat("is %.15g in %d of %d sampled rows, far beyond its other amounts. "
+                          "If that is a placeholder, leave such labels empty. If it is "
+                          "real, give --accept calibration",
+                          label, copies, sample.labels.size()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Only the user knows whether amounts beyond the scale are absurd or real, so this refuses nothing.
+void WarnOfCutAmounts(const pb::Output& output, const LabelSample& sample) {
+  const pb::AmountScale& scale = output.scale();
+  size_t beyond = 0;
+  double lost = 0;
+  for (const double label : sample.labels) {
+    const double excess = std::abs(label - std::clamp(label, scale.lowest(), scale.highest()));
+    if (excess > 0) ++beyond;
+    lost += excess;
+  }
+  const double sum = lost + SumWithinScale(output, sample);
+  if (lost <= 0.01 * sum) return;
+  spdlog::warn(
+      "the label {} lies outside {:.3g} to {:.3g} in {} of {} sampled rows. Training and scores "
+      "cut "
+      "such amounts to that range, which leaves out {:.0f}% of the sample's sum",
+      Excerpt(output.label()), scale.lowest(), scale.highest(), beyond, sample.labels.size(),
+      100 * lost / sum);
+}
+
 absl::Status CheckWithinScale(const pb::Output& output, const LabelSample& sample) {
   const pb::AmountScale& scale = output.scale();
   const size_t beyond = std::ranges::count_if(sample.labels, [&](double label) {
@@ -152,7 +220,7 @@ absl::Status CheckWithinScale(const pb::Output& output, const LabelSample& sampl
 
 }  // namespace
 
-absl::Status MeasureOutputs(InputSurvey& train) {
+absl::Status MeasureOutputs(InputSurvey& train, bool accepts_placeholders) {
   constexpr uint64_t kLeastBytes = 8 << 20;
   constexpr uint64_t kMostBytes = 512 << 20;
   constexpr size_t kEnoughLabels = 500;
@@ -175,10 +243,14 @@ absl::Status MeasureOutputs(InputSurvey& train) {
     }
     output.set_known_share(static_cast<double>(sample.labels.size()) /
                            static_cast<double>(sample.rows + 1));
-    NJ_RETURN_IF_ERROR(
-        output.has_scale()
-            ? CheckWithinScale(output, sample)
-            : ChooseScale(sample, static_cast<double>(train.estimated_rows), output));
+    if (output.has_scale()) {
+      NJ_RETURN_IF_ERROR(CheckWithinScale(output, sample));
+    } else {
+      NJ_RETURN_IF_ERROR(ChooseScale(sample, static_cast<double>(train.estimated_rows), output));
+      if (IsAmount(output) && !accepts_placeholders)
+        NJ_RETURN_IF_ERROR(CheckNoPlaceholder(output, sample));
+    }
+    if (IsAmount(output)) WarnOfCutAmounts(output, sample);
   }
   return absl::OkStatus();
 }

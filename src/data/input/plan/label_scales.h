@@ -6,8 +6,9 @@
 namespace nightjar {
 
 // Gives each output its known share, and a scale unless it has one. Refuses, in words for the user,
-// labels that do not suit their loss or their scale.
-absl::Status MeasureOutputs(InputSurvey& train);
+// labels that do not suit their loss or their scale, and a first night's amounts that look like
+// placeholders.
+absl::Status MeasureOutputs(InputSurvey& train, bool accepts_placeholders);
 
 // Refuses held-out files that lack one of the labels.
 absl::Status CheckHasLabels(const InputSurvey& eval);
