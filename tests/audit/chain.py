@@ -5,6 +5,7 @@ Before each loss a worker is paused with its agent, and it wakes once the contin
 Servers have few ports, so that zombie finds the new job's servers at the old job's addresses.
 With --patience no shard is lost: machines pause for 40 s, or one stays away for longer than the
 job's wait, and there may be no continuation.
+With --save-every each loss waits until there is a save point, which may be an earlier job's.
 """
 
 import argparse
@@ -87,6 +88,8 @@ def await_continuation(rig: Rig, old: Status) -> None:
 
 
 def lose_shard(rig: Rig, how: str, wait: int, draw: Random, companions: bool) -> None:
+    if rig.shape.options["save_every"] != "never":
+        rig.wait_for(lambda status: status["save_point"], "a save point")
     old = rig.recover()
     shard = draw.choice(old["shards"])
     ring = [machine_with(rig, old["servers"][server]) for server in shard["in_sync"]]
@@ -151,7 +154,8 @@ def note_publication(rig: Rig) -> None:
     rig.record.add(
         "published",
         versions=[version["job"] for version in versions],
-        continuations=[[entry["continues"], entry["job"]] for entry in report["continuations"]],
+        continuations=report["continuations"],
+        save_files=[file.name for file in rig.job.out.glob("parts/*-save*")],
         rows=report["rows_trained"],
     )
 
@@ -163,16 +167,19 @@ def record_chain(lab: Lab, options: argparse.Namespace):
     wait = DEFAULT_WAIT if options.patience else options.wait
     job = {"staleness": draw.choice([0, 1, 3]), "snapshot_bytes": draw.choice([1, 8]) << 20}
     print(f"Seed {options.seed}: {job}", flush=True)
+    job |= {"give_up_after": f"{wait}s", "save_every": options.save_every}
     # Machines that share the loopback share one range of ports.
     first_port, last_port = (7000, 7004) if options.namespaces else free_range(20)
     shape = Shape(
         workers=4,
         seconds=400 if options.patience else 60 + 30 * options.rounds,
+        pace=options.pace,
         machines=ROLES,
         gradients=options.gradients,
+        sparse=options.sparse,
         namespaces=options.namespaces,
         salted=True,
-        options=job | {"seed": options.seed, "give_up_after": f"{wait}s", "save_every": "never"},
+        options=job | {"seed": options.seed},
         agent_options={"ports": f"{first_port}-{last_port}"},
     )
     ordinary = [name for name in ORDINARY if options.namespaces or name not in NEED_NETWORK]
@@ -202,6 +209,11 @@ def parse_options(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--wait", type=int, default=15, help="--give-up-after, in seconds (15)")
     parser.add_argument("--rounds", type=int, default=2, help="other faults in each job (2)")
     parser.add_argument("--patience", action="store_true", help="lose no shard")
+    parser.add_argument(
+        "--save-every", default="never", metavar="TIME", help="as for `run` (never)"
+    )
+    parser.add_argument("--pace", type=float, default=Shape.pace, help="seconds for a step (0.02)")
+    parser.add_argument("--sparse", action="store_true", help="load a sparse matrix of wide rows")
     add_gradients_option(parser)
     add_folder_option(parser)
     options = parser.parse_args(words)

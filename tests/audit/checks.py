@@ -21,7 +21,6 @@ from workload import (
     gradient_keys,
     mark,
     period,
-    salt_of,
     sparse_push,
 )
 
@@ -42,9 +41,11 @@ def successions(history: History):
         yield from ((old, new) for old, new in combinations(attempts, 2) if old.number < new.number)
 
 
-def sums_of_marks(history: History, task: int, matrix: int, ticks: int) -> np.ndarray:
-    """Entry n is what n ticks add up to."""
-    clocks = history.first_clock(task, matrix) + salt_of(history.job.id) + np.arange(ticks)
+def sums_of_marks(
+    history: History, task: int, matrix: int, ticks: int, salts: np.ndarray | int
+) -> np.ndarray:
+    """Entry n is what n ticks add up to. One salt serves all ticks, or each has its own."""
+    clocks = history.first_clock(task, matrix) + np.resize(salts, ticks) + np.arange(ticks)
     return np.concatenate([[0], mark(task, matrix, clocks).cumsum()])
 
 
@@ -88,11 +89,13 @@ def each_update_counts_once(history: History) -> Violations:
                 yield f"{attempt} ended with {finish['steps']} steps, not {steps[attempt.task]}"
     for matrix in range(FIRST_WITNESS, job.matrices):
         table = history.table(matrix, job.workers * job.servers, 3).reshape(job.workers, -1, 3)
-        for task in range(job.workers):
-            ticks = history.ticks(task, matrix, steps[task])
-            wanted = [ticks, sums_of_marks(history, task, matrix, ticks)[-1]]
-            for shard in np.flatnonzero((table[task, :, :2] != wanted).any(axis=1)):
-                found = table[task, shard, :2]
+        for task, shard in cells(history):
+            ticks, salts = (
+                history.ticks(task, matrix, steps[task]),
+                history.salts(task, shard, matrix),
+            )
+            wanted = [ticks, sums_of_marks(history, task, matrix, ticks, salts)[-1]]
+            if ((found := table[task, shard, :2]) != wanted).any():
                 yield f"task {task} matrix {matrix} shard {shard} holds {found}, not {wanted}"
     bulk = history.dump[BULK][:, 1].sum() if BULK in history.dump else 0
     if not (job.gradients or job.sparse) and bulk != sum(steps) * job.bulk_keys:
@@ -127,8 +130,8 @@ def each_sparse_push_counts_once(history: History) -> Violations:
 
 
 def applied_steps_cover_the_same_rows(history: History) -> Violations:
-    for task, attempts in history.attempts_of.items() if history.dump else ():
-        sends = {attempt.number: attempt.sends for attempt in attempts}
+    for task in history.attempts_of if history.dump else ():
+        sends = {attempt.number: attempt.sends for attempt in history.lineage(task)}
         versions = defaultdict(set)
         shards = range(history.job.servers)
         for authors in {tuple(history.authors(task, shard).tolist()) for shard in shards}:
@@ -217,7 +220,8 @@ def reads_show_only_lasting_updates(history: History) -> Violations:
     def lasting(task: int, shard: int, matrix: int) -> list[tuple[int, int]]:
         first = -(history.missed(task) or 0) % period(matrix)
         authors = history.authors(task, shard)[first :: period(matrix)]
-        marks = sums_of_marks(history, task, matrix, len(authors))
+        salts = history.salts(task, shard, matrix)
+        marks = sums_of_marks(history, task, matrix, len(authors), salts)
         return list(zip(marks.tolist(), [0, *authors.cumsum().tolist()], strict=True))
 
     for reader, matrix, _, task, shard, (ticks, *sums) in (

@@ -33,10 +33,11 @@ import numpy as np
 
 from rig import PATIENCE, Cluster, Shape, add_folder_option, laboratory  # isort: skip
 import deep_model
+from chain import empty_ring
 from checks import stalls, violations
 from drive import strike
 from endings import is_whole
-from faults import FAULTS, LOSE_DATA, NEED_MOUNTS, NEED_NETWORK, PROCESSES, paused
+from faults import FAULTS, LOSE_DATA, NEED_MOUNTS, NEED_NETWORK, PROCESSES, machine_with, paused
 from harness import BUILD, Lab, Status, wait_until
 from history import by_job
 from lane_logs import LaneTracers, write_borderline, wrong_admissions
@@ -124,6 +125,17 @@ def suspend(rig: "DeepJobs", draw: Random):
     rig.wait(lambda status: status["job"] == job)
 
 
+def lose_ring(rig: "DeepJobs", draw: Random):
+    """Empties all disks of a shard, so that a continuation goes on from a save point."""
+    rig.wait(lambda status: status["save_point"] and status["save_point"]["job"] == status["job"])
+    old = rig.poller.latest
+    shard = draw.choice(old["shards"])
+    ring = [machine_with(rig, old["servers"][server]) for server in shard["in_sync"]]
+    for _ in empty_ring(rig, ring):
+        yield f"shard {shard['id']} at {old['rows_trained']} rows, with {old['save_point']}"
+    rig.wait(lambda status: status["job"] != old["job"] and status["rows_trained"])
+
+
 def kill_command(rig: Cluster, draw: Random):
     rig.job.process.kill()
     yield "train"
@@ -135,7 +147,11 @@ def pause_command(rig: Cluster, draw: Random):
 
 
 DEEP_FAULTS = FAULTS | {"halve-step": halve_step, "old-files": old_files, "suspend": suspend}
-DEEP_FAULTS |= {"kill-command": kill_command, "pause-command": pause_command}
+DEEP_FAULTS |= {
+    "kill-command": kill_command,
+    "pause-command": pause_command,
+    "lose-ring": lose_ring,
+}
 
 
 class DeepJobs(Cluster):
@@ -144,6 +160,8 @@ class DeepJobs(Cluster):
     elastic = False
     staleness: int | None = None  # Of every job in lanes.
     defaults = False  # Jobs in lanes choose their own steps, spans and staleness.
+    save_every: str | None = None
+    lost_rings = 0  # In each job that is struck.
 
     def __init__(
         self, lab: Lab, shape: Shape, names: list[str], rounds: int, step_rows: int
@@ -199,6 +217,10 @@ class DeepJobs(Cluster):
         self.options = NETWORK | {"out": f"model-{self.jobs}", "report_interval_ms": 200} | options
         if self.machines:
             self.options |= self.etcd.options | {"agents": len(self.machines)}
+        self.options["save_every"] = self.save_every
+        rounds = [*rounds]
+        for _ in range(self.lost_rings if rounds else 0):
+            rounds.insert(draw.randint(1, len(rounds)), ["lose-ring"])
         brake = WRITE_SECONDS_OF_DEFAULT_JOB if self.defaults else WRITE_SECONDS
         self.pace(brake if rounds else 0)
         self.submit()
@@ -395,6 +417,8 @@ def main() -> None:
         "--defaults", action="store_true", help="in lanes: the job's own steps, spans and staleness"
     )
     parser.add_argument("--elastic", action="store_true", help="all tasks but the first join")
+    parser.add_argument("--save-every", metavar="TIME", help="as for `train`")
+    parser.add_argument("--lost-rings", type=int, default=0, help="in a job, with --save-every (0)")
     add_folder_option(parser)
     options = parser.parse_args()
     if (NEED_MOUNTS | NEED_NETWORK) & set(options.faults):
@@ -406,11 +430,14 @@ def main() -> None:
     local = {"replicas", "deltas"} & set(options.checks)
     if local and len(options.checks) > 1:
         parser.error("replicas and deltas each need a run of their own")
+    if local and options.save_every:
+        parser.error("replicas and deltas put a file where save points would go")
     with laboratory(options.folder) as lab:
         shape = Shape() if local else on_agents
         jobs = DeepJobs(lab, shape, options.faults, options.rounds, options.step_rows)
         jobs.elastic, jobs.staleness = options.elastic, options.staleness
         jobs.defaults = options.defaults
+        jobs.save_every, jobs.lost_rings = options.save_every, options.lost_rings
         try:
             for seed, check in enumerate(options.checks, options.seed):
                 print(f"Seed {seed}: {check}", flush=True)

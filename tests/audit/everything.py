@@ -36,6 +36,8 @@ SEEDED = {
     "served": "served.py",
     "served-web": "served.py --storage web",
     "chain": "chain.py",
+    "chain-saved": "chain.py --save-every 1s --gradients",
+    "deep-saved": "deep.py crowd lanes admitted --rounds 4 --save-every 1s --lost-rings 2",
     "patience": "chain.py --patience",
 }
 SEEDS_APART = 100  # Hail takes a seed for each job.

@@ -12,7 +12,7 @@ from types import SimpleNamespace
 
 import numpy as np
 from record import Event, read_events
-from workload import AUTHORS, BULK, FIRST_WITNESS, clock_at
+from workload import AUTHORS, BULK, FIRST_WITNESS, clock_at, period, salt_of
 
 Dump = dict[int, np.ndarray]  # For each matrix, lines of a key and its values.
 
@@ -53,6 +53,7 @@ class History:
     workers: int | None = None  # For a built-in trainer, whose workers keep no record.
     elastic: bool = False  # Likewise: whether tasks may join.
     first_tasks: int = 0  # So many must advance from the start, even if others may join.
+    inherited: list[Attempt] = field(default_factory=list)  # Those that made its save point.
 
     def __post_init__(self) -> None:
         events = [event for record in self.records for event in record]
@@ -81,6 +82,19 @@ class History:
     def ticks(self, task: int, matrix: int, steps: int) -> int:
         """How often the task's first steps ticked the matrix."""
         return clock_at(matrix, (self.missed(task) or 0) + steps) - self.first_clock(task, matrix)
+
+    def lineage(self, task: int) -> list[Attempt]:
+        """The attempts whose steps the job may hold, oldest first."""
+        return [old for old in self.inherited if old.task == task] + self.attempts_of[task]
+
+    def salts(self, task: int, shard: int, matrix: int) -> np.ndarray | int:
+        """For each of the model's ticks, the salt of the job that sent it."""
+        own = salt_of(self.job.id)
+        if not self.inherited:
+            return own
+        salts = {old.number: salt_of(old.join["job"]["id"]) for old in self.lineage(task)}
+        authors = self.authors(task, shard)[:: period(matrix)].tolist()
+        return np.array([salts.get(author, own) for author in authors], np.int64)
 
     def table(self, matrix: int, size: int, width: int) -> np.ndarray:
         """The exported matrix, with the zeros that a dump leaves out."""

@@ -59,6 +59,7 @@ class Poller:
             state=status["state"],
             explanation=status["explanation"],
             rows=status["rows_trained"],
+            save_point=status["save_point"],
             master=[who(status["master"])],
             server=[who(server) for server in status["servers"]],
             task=[who(task) for task in status["tasks"]],

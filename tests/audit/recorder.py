@@ -155,7 +155,8 @@ class Recorder:
             keys = np.arange(LARGE_PUSH_KEYS) % BULK_SIZE
             task.push(task.route(BULK, keys), np.zeros_like(keys))
         cursor = place(summary.begin) + place(summary.end)
-        self.record.add("send", step=step, cursor=cursor, rows=zlib.crc32(rows.tobytes()))
+        checksum = zlib.crc32(rows.tobytes())
+        self.record.add("send", step=step, cursor=cursor, rows=checksum, count=len(rows))
         self.record.flush()
         task.commit(summary)
         if stopping:

@@ -33,7 +33,7 @@ def let_a_clock_fall(chain, old, new):
 def answer_a_zombie_from_the_new_job(chain, old, new):
     cell = next(cell for read in events(old, "read") for cell in read["cells"] if cell[4] > 0)
     matrix, _, task, _, ticks = cell[:5]
-    cell[5] = sums_of_marks(new, task, matrix, ticks)[-1]
+    cell[5] = sums_of_marks(new, task, matrix, ticks, salt_of(new.job.id))[-1]
 
 
 def acknowledge_a_zombie(chain, old, new):
@@ -69,13 +69,60 @@ def hide_the_continuation(chain, old, new):
     chain.all("published")[0]["continuations"] = []
 
 
+def claim_more_rows(chain, old, new):
+    chain.start_of(new.job.id)["rows"] += 1
+
+
+def keep_a_step_from_after_the_save_point(chain, old, new):
+    """The old job's version of it takes the place of the continuation's."""
+    clock = new.attempts[0].join["step"] + new.attempts[0].join["half_saved"]
+    ours, theirs = (mark(0, FIRST_WITNESS, clock + salt_of(each.job.id)) for each in (new, old))
+    new.dump[FIRST_WITNESS][0, 2] += theirs - ours
+
+
+def lose_a_saved_row(chain, old, new):
+    new.dump[ROWS] = new.dump[ROWS][1:]
+
+
+def read_before_the_loading(chain, old, new):
+    cells = (cell for read in events(new, "read") for cell in read["cells"])
+    next(cell for cell in cells if cell[1] > new.job.staleness)[4:] = [0, 0, 0]
+
+
+def polls_with_a_save_point(history):
+    return [poll for poll in history.polls if poll["save_point"]]
+
+
+def show_too_few_rows(chain, old, new):
+    """The save point seems to be made after the job's last step, and to have none."""
+    for poll in polls_with_a_save_point(old):
+        poll["save_point"] |= {"age_seconds": -1000, "rows": 0}
+
+
+def show_unsent_rows(chain, old, new):
+    for poll in polls_with_a_save_point(old):
+        poll["save_point"]["rows"] += old.job.rows
+
+
+def pass_over_a_save_point(chain, old, new):
+    polls_with_a_save_point(old)[-1]["save_point"]["number"] += 1000
+
+
+def understate_the_loss(chain, old, new):
+    chain.entries[new.job.id]["rows_trained_again"] = -1
+
+
+def leave_a_part(chain, old, new):
+    chain.all("published")[0]["save_files"] = ["a-save1-shard0.snapshot"]
+
+
 FORGERIES = {
     count_a_row_twice: "each_job_keeps_the_five_promises",
     land_an_old_step_in_the_model: "each_job_keeps_the_five_promises",
     let_a_clock_fall: "each_job_keeps_the_five_promises",
     answer_a_zombie_from_the_new_job: "reads_show_their_own_jobs_updates_once",
     acknowledge_a_zombie: "zombies_are_not_acknowledged",
-    keep_an_old_clock: "a_continuation_starts_from_the_beginning",
+    keep_an_old_clock: "a_continuation_starts_from_its_save_point",
     run_both_jobs: "the_jobs_form_one_line",
     give_up_without_a_loss: "only_a_lost_shard_is_given_up",
     give_up_early: "only_a_lost_shard_is_given_up",
@@ -83,23 +130,39 @@ FORGERIES = {
     publish_twice: "the_chain_publishes_one_version",
     hide_the_continuation: "the_chain_publishes_one_version",
 }
+FORGERIES_OF_SAVE_POINTS = {
+    count_a_row_twice: "each_job_keeps_the_five_promises",
+    keep_a_step_from_after_the_save_point: "each_job_keeps_the_five_promises",
+    lose_a_saved_row: "each_job_keeps_the_five_promises",
+    read_before_the_loading: "each_job_keeps_the_five_promises",
+    answer_a_zombie_from_the_new_job: "reads_show_their_own_jobs_updates_once",
+    claim_more_rows: "a_continuation_starts_from_its_save_point",
+    show_too_few_rows: "a_save_point_is_as_new_as_status_says",
+    show_unsent_rows: "a_save_point_is_as_new_as_status_says",
+    pass_over_a_save_point: "the_newest_save_point_is_used",
+    understate_the_loss: "the_report_counts_the_rows_trained_again",
+    leave_a_part: "the_chain_publishes_one_version",
+}
 
 
 def test_every_check_has_a_forgery():
-    assert {check.__name__ for check in CHECKS} == set(FORGERIES.values())
+    assert {check.__name__ for check in CHECKS} == {
+        *FORGERIES.values(),
+        *FORGERIES_OF_SAVE_POINTS.values(),
+    }
 
 
 @pytest.mark.skipif(SANITIZED, reason="Python cannot load a sanitized module")
-def test_a_chain_keeps_its_promises_and_a_forged_one_does_not(tmp_path):
+@pytest.mark.parametrize("save_every", ["never", "1s"])
+def test_a_chain_keeps_its_promises_and_a_forged_one_does_not(save_every, tmp_path):
+    words = ["--seed=1", "--losses=empty", "--rounds=0", "--wait=60", f"--save-every={save_every}"]
     lab = Lab(tmp_path)
     try:
-        run = record_chain(
-            lab, parse_options(["--seed=1", "--losses=empty", "--rounds=0", "--wait=60"])
-        )
+        run = record_chain(lab, parse_options(words))
     finally:
         lab.close()
     assert broken(Chain(*run)) == {}
-    for forge, check in FORGERIES.items():
+    for forge, check in (FORGERIES if save_every == "never" else FORGERIES_OF_SAVE_POINTS).items():
         forged = deepcopy(run)
         chain = Chain(*forged)
         forge(chain, *chain.jobs.values())
