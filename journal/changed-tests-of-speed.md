@@ -66,3 +66,7 @@ These are [the last claims about local nights](local-nights.md). Each figure is 
 We read `cuts.cc`, `save_point_keeper.cc` and `SweepSavePoints`, and found no way to a wrong model. A sweep takes only numbers that the saved state has given out, and spares the base, the cut under way, and all that the saved state or the draft names. A continuation numbers on from its predecessor's draft, so a deposed master cannot reach its files.
 
 One rule can cost time. A job that gives up drops a save point on any error of the master's one look, but for storage that is away. A 403, or a machine that lacks the mount, thus drops both, and the continuation trains the whole night again. For a damaged part, two servers must agree. We saw this in the code, and did not run it.
+
+## The audit of chains
+
+A second reader, who did not write them, read the changes of 23aa8195 to `chain_checks.py`, `checks.py` and `test_chain.py`, and accepts them. Without a save point, a continuation must still begin at step 0, and now also without a half-saved step. With one salt, the sums of marks are as before.
