@@ -61,6 +61,8 @@ void ShardLink::SayHello(Time now, const std::string& address) {
 
 void ShardLink::Retry(Time now) {
   if (connection_ != 0) network_.Close(std::exchange(connection_, 0));
+  // Silence that was excused on the old connection stays excused while the next one is made.
+  if (waiting_since_) waiting_since_ = now - Lateness(now);
   welcomed_ = false;
   reply_began_.reset();
   unanswered_probes_ = 0;
@@ -245,11 +247,15 @@ void ShardLink::Probe(Time now) {
   if (welcomed_) SendRequest(nullptr, 0);
 }
 
+// A healthy primary says nothing while a read is parked at the staleness bound. So its lateness
+// counts only from about when this worker first probed it.
+Duration ShardLink::Lateness(Time now) const {
+  const Duration waited = now - waiting_since_.value_or(now);
+  return welcomed_ ? std::min(waited, now - first_probe_at_ + kAcknowledgeAfter) : waited;
+}
+
 std::optional<pb::ShardWait> ShardLink::Wait(Time now) const {
-  Duration waited = now - waiting_since_.value_or(now);
-  // A healthy primary says nothing while a read is parked at the staleness bound. So its lateness
-  // counts only from about when this worker first probed it.
-  if (welcomed_) waited = std::min(waited, now - first_probe_at_ + kAcknowledgeAfter);
+  const Duration waited = Lateness(now);
   const bool late = waited >= kLate && unanswered_probes_ > (saved_steps_ < sent_steps_ ? 0U : 1U);
   if (welcomed_ && !late) return std::nullopt;
   pb::ShardWait wait;

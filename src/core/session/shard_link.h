@@ -58,6 +58,7 @@ class ShardLink {
   void SendRequest(StepShare* step, ReadId read);
   // Sends an empty request, which a live primary answers.
   void Probe(Time now);
+  Duration Lateness(Time now) const;
 
   const pb::JobShape& job_;
   const pb::Hello hello_;
