@@ -342,7 +342,10 @@ void Faults::EndHangsLikeLongStarts(const StagedJob& job) {
   const bool has_measure = state.has_longest_start_seconds() && 2 * hung.size() <= placed + 1;
   for (const auto& [task, process] : hung) {
     const bool first_scores = task->done() && task->attempt().number() == 1;
-    if (has_measure && !task->attempt().start_was_cut() && !first_scores) continue;
+    // A lone task's first attempt has only its own earlier steps, which are no measure.
+    const bool is_only_start = state.tasks_size() == 1 && task->attempt().number() == 1;
+    if (has_measure && !task->attempt().start_was_cut() && !first_scores && !is_only_start)
+      continue;
     if (warmed_up_.contains(process)) continue;
     world_.Trace("== ", process->name(), " was only slow to start");
     process->hangs = 0;
