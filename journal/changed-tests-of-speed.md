@@ -70,3 +70,9 @@ One rule can cost time. A job that gives up drops a save point on any error of t
 ## The audit of chains
 
 A second reader, who did not write them, read the changes of 23aa8195 to `chain_checks.py`, `checks.py` and `test_chain.py`, and accepts them. Without a save point, a continuation must still begin at step 0, and now also without a half-saved step. With one salt, the sums of marks are as before.
+
+## The hang of a lone first start
+
+Seed 3982 hung a lone custom worker after its second step, and failed "progress in 30 s". The master waits ten minutes there on purpose since c7f5a6f0, because a healthy worker may compile in its first three steps. That is a known issue, and the simulator ends the other hangs of that kind itself. Its rule had not followed c7f5a6f0, and now does (4c39f64b). **So the simulator excuses one more case.**
+
+A second reader agrees that the case is no wider than the master's documented rule. The open bug's script covers only a hang before the first step, and should get this case too.

@@ -5,3 +5,5 @@
 **Cause.** A worker's read was parked at the staleness bound, so the primary rightly said nothing for 1.1 s. Then the connection was reset. A connected worker counts lateness from its first unanswered probe, but one that dialled again counted from the primary's last word. Its new Hello waited for a commit on a disk that had just hung. After 0.4 s of that, the worker seemed 1.5 s late at a shard that still seemed calm, and the master blamed its link.
 
 **Fix.** A worker that dials again keeps the lateness that it had, and no more.
+
+**Still open.** A second reader saw that a reset before the first probe still counts the parked time, up to about 6 s, since the cap then rests on an old probe. Lateness should be capped at 0.6 s while no probe is out. No seed shows it yet.
