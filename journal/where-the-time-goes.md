@@ -171,3 +171,12 @@ A draw that spares every shard was not run. The loan took 476 core-hours, of whi
 
 - **Speed: the slowest backup.** Every commit waits for all three replicas, and one machine in a hundred runs at a quarter of its speed. Half of the cores wait for it. Its worker has already yielded, and a backup that cannot keep up gains nothing from a commit on two of three. What remains is to take replicas off a machine that stays slow, or to give a backup fewer bytes and less to apply. The first 25 s also run at two thirds of the speed.
 - **Loss: 0.24% above the best earlier night, where 0.1% is allowed.** The two calm nights had very different delays and roundings, and their losses agree to 0.01%. So today's changes are probably not the cause, and it lies between cb3e2a31 and 69e350d6. The eighth does not show it. We blamed 150 round trips for the 0.11836 of 15cce076, and that may have been the same fault. [Stand-ins](stand-ins.md) names one suspect.
+
+## Reading the tool's output
+
+A second reader checked the calm night's tables against its records, and they match. `time_table.py` prints two figures that differ from this page:
+
+- It prints 271.8 s, which is the age of the last status, 2 s after the job's own 269.8 s. Its phases sum to more, since scoring runs beside the export.
+- It prints 7.22 µs a row for all that kept the cores busy. The 5.6 µs above leave out the hosts' own programs (0.94), the recorder and the kernel's threads.
+
+`machine_log.py` takes no options, and records until it is stopped even if it is given `--help`.
