@@ -11,7 +11,7 @@ namespace nightjar {
 using Feature = uint64_t;
 
 // Formats with columns (criteo, csv, ratings) fill `columns`. The sparse part holds libsvm's
-// entries and the items of list columns.
+// entries, the items of list columns, and the numbers of vectors.
 struct Rows {
   std::vector<float> labels;   // From 0 to 1, or the rating. One for each row.
   std::vector<float> weights;  // Empty when every row weighs 1.
@@ -39,6 +39,9 @@ struct Rows {
   std::vector<uint32_t> days;
   // [output after the first][row]: from 0 to 1, or NaN where the row does not teach that output.
   std::vector<std::vector<float>> further_labels;
+  // [output][row]: how far an amount lies beyond the end of its range, which its label stands for.
+  // An output's list is empty unless it is an amount that was read from the input.
+  std::vector<std::vector<float>> excesses;
   // In a level sample: each row's chance of being drawn, and its gradient in each epoch.
   std::vector<float> chances;
   std::vector<float> residuals;  // [row][epoch]. Empty if the sample was drawn after training.
@@ -58,6 +61,7 @@ struct Rows {
     runs.clear();
     days.clear();
     for (auto& column : further_labels) column.clear();
+    for (auto& column : excesses) column.clear();
     chances.clear();
     residuals.clear();
     gradients.clear();

@@ -439,7 +439,8 @@ absl::Status ExplainUnknownLabels(const std::map<std::string, double>& counts, d
 
 std::string_view TypeName(pb::ColumnEncoding::Type type) {
   constexpr std::array<std::string_view, ColumnEncoding::Type_ARRAYSIZE> kNames{
-      "category", "numeric", "flag", "hour", "weekday", "list", "cross", "text", "duration"};
+      "category", "numeric", "flag", "hour",     "weekday",
+      "list",     "cross",   "text", "duration", "vector"};
   return ColumnEncoding::Type_IsValid(type) ? kNames[type] : "unknown";
 }
 
