@@ -30,6 +30,7 @@ class Reading:
         # By machine and thread of a server: its seconds on a core, and those waiting for one.
         self.running: list[dict[str, float]] = [{} for _ in range(cluster.machines)]
         self.queued: list[dict[str, float]] = [{} for _ in range(cluster.machines)]
+        self.names: dict[str, str] = {}  # Of those threads.
         self.written = 0
         for server in status["servers"]:
             machine, process = (
@@ -42,6 +43,7 @@ class Reading:
                     running, queued, _ = map(int, (thread / "schedstat").read_text().split())
                     self.running[machine][thread.name] = running / 1e9
                     self.queued[machine][thread.name] = queued / 1e9
+                    self.names[thread.name] = (thread / "comm").read_text().strip()
 
 
 class Period:
@@ -54,7 +56,7 @@ class Period:
     def lines(self, slowest_first: list[int]) -> list[str]:
         """`slowest_first` are the slowed machines."""
         others = [index for index in range(self.cluster.machines) if index not in slowest_first]
-        lines = [self._bytes(), self._ids(), self._stages(), self._workers()]
+        lines = [self._bytes(), self._ids(), self._stages(), self._workers(), self._servers()]
         lines += [self._machines("slowest machine", slowest_first[:1])] if slowest_first else []
         lines += [self._machines("other slowed", slowest_first[1:])] if slowest_first[1:] else []
         lines += [self._machines("not slowed", others)] if others else []
@@ -121,6 +123,16 @@ class Period:
         whole = spent.pop("elapsed")
         shares = [f"{name} {part / whole:.0%}" for name, part in spent.items() if part > whole / 50]
         return "workers' time: " + ", ".join(shares)
+
+    def _servers(self) -> str:
+        spent: Counter[str] = Counter()
+        for before, after in zip(self.before.running, self.after.running, strict=True):
+            for thread, seconds in after.items():
+                name = self.after.names.get(thread, "").partition("-")[0]
+                kind = "loop" if name.endswith("nightjar") else name
+                spent[kind] += round(1e9 * (seconds - before.get(thread, 0)) / self.rows)
+        parts = ", ".join(f"{kind} {ns}" for kind, ns in spent.most_common() if ns > 0)
+        return f"servers' threads: {spent.total()} ns a row ({parts})"
 
     def _machines(self, title: str, machines: list[int]) -> str:
         """The relay and the server's busiest thread, as shares of the time not stopped."""

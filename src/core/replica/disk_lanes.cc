@@ -1,6 +1,7 @@
 #include "core/replica/disk_lanes.h"
 
 #include "base/storage_progress.h"
+#include "base/thread_name.h"
 #include "base/time_spent.h"
 
 namespace nightjar {
@@ -26,7 +27,8 @@ void DiskLanes::Start(const std::shared_ptr<DiskJob>& job) {
   ++started_[job->files];
   context_.background.Run(
       static_cast<uint32_t>(1 + kLanes * shard_ + lane),
-      [job, &status = lane_status_[lane], wrote_at = &wrote_at_[lane]] {
+      [job, lane, shard = shard_, &status = lane_status_[lane], wrote_at = &wrote_at_[lane]] {
+        NameThread(std::array{"log", "checkpoint", "read"}[lane], shard);
         const StoppableStorage watched({}, wrote_at);
         const Spending spending(Activity::kDisk);
         const Work work = std::exchange(job->work, nullptr);

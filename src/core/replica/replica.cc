@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/thread_name.h"
 #include "core/replica/term_history.h"
 
 namespace nightjar {
@@ -153,6 +154,7 @@ void Replica::Export() {
       TakeExportLane(),
       [this, part, settlement = export_order_->settlement(),
        keyed = storage_.state().ledger.totals().keyed_counters.Serialize()] {
+        NameThread("export", storage_.shard());
         *part = context_.setup.export_part({storage_.shard(), *exporting_, settlement, keyed});
       },
       [this, part] {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/thread_name.h"
 #include "core/protocol/ports.h"
 #include "core/protocol/shard_map.h"
 #include "core/replica/sync_note.h"
@@ -100,7 +101,11 @@ struct ServerSetup {
 // A ServerSetup::run_beside that uses lanes which no disk work does.
 inline auto RunOnLanesOf(Background& background) {
   return [&background](ShardId shard, std::function<void()> task) {
-    background.Run(UINT32_MAX - shard.value(), std::move(task), [] {});
+    const auto named = [shard, task = std::move(task)] {
+      NameThread("weights", shard);
+      task();
+    };
+    background.Run(UINT32_MAX - shard.value(), named, [] {});
   };
 }
 
