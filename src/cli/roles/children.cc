@@ -302,6 +302,10 @@ void Children::Describe(pb::AgentReport& report) {
     cpu_quota_ = CpuQuota("/");
   }
   report.set_cpu_quota(cpu_quota_);
+  const ProcessorTicks ticks = ReadProcessorTicks();
+  const auto ticks_per_second = static_cast<double>(sysconf(_SC_CLK_TCK));
+  report.set_worked_seconds(static_cast<double>(ticks.worked) / ticks_per_second);
+  report.set_stolen_seconds(static_cast<double>(ticks.stolen) / ticks_per_second);
   if (now >= next_search_for_descendants_) {
     next_search_for_descendants_ = now + kDescendantSearchInterval;
     for (auto& [pid, child] : living_) {

@@ -5,6 +5,7 @@
 namespace nightjar {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 // Workers wait for the servers, and commits wait for whichever servers `slow` picks.
@@ -35,6 +36,7 @@ class LaggingCluster : public RunningCluster {
   uint64_t snapshot_bytes = 0;
   double lagging_share = 0.6;
   double bytes_of_shard_0 = 1;  // As a multiple of each other shard's.
+  std::optional<pb::UploadReport> upload;
 
  private:
   struct Counter {
@@ -66,6 +68,7 @@ class LaggingCluster : public RunningCluster {
       replica.add_busy_us(busy_[{replica.shard(), server}].Grow(now, load) / 1us);
     }
     replica.set_snapshot_bytes(snapshot_bytes);
+    if (upload) *replica.mutable_upload() = *upload;
     const double bytes = replica.shard() == 0 ? bytes_of_shard_0 : 1;
     replica.set_sent_bytes(sent_[replica.shard()].Grow(now, bytes) / 1us);
   }
@@ -172,6 +175,83 @@ TEST(Pace, WithoutASpareASlowPrimaryHandsOverItsLead) {
   EXPECT_EQ(cluster.Config(2).epoch(), epoch);
   EXPECT_EQ(cluster.Replaced(), 0);
   EXPECT_THAT(cluster.Status().pace_setter().detail(), HasSubstr("commits wait for it alone"));
+}
+
+// Four servers in one ring, with no spare machine. Commits wait for nobody in particular.
+class StolenCluster : public LaggingCluster {
+ public:
+  StolenCluster() : LaggingCluster({.machines = 8}) { Steal({1, 1, 1, 1}, 5s); }
+
+  // `shares` has, by server, how much of the time that its machine wants it gets.
+  void Steal(std::array<double, 4> shares, Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      for (ServerId server = 0; server < shares.size(); ++server) {
+        pb::AgentReport& report = machines[Server(server).machine].report;
+        report.set_worked_seconds(report.worked_seconds() + 0.1 * shares[server]);
+        report.set_stolen_seconds(report.stolen_seconds() + 0.1 * (1 - shares[server]));
+      }
+      Run(100ms);
+    }
+  }
+
+  std::vector<uint32_t> Primaries() const {
+    std::vector<uint32_t> primaries;
+    for (ShardId shard = 0; shard < 4; ++shard)
+      primaries.push_back(Config(shard).primary().server());
+    return primaries;
+  }
+  uint64_t Epochs() const {
+    return Config(0).epoch() + Config(1).epoch() + Config(2).epoch() + Config(3).epoch();
+  }
+};
+
+TEST(Steal, TheLeadGoesToTheBackupWithMostTimeAndReturnsAfterAMinute) {
+  StolenCluster cluster;
+  const uint64_t epochs = cluster.Epochs();
+  cluster.Steal({1, 0.2, 0.7, 1}, 6s);
+  EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 3, 2, 3));
+  cluster.Steal({1, 1, 1, 1}, 50s);
+  EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 3, 2, 3));
+  cluster.Steal({1, 1, 1, 1}, 15s);
+  EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(cluster.Epochs(), epochs + 2);
+  EXPECT_EQ(cluster.Replaced(), 0);
+}
+
+TEST(Steal, SeveralMachinesAreRelievedAndStaySoWhileTheyLoseTime) {
+  StolenCluster cluster;
+  const uint64_t epochs = cluster.Epochs();
+  cluster.Steal({1, 0.25, 0.3, 1}, 200s);
+  EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 3, 0, 3));
+  EXPECT_EQ(cluster.Epochs(), epochs + 2);
+}
+
+TEST(Steal, ALeadGoesBackEarlyIfItsNewMachineIsWorse) {
+  StolenCluster cluster;
+  cluster.Steal({1, 0.2, 0.5, 1}, 10s);
+  cluster.Steal({0.5, 1, 0.5, 0.45}, 15s);
+  EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST(Steal, NoLeadMovesForNothing) {
+  StolenCluster cluster;
+  const uint64_t epochs = cluster.Epochs();
+  cluster.Steal({1, 0.5, 1, 1}, 30s);
+  cluster.Steal({0.35, 0.3, 0.35, 0.35}, 30s);
+  cluster.waiting_share = 0;
+  cluster.Steal({1, 1, 1, 1}, 30s);
+  cluster.Steal({1, 0.2, 1, 1}, 30s);
+  EXPECT_EQ(cluster.Epochs(), epochs);
+}
+
+TEST(Steal, APrimaryFirstFinishesItsPartOfASavePoint) {
+  StolenCluster cluster;
+  cluster.upload.emplace().set_number(1);
+  cluster.Steal({1, 0.2, 1, 1}, 20s);
+  EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 1, 2, 3));
+  cluster.upload->set_done(true);
+  cluster.Steal({1, 0.2, 1, 1}, 2s);
+  EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 2, 2, 3));
 }
 
 TEST(Pace, WorkersThatSeldomReportStillShowWhoseRepliesAreSlow) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/storage_progress.h"
+#include "base/thread_name.h"
 #include "core/protocol/save_points.h"
 #include "core/protocol/utf8.h"
 #include "core/replica/save_part.h"
@@ -37,6 +38,7 @@ void PartMaker::OnOrder(ConnectionId master, const pb::CutOrder& order) {
     report_.set_number(number);
     if (order.step() != pb::CutOrder::SNAPSHOT) return Abandon("it has no snapshot of that cut");
     part_ = std::make_shared<Part>(Part{order.save_point(), master, context_.now});
+    context_.report_soon = true;  // So that the master leaves the lead here meanwhile.
     return TryToBegin();
   }
   if (!part_ || order.step() == pb::CutOrder::SNAPSHOT) return;
@@ -107,6 +109,7 @@ void PartMaker::WriteOn() {
   const auto write = [&setup = context_.setup, shard = storage_.shard(), last, records,
                       save_point = part_->save_point](Upload& upload) -> absl::Status {
     if (upload.stop.stop_requested()) return absl::CancelledError();
+    NameThread("upload", shard);
     const StoppableStorage stoppable(upload.stop.get_token());
     if (!upload.file) {
       NJ_ASSIGN_OR_RETURN(upload.file, setup.create_part(save_point.number(), shard));

@@ -151,6 +151,7 @@ struct Scenario {
   }
   std::string Describe() const;
   // Whether exports must wait for the settlement.
+  bool hosts_steal() const { return !trial && weather != Weather::kLasting && job.seed() % 31 < 4; }
   bool shifts_parts() const { return job.seed() % 6 != 4; }
   // Another job, for the same machines and weather.
   Scenario ChooseSecondJob() const;

@@ -175,6 +175,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
 
   void Describe(pb::AgentReport& report) override {
     report.set_disk_bytes(uint64_t{100} << 30);
+    if (stage_.scenario.hosts_steal()) ReportSteal(report);
     for (const ServerId server : ServersOf(*job_)) report.add_server_disks(server);
     // A finished task that leaves a recalled machine leaves no record of a move.
     for (const auto& [pid, child] : children_) {
@@ -185,6 +186,22 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   }
 
  private:
+  // In each spell, one machine in three says that it gets a fifth of its time. So leads move at any
+  // moment, in the midst of other faults.
+  void ReportSteal(pb::AgentReport& report) {
+    constexpr Duration kSpell = 4s;
+    const Time now = stage_.world.now();
+    const double passed = (now - std::exchange(reported_at_, now).value_or(now)) / 1.0s;
+    const uint64_t spell = Mix64(stage_.scenario.job.seed() + now.time_since_epoch() / kSpell);
+    report.set_worked_seconds(worked_seconds_ += passed);
+    report.set_stolen_seconds(stolen_seconds_ +=
+                              Mix64(spell + machine_.id()) % 3 == 0 ? 4 * passed : 0);
+  }
+
+  std::optional<Time> reported_at_;
+  double worked_seconds_ = 0;
+  double stolen_seconds_ = 0;
+
   using SyncNotes = std::map<std::pair<uint32_t, ShardId>, SyncNote>;
   struct Child {
     Process* process = nullptr;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/master/judgement/pace.h"
 #include "core/master/judgement/placement.h"
 #include "core/master/judgement/stall.h"
 
@@ -10,6 +11,10 @@ namespace nightjar {
 namespace {
 
 constexpr Duration kSlowJoinerWait = 4s;
+// A hand-over stops its shard for a moment, and a host that was crowded often is again.
+constexpr Duration kReliefLasts = 60s;
+constexpr Duration kLeastLead = 3s;
+constexpr double kClearlyLessStrain = 0.8;
 
 // Reasons not to let a replica lead, gravest first.
 struct Doubts {
@@ -20,10 +25,14 @@ struct Doubts {
   bool slow;
   bool in_trouble;
   bool catches_up;  // On another shard.
+  bool strained;    // Its machine loses too much time to its host, or lately did.
   bool crowded;     // Its machine leads another shard.
   auto rank() const {
     return std::tuple(silent, unreadable, draining, export_hangs, slow, in_trouble, catches_up,
-                      crowded);
+                      strained, crowded);
+  }
+  bool only_about_load() const {
+    return rank() <= Doubts{.strained = true, .crowded = true}.rank();
   }
 };
 
@@ -43,6 +52,16 @@ bool JoinsAnotherShard(const Cluster& cluster, ShardId shard, const pb::Member& 
   });
 }
 
+// Among machines that all lose time, a backup need only be no more strained than the primary is.
+bool WouldBeStrained(const Cluster& cluster, ShardId shard, ServerId server) {
+  const std::optional<Moment>& relieved = cluster.servers[server].relieved;
+  if (relieved && cluster.clock.Since(*relieved) < kReliefLasts) return true;
+  const ServerId primary = cluster.config(shard).primary().server();
+  return server != primary &&
+         Strain(cluster, server, 1) >
+             std::max(kClearlyLessStrain * kMostStrain, Strain(cluster, primary));
+}
+
 Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& member) {
   const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
   return {!cluster.Responsive(cluster.servers[member.server()]),
@@ -55,7 +74,51 @@ Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& memb
               cluster.servers[member.server()].report.link_is_slow() ||
               cluster.servers[member.server()].untried_by_workers,
           JoinsAnotherShard(cluster, shard, member),
+          WouldBeStrained(cluster, shard, member.server()),
           machine != nullptr && LeadsAnotherShard(cluster, *machine, member.server())};
+}
+
+bool IsReadyBackup(const Cluster& cluster, ShardId shard, const pb::Member& member) {
+  const pb::ReplicaReport* report = cluster.ReplicaOf(shard, member.server());
+  return report != nullptr && report->state() == pb::ReplicaReport::BACKUP &&
+         Contains(cluster.config(shard).in_sync(), member);
+}
+
+// A hand-over would then spoil the save point.
+bool MakesPart(const pb::ReplicaReport& primary) {
+  return primary.has_upload() && !primary.upload().done() && primary.upload().error().empty();
+}
+
+bool WorkersAreHeldBack(const Cluster& cluster) {
+  double waiting = 0;
+  double training = 0;
+  for (TaskIndex task = 0; task < cluster.workers.size(); ++task) {
+    if (!cluster.workers[task].report.joined() || cluster.task(task).done()) continue;
+    waiting += cluster.workers[task].waiting.value();
+    ++training;
+  }
+  return waiting > kHeldBackShare * training;
+}
+
+// The backup that should take over because the primary's machine gets too little time, or null.
+const pb::Member* LessStrainedBackup(const Cluster& cluster, ShardId shard,
+                                     const Members& in_sync) {
+  const ServerId primary = cluster.config(shard).primary().server();
+  if (!IsStrained(cluster, primary) || cluster.phase() != pb::JobStatus::RUNNING ||
+      cluster.clock.Since(cluster.shards[shard].changed) < kLeastLead) {
+    return nullptr;
+  }
+  const pb::Member* best = nullptr;
+  double least = kClearlyLessStrain * Strain(cluster, primary);
+  for (const pb::Member& member : in_sync) {
+    const double then = Strain(cluster, member.server(), 1);
+    if (then < least && IsReadyBackup(cluster, shard, member) &&
+        DoubtsAbout(cluster, shard, member).only_about_load()) {
+      best = &member;
+      least = then;
+    }
+  }
+  return best != nullptr && WorkersAreHeldBack(cluster) ? best : nullptr;
 }
 
 }  // namespace
@@ -70,11 +133,11 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
 
   // A primary that is still in sync hands over only when all is well.
   const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
-  const pb::ReplicaReport* next_primary = cluster.ReplicaOf(shard, best.server());
-  const bool ready = report != nullptr && report->serving() && next_primary != nullptr &&
-                     next_primary->state() == pb::ReplicaReport::BACKUP &&
-                     Contains(config.in_sync(), best) && !doubts(best).silent &&
-                     !doubts(best).draining;
+  if (report == nullptr || !report->serving()) return config.primary();
+  const pb::Member* heir = LessStrainedBackup(cluster, shard, in_sync);
+  if (heir != nullptr && !MakesPart(*report)) return *heir;
+  const bool ready =
+      IsReadyBackup(cluster, shard, best) && !doubts(best).silent && !doubts(best).draining;
   const bool draining = doubts(config.primary()).draining;
   const bool unreadable = doubts(config.primary()).unreadable && !doubts(best).unreadable;
   const bool slow = doubts(config.primary()).slow && !doubts(best).slow;
@@ -82,7 +145,8 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   const bool evens_load = cluster.map.spread()
                               ? doubts(config.primary()).crowded && !doubts(best).crowded
                               : best.server() == cluster.map.PreferredPrimary(shard);
-  const bool preferred = evens_load && !doubts(best).in_trouble;
+  const bool preferred =
+      evens_load && !doubts(best).in_trouble && !doubts(best).strained && !MakesPart(*report);
   const bool exporting = cluster.phase() == pb::JobStatus::EXPORTING;
   const bool hangs = ExportShouldMove(cluster, shard) && !doubts(best).export_hangs;
   return ready && (draining || unreadable || hangs || ((slow || preferred) && !exporting))

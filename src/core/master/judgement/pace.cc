@@ -19,8 +19,6 @@ constexpr double kSevereShare = 2 * kLaggingShare;
 constexpr double kSevereWorkerShare = 0.7;
 // Among equal servers that are saturated, one or another is often last for seconds on end.
 constexpr double kTimesOthers = 3;
-// Workers that wait less than this are not held back by anyone.
-constexpr double kHeldBackShare = 0.25;
 // Times what its peers do.
 constexpr double kMoreWork = 1.1;
 constexpr double kFarMoreWork = 1.5;

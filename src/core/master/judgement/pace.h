@@ -4,12 +4,12 @@
 
 #include <map>
 
-#include "core/master/state/cluster.h"
+#include "core/master/state/strain.h"
 
 namespace nightjar {
 
-// The work of a server that leads a second shard, as a multiple of its usual work.
-constexpr double kTwoLeads = 1.5;
+// Workers that wait for less than this share of their time are not held back by anyone.
+constexpr double kHeldBackShare = 0.25;
 
 struct Laggard {
   bool severe() const;

@@ -49,6 +49,8 @@ std::string WhyItLeads(const Cluster& cluster, const pb::ShardConfig& before,
   const MachineView* former = cluster.MachineOf(Slot::Server(before.primary().server()));
   if (former != nullptr && former->report.draining()) return "takes over from a draining machine";
   if (former != nullptr && FoundSlow(cluster, *former)) return "takes over from a slow machine";
+  if (cluster.servers[before.primary().server()].relieved >= cluster.shards[now.shard()].changed)
+    return "takes over from a machine that loses time to its host";
   return "takes back its lead";
 }
 

@@ -72,6 +72,8 @@ struct MachineView : Contact {
   bool hosts_master = false;
   bool has_new_agent = false;  // No earlier master knew it.
   RecentShare busy_cores{10};
+  RecentShare worked{2};  // These two are in cores, of the whole machine: see state/strain.h.
+  RecentShare stolen{2};
 
   std::optional<Moment> trouble;         // When an attempt here last lost its disk or its peers.
   std::optional<ServerId> cut_from;      // Until its agent has reached that server.
@@ -126,6 +128,7 @@ struct ServerView : ProcessView {
   std::optional<Moment> disk_answered;  // To its agent, while its own write was overdue.
   Moment caught_up_more{};              // As a joiner, it last wrote something that a primary sent.
   std::optional<Moment> whole_since;    // In sync for all its shards.
+  std::optional<Moment> relieved;       // When it last gave up a lead while it was strained.
   // It was moved to another domain by choice, or workers have missed its machine, and no worker's
   // agent has reached it since.
   bool untried_by_workers = false;

@@ -272,6 +272,8 @@ void Reports::NoteMachine(MachineId id, pb::AgentReport report) {
   if (machine.load() == 0 || cluster_.phase() != pb::JobStatus::RUNNING)
     machine.busy_cores = MachineView().busy_cores;
   machine.busy_cores.Observe(cluster_.clock.now(), report.cpu_seconds());
+  machine.worked.Observe(cluster_.clock.now(), report.worked_seconds());
+  machine.stolen.Observe(cluster_.clock.now(), report.stolen_seconds());
   machine.hosts_master = report.host() == cluster_.draft.summary().master().host();
   machine.report = std::move(report);
   CheckDisks(machine.report);

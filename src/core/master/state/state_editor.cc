@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/master/state/strain.h"
 #include "core/protocol/already_held.h"
 #include "core/protocol/outdated.h"
 #include "core/protocol/utf8.h"
@@ -368,6 +369,10 @@ void StateEditor::InstallConfig(ShardId id, pb::ShardConfig next) {
   next.set_epoch(state.config().epoch() + 1);
   next.set_term(new_primary && next.has_primary() ? next.epoch() : state.config().term());
   if (new_primary) view.calm_since.reset();
+  if (const pb::Member& former = state.config().primary();
+      new_primary && Contains(next.in_sync(), former) && IsStrained(cluster_, former.server())) {
+    observed_.servers[former.server()].relieved = cluster_.clock.now();
+  }
   if (new_primary && !next.has_primary()) {
     state.set_down_epoch(next.epoch());
     view.down_since = cluster_.clock.now();
