@@ -13,6 +13,4 @@
 ## A clock that S3 refuses
 
 A lasting `RequestTimeTooSkewed` fails an export after five minutes, with that reason. On input the job waits as in any outage, and still did after nine minutes. Nothing gave the reason, so a worker now logs it.
-Failing sooner would end jobs whose clocks are about to be set. Signing with the server's time would be better, but libcurl 7.88 then sends `X-Amz-Date` twice.
-
-`tests/bugs/remote-storage/skewed-clock-stops-input.py` is expected to fail. It wants a request that is signed with the server's time, or a job that ends with the reason.
+Requests are now [signed with S3's time](skewed-clock-stops-input.md).

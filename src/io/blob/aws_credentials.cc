@@ -1,4 +1,5 @@
 #include "io/blob/aws_credentials.h"
+#include "io/blob/aws_signature.h"
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
@@ -52,11 +53,11 @@ bool SourceIsNamed() {
 
 class CredentialsCache {
  public:
-  absl::StatusOr<AwsCredentials> Current() {
+  // Keys that seem to have expired are still sent, since it may be our clock that is wrong.
+  AwsCredentials Current() {
     const std::lock_guard lock(mutex_);
     if (WallClock::now() >= renew_at_) Renew();
-    if (credentials_.keys.empty() || WallClock::now() < expiry_) return credentials_;
-    return absl::UnavailableError("the AWS credentials expired and were not renewed: " + Advice());
+    return credentials_;
   }
 
   absl::Status Reconsider(const std::string& keys, absl::Status refusal) {
@@ -67,7 +68,11 @@ class CredentialsCache {
       recheck_at_ = WallClock::now() + kRecheckInterval;
     }
     if (credentials_.keys != keys) return absl::UnavailableError(refusal.message());
-    if (!keys.empty()) return refusal;
+    if (!keys.empty() && AwsNow() < expiry_) return refusal;
+    if (!keys.empty()) {
+      return absl::UnavailableError(absl::StrCat(
+          refusal.message(), "; the AWS credentials expired and were not renewed: ", Advice()));
+    }
     const bool may_pass = SourceIsNamed() && !program_.empty();
     return {may_pass ? absl::StatusCode::kUnavailable : refusal.code(),
             absl::StrCat(refusal.message(), "; no AWS credentials were found: ", Advice())};
@@ -84,15 +89,14 @@ class CredentialsCache {
   void Renew() {
     const std::vector<std::string> lines =
         absl::StrSplit(program_.empty() ? "" : OutputOf(program_), '\n');
-    const WallClock::time_point now = WallClock::now();
     if (uint64_t seconds = 0; lines.size() == 4 && absl::SimpleAtoi(lines[3], &seconds)) {
       credentials_ = {lines[0] + ":" + lines[1], lines[2]};
       constexpr uint64_t kNever = uint64_t{1} << 33;
       expiry_ = WallClock::from_time_t(static_cast<time_t>(std::min(seconds, kNever)));
     }
     const bool anonymous = credentials_.keys.empty() && !SourceIsNamed();
-    const Duration half_life = std::clamp<Duration>((expiry_ - now) / 2, 1s, kLongestUse);
-    renew_at_ = now + (anonymous ? kLongestUse : half_life);
+    const Duration half_life = std::clamp<Duration>((expiry_ - AwsNow()) / 2, 1s, kLongestUse);
+    renew_at_ = WallClock::now() + (anonymous ? kLongestUse : half_life);
   }
 
   const std::string program_ = FindCompanion("aws-credentials");
@@ -110,7 +114,7 @@ CredentialsCache& CachedCredentials() {
 
 }  // namespace
 
-absl::StatusOr<AwsCredentials> CurrentAwsCredentials() {
+AwsCredentials CurrentAwsCredentials() {
   const std::string id = Environment("AWS_ACCESS_KEY_ID");
   if (id.empty()) return CachedCredentials().Current();
   return AwsCredentials{id + ":" + Environment("AWS_SECRET_ACCESS_KEY"),

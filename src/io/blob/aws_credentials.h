@@ -13,8 +13,7 @@ struct AwsCredentials {
   std::string token;
 };
 
-// Fails, transiently, only if earlier ones have expired and cannot be renewed.
-absl::StatusOr<AwsCredentials> CurrentAwsCredentials();
+AwsCredentials CurrentAwsCredentials();
 
 // S3 refused a request that was signed with `keys`. Returns `refusal` with what is known about
 // them, and as a transient error if another try may have better ones.

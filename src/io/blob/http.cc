@@ -51,11 +51,6 @@ LastAnswers& LastAnswersTo(const HttpRequest& request) {
   return times[std::hash<std::string_view>()(host) % times.size()];
 }
 
-bool HasDotSegment(std::string_view url) {
-  const std::string path = std::string(url.substr(0, url.find('?'))) + "/";
-  return path.find("/./") != path.npos || path.find("/../") != path.npos;
-}
-
 // It becomes part of a host's name.
 bool IsRegionName(std::string_view name) {
   return !name.empty() &&
@@ -246,18 +241,13 @@ void HttpTransfer::Configure() {
   };
   ConfigureConnection(handles_->easy, WithLogin(request_.url), request_.ca_file);
   // In an S3 key, "." and ".." are plain names, and resolving them would reach another object.
-  // Newer releases of libcurl refuse to sign with this option, so no other key gets it.
-  set(CURLOPT_PATH_AS_IS, request_.bucket != nullptr && HasDotSegment(request_.url) ? 1L : 0L);
+  set(CURLOPT_PATH_AS_IS, request_.bucket != nullptr ? 1L : 0L);
   // libcurl silently repeats a request whose pooled connection closes without a reply.
   set(CURLOPT_FRESH_CONNECT, request_.only_once ? 1L : 0L);
   set(CURLOPT_BUFFERSIZE, kBufferBytes);
   set(CURLOPT_ERRORBUFFER, handles_->error.data());
   set(CURLOPT_FOLLOWLOCATION, request_.aws_keys.empty() ? 1L : 0L);
   set(CURLOPT_MAXREDIRS, 8L);
-  if (!request_.aws_keys.empty()) {
-    set(CURLOPT_AWS_SIGV4, ("aws:amz:" + request_.aws_region + ":s3").c_str());
-    set(CURLOPT_USERPWD, request_.aws_keys.c_str());
-  }
   for (const std::string& line : request_.headers) {
     headers_ = curl_slist_append(headers_, line.c_str());
   }
@@ -412,7 +402,11 @@ absl::Status HttpTransfer::Refusal() {
       return absl::UnavailableError(message);
     }
   }
-  absl::Status refusal(CodeOf(code(), error.child_value("Code")), message);
+  const std::string_view s3_code = error.child_value("Code");
+  if (request_.bucket != nullptr && s3_code == "RequestTimeTooSkewed") {
+    request_.bucket->SetTime(header("Date"));
+  }
+  absl::Status refusal(CodeOf(code(), s3_code), message);
   const bool doubts_keys = request_.bucket != nullptr && (code() == 400 || code() == 403);
   return doubts_keys ? request_.bucket->Reconsider(request_, std::move(refusal)) : refusal;
 }

@@ -24,10 +24,12 @@ inline constexpr Duration kFirstReadStall = 15s;
 class RegionalHost {
  public:
   virtual ~RegionalHost() = default;
-  // Before each try: puts the host in front of request.url, and sets the region and the keys.
+  // Before each try: puts the host in front of request.url, and sets the region and the keys, and
+  // signs.
   virtual absl::Status Aim(HttpRequest& request) = 0;
   virtual void MoveTo(const std::string& region) = 0;
-  virtual void AcceptGzip() = 0;  // From now on.
+  virtual void SetTime(const std::string& date) = 0;  // The bucket has refused ours.
+  virtual void AcceptGzip() = 0;                      // From now on.
   // After a refusal that may be due to the keys. Makes it transient if others may do better.
   virtual absl::Status Reconsider(const HttpRequest& request, absl::Status refusal) = 0;
 };

@@ -195,8 +195,6 @@ TEST_F(HttpTest, DotsInAKeyReachNoOtherObject) {
     setenv("AWS_ACCESS_KEY_ID", id, 1);
     for (const std::string key : {"a/../b", "./b", "a/b/..", "a/.", "a..b/.c"}) {
       const absl::StatusOr<std::string> path = ReadBlob("s3://file/" + key);
-      // Newer releases of libcurl refuse to sign such a path.
-      if (*id != 0 && key != "a..b/.c" && absl::IsInvalidArgument(path.status())) continue;
       EXPECT_EQ(path.value_or(""), "/file/" + key);
     }
   }

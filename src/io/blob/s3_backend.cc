@@ -12,6 +12,7 @@
 #include <pugixml.hpp>
 
 #include "io/blob/aws_credentials.h"
+#include "io/blob/aws_signature.h"
 #include "io/blob/remote_backend.h"
 #include "io/blob/s3_parts.h"
 
@@ -30,7 +31,7 @@ struct Location {
   std::string key;
 };
 
-// libcurl signs a URL as it is given, so it must already be canonical: escaped this way, and with
+// A URL is signed as it is given, so it must already be canonical: escaped this way, and with
 // its query in alphabetical order.
 std::string Escape(std::string_view text, std::string_view also_safe = "") {
   std::string escaped;
@@ -73,14 +74,13 @@ class Bucket : public RegionalHost {
       request.accepts_gzip = accepts_gzip_;
       request.url.insert(0, Url());
     }
-    NJ_ASSIGN_OR_RETURN(const AwsCredentials credentials, CurrentAwsCredentials());
+    const AwsCredentials credentials = CurrentAwsCredentials();
     request.aws_keys = credentials.keys;
     if (credentials.keys.empty()) return absl::OkStatus();  // A public bucket.
-    request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
     if (!credentials.token.empty()) {
       request.headers.push_back("x-amz-security-token: " + credentials.token);
     }
-    return absl::OkStatus();
+    return SignForS3(request, "UNSIGNED-PAYLOAD", AwsNow());
   }
 
   absl::Status Reconsider(const HttpRequest& request, absl::Status refusal) override {
@@ -91,6 +91,8 @@ class Bucket : public RegionalHost {
     const std::lock_guard lock(mutex_);
     region_ = region;
   }
+
+  void SetTime(const std::string& date) override { SetAwsTime(date); }
 
   void AcceptGzip() override {
     const std::lock_guard lock(mutex_);

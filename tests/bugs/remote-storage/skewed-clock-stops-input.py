@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """As the workers start, their clock is an hour behind S3's, which refuses every request and gives its
-own time. They go on signing with theirs, so the job waits without end.
+own time. They went on signing with theirs, so the job waited without end.
 
 Kind: hang
 --control: the clocks differ by a minute, which S3 allows.
