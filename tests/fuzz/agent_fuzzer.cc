@@ -171,7 +171,7 @@ class AgentRun {
     child.reaped = WIFEXITED(event.status) || WIFSIGNALED(event.status);
     const auto change =
         children_->OnWaitStatus(kFirstPid + static_cast<pid_t>(index), event.status);
-    if (change) session_->processes().OnProcess(*change);
+    if (change) session_->processes().OnProcess(now_, *change);
   }
 
   FakeMaster master_;

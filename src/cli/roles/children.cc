@@ -111,6 +111,8 @@ fs::path Children::LogOf(const pb::ProcessId& process) const {
 // The whole group, since a custom worker may be a wrapper script.
 void Children::Kill(Pid pid) { kill(-static_cast<pid_t>(pid), SIGKILL); }
 
+void Children::Continue(Pid pid) { kill(static_cast<pid_t>(pid), SIGCONT); }
+
 void Children::RemoveServer(uint32_t id) {
   const absl::StatusOr<fs::path> aside = setup_.folder.SetServerAside(job_, id);
   server_disks_ = setup_.folder.ServersOf(job_);

@@ -38,6 +38,7 @@ class Children : public Launcher {
   absl::StatusOr<pb::ProcessReport> Start(const pb::Launch& launch, size_t neighbours) override;
   ConnectionId LinkTo(Pid pid) override { return living_.at(static_cast<pid_t>(pid)).link; }
   void Kill(Pid pid) override;
+  void Continue(Pid pid) override;
   void RemoveServer(uint32_t id) override;
   void WindDown() override;
   void Describe(pb::AgentReport& report) override;

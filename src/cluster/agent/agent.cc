@@ -67,7 +67,7 @@ void Agent::OnClosed(Time now, ConnectionId connection) {
 
 void Agent::OnProcess(Time now, const pb::ProcessReport& change) {
   if (!session_) return;
-  session_->processes().OnProcess(change);
+  session_->processes().OnProcess(now, change);
   read_now_ |= session_->own_master().OnProcess(now, change);
 }
 

@@ -25,6 +25,8 @@ class Launcher {
   virtual ConnectionId LinkTo(Pid pid) = 0;
   // The process may run on for a moment.
   virtual void Kill(Pid pid) = 0;
+  // Sends SIGCONT.
+  virtual void Continue(Pid pid) = 0;
   // Deletes the folder of a server that is not running here.
   virtual void RemoveServer(uint32_t id) = 0;
   // No more launches are expected, and what runs should go on until it is killed.

@@ -79,7 +79,7 @@ Time JobSession::Poll(Time now) {
     processes_.KillAll(pb::ProcessId::WORKER);
     return Time::max();
   }
-  const Time next_start = processes_.StartSome(now) ? now : Time::max();
+  const Time next_start = processes_.StartSome(now) ? now : processes_.ContinueServers(now);
   if (connection_ == 0) return next_start;
   if (!slow_frames_.Look(now, network_).empty()) {
     network_.Send(connection_, FrameType::kControl, SlowFrames::Notice(), nullptr);

@@ -1,11 +1,16 @@
 #include "cluster/agent/process_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace nightjar {
 namespace {
 constexpr int kStartsPerPass = 8;  // Keeps reports flowing while hundreds start.
-}
+// The master ends a stopped server within a second, unless its shard could not recover without it.
+// One that is still here after this long keeps the job waiting, for a signal that may never come.
+constexpr Duration kLongestStop = 10s;
+}  // namespace
 
 void ProcessTable::Launch(const pb::Launch& launch) {
   const ProcessKey id = KeyOf(launch.process());
@@ -76,7 +81,7 @@ void ProcessTable::Start(Time now, const pb::Launch& launch) {
   report.set_last_words(std::string(started.status().message()));
 }
 
-void ProcessTable::OnProcess(const pb::ProcessReport& change) {
+void ProcessTable::OnProcess(Time now, const pb::ProcessReport& change) {
   const auto living = living_.find(change.pid());
   if (living == living_.end()) return;
   if (const auto listed = listed_.find(KeyOf(living->second)); listed != listed_.end()) {
@@ -84,7 +89,25 @@ void ProcessTable::OnProcess(const pb::ProcessReport& change) {
     listed->second.set_state(change.state());  // A merge skips RUNNING, which is zero.
     has_news_ = true;
   }
+  if (change.state() != pb::ProcessReport::STOPPED) {
+    continue_at_.erase(change.pid());
+  } else if (living->second.role() == pb::ProcessId::SERVER) {
+    continue_at_.try_emplace(change.pid(), now + kLongestStop);
+  }
   if (change.state() == pb::ProcessReport::EXITED) living_.erase(living);
+}
+
+Time ProcessTable::ContinueServers(Time now) {
+  Time next = Time::max();
+  for (auto& [pid, due] : continue_at_) {
+    if (now >= due) {
+      spdlog::warn("continuing server {}, which was stopped", living_.at(pid).id());
+      launcher_.Continue(pid);
+      due = now + kLongestStop;
+    }
+    next = std::min(next, due);
+  }
+  return next;
 }
 
 void ProcessTable::Close() {

@@ -23,7 +23,9 @@ class ProcessTable {
   void Discard(uint32_t server);
   // Starts a few of the queued processes. Returns whether more could start now.
   bool StartSome(Time now);
-  void OnProcess(const pb::ProcessReport& change);
+  void OnProcess(Time now, const pb::ProcessReport& change);
+  // Continues the servers that have been stopped for long. Returns when to call it again.
+  Time ContinueServers(Time now);
 
   // From now on nothing starts.
   void Close();
@@ -47,6 +49,7 @@ class ProcessTable {
   std::deque<pb::Launch> queue_;
   std::map<ProcessKey, pb::ProcessReport> listed_;
   std::map<Pid, pb::ProcessId> living_;
+  std::map<Pid, Time> continue_at_;  // The servers that are stopped.
 };
 
 }  // namespace nightjar

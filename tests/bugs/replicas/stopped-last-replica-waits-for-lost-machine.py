@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job has two replicas. One server is stopped and never continued, and the other's machine is lost.
-The stopped one has a whole disk and a living agent, but is never replaced.
+The stopped one has a whole disk and a living agent, but the job waited without end.
 
 Kind: hang
 --control: the stopped server is then killed.

@@ -169,6 +169,8 @@ class SimAgent : public Node, public AgentHost, public Launcher {
                        [process = children_.at(pid)->process] { process->Kill(); });
   }
 
+  void Continue(Pid pid) override { children_.at(pid)->process->Resume(); }
+
   ConnectionId LinkTo(Pid pid) override { return children_.at(pid)->link; }
   void RemoveServer(uint32_t id) override { machine_.RemoveFolder(job_->first_folder + id); }
   void WindDown() override {}
@@ -277,7 +279,8 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     // Now and then a successor cannot read the model that the job started from. If a server's
     // successors all lacked it, the job would rightly fail.
     if (id.attempt() > 1 && stage_.scenario.weather == Weather::kStorm &&
-        stage_.world.random().OneIn(16) && ++job_->starts_without_init[id.id()] <= 2) {
+        stage_.world.random().OneIn(16) && ++job_->starts_without_init[id.id()] <= 2 &&
+        !IsLastTry(id.id())) {
       stage_.audit.Struck(process);
       setup.initial_weights = [](ShardId) { return absl::NotFoundError("--init has moved"); };
     }
@@ -317,6 +320,16 @@ class SimAgent : public Node, public AgentHost, public Launcher {
       child.process->Kill();
     };
     process.Post(crash, stage_.world.random().Between(0s, 1s));
+  }
+
+  // Other faults have failed this server three times before the job could start. A fourth failure
+  // rightly ends the job.
+  bool IsLastTry(ServerId server) const {
+    pb::MasterState state;
+    NJ_CHECK(state.ParseFromString(job_->saved.state.value_or("")));
+    return state.summary().state() == pb::JobStatus::STARTING &&
+           static_cast<int>(server) < state.servers_size() &&
+           state.servers(static_cast<int>(server)).attempt().crashes() >= 3;
   }
 
   // Half of the pauses show as stopped, like SIGSTOP. The rest do not, like a hung process.
