@@ -6,4 +6,4 @@
 
 **Fix.** A worker that dials again keeps the lateness that it had, and no more.
 
-**Still open.** A second reader saw that a reset before the first probe still counts the parked time, up to about 6 s, since the cap then rests on an old probe. Lateness should be capped at 0.6 s while no probe is out. No seed shows it yet.
+**The rest.** A second reader saw that a reset before the first probe still counted the parked time, up to about 6 s, since the cap then rested on an old probe. Lateness is now capped at 0.6 s while no probe is out. Test: `SessionTest.AResetDoesNotTurnTheWaitOfAParkedReadIntoLateness`.

@@ -84,6 +84,7 @@ absl::StatusOr<MasterSetup> MasterSeat::TakeOver() {
   if (const pb::CurrentJob* own = current.ok() ? FindJobRecord(current->record, job_) : nullptr) {
     setup.job.set_step_timeout_ms(own->step_timeout_ms());
     setup.job.set_start_timeout_ms(own->start_timeout_ms());
+    setup.agent = own->agent();
     setup.agents = own->agents();
     setup.run = own->run();
     setup.continuation = PolicyOf(*own, job_record_.spec(), local_.has_value());

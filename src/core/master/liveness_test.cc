@@ -221,6 +221,20 @@ TEST(Liveness, AnAgentThatLostItsLinkWithAllTheOthersHasNotHungUp) {
   EXPECT_EQ(cluster.Replaced(), 0);
 }
 
+TEST(Liveness, TheMastersOwnAgentHasNotHungUp) {
+  RunningCluster cluster;
+  auto& own = cluster.machines[cluster.Worker(1).machine];
+  cluster.setup.agent = own.report.name();
+  cluster.StartMaster();
+  cluster.Run(5s);
+  cluster.master->OnClosed(cluster.now, std::exchange(own.connection, 0));
+  own.muted = true;
+  cluster.Run(800ms);
+  own.muted = false;
+  cluster.Run(5s);
+  EXPECT_EQ(cluster.Replaced(), 0);
+}
+
 TEST(Liveness, AMachineIsNotSilentWhileALargeFrameOfItsArrives) {
   RunningCluster cluster;
   auto& machine = cluster.machines[cluster.Worker(1).machine];

@@ -42,6 +42,7 @@ struct MasterSetup {
   WorkPlan plan;
   std::optional<pb::MasterState> saved;  // What the store holds; nothing for a new job.
   std::string host;
+  std::string agent;  // The name of the one that started this master.
   uint32_t pid = 0;
   uint32_t attempt = 0;  // The master takes this number or the last saved one plus 1, if higher.
   uint32_t agents = 0;   // How many there were when it was submitted. 0 if unknown.

@@ -461,6 +461,20 @@ TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileACheckpointHangs) {
   EXPECT_LT(disks_[1].UsedBytes(), 3 * kShardBytes);
 }
 
+// The master gives a slow disk 30 s, and a hung one far less.
+TEST_F(FullShardTest, QuickWritesBesideAHungOneDoNotMakeItsDiskSeemSlow) {
+  world_.RunFor(5s);  // Any snapshot that has begun ends.
+  while (!HasFile(1, "shard-0.snapshot-draft")) Train(1, kRows);
+  world_.RunFor(50ms);
+  processes_[1]->hangs = 1;
+  world_.RunFor(5s);
+  SendLargeStep(worker_, next_step_++, kRows, kFewRows);
+  world_.RunFor(1s);
+  ASSERT_EQ(Saved(worker_), next_step_);
+  EXPECT_GT(master_.disk_wait_ms[1], 4000);
+  EXPECT_FALSE(master_.since_slow_write_ms.contains(1));
+}
+
 TEST_F(FullShardTest, AReadForAJoinerThatHangsIsReported) {
   LoseBackup();
   disks_[2].Restore({});

@@ -37,7 +37,7 @@ void DiskLanes::Start(const std::shared_ptr<DiskJob>& job) {
       },
       [this, job, lane] {
         --started_[job->files];
-        if (Wait() >= kSlowWrite) context_.slow_write_ended = context_.now;
+        NoteIfSlow(lane);
         waiting_since_[lane].reset();
         idle_since_[lane].reset();
         if (!job->status.ok() && !std::exchange(failed_, true)) fail_(job->status);
@@ -47,14 +47,19 @@ void DiskLanes::Start(const std::shared_ptr<DiskJob>& job) {
       });
 }
 
+// The lane has just finished a write. Another lane's wait does not count, since that one may hang.
+void DiskLanes::NoteIfSlow(size_t lane) {
+  const Duration waited = context_.now - waiting_since_[lane].value_or(context_.now);
+  if (waited >= kSlowWrite) context_.slow_write_ended = context_.now;
+}
+
 void DiskLanes::Watch(bool advanced) {
   if (advanced) waiting_since_ = idle_since_ = {};
   for (size_t lane = 0; lane < kLanes; ++lane) {
     if (wrote_at_[lane].load() == Time()) continue;
     wrote_at_[lane] = Time();
     idle_since_[lane].reset();
-    const Duration waited = context_.now - waiting_since_[lane].value_or(context_.now);
-    if (waited >= kSlowWrite) context_.slow_write_ended = context_.now;
+    NoteIfSlow(lane);
   }
   for (const Files files : {kLog, kCheckpoints, kOpened, kAll}) {
     if (started_[files] == 0) continue;

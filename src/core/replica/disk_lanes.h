@@ -50,6 +50,7 @@ class DiskLanes {
   static size_t LaneOf(Files files) { return files == kAll ? kLog : files; }
   using Starts = std::array<std::optional<Time>, kLanes>;
   Duration SinceFirst(const Starts& starts) const;
+  void NoteIfSlow(size_t lane);
   void StartWaitingJobs();
   void Start(const std::shared_ptr<DiskJob>& job);
 

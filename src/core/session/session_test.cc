@@ -393,6 +393,23 @@ TEST_F(SessionTest, RedialsOnlyAMuteServer) {
   EXPECT_TRUE(reports_.back().waiting());
 }
 
+TEST_F(SessionTest, AResetDoesNotTurnTheWaitOfAParkedReadIntoLateness) {
+  Join();
+  StartRead();
+  session_->SendReads();
+  for (int round = 0; round < 10; ++round) {  // Each heartbeat comes before a probe is due.
+    Sent(700ms);
+    Reply(0, 0);
+    Reply(1, 0);
+  }
+  Sent(740ms);
+  session_->OnClosed(now_, To("s0"));
+  const Time reset = now_;
+  for (reports_.clear(); reports_.empty();) Sent(10ms);
+  ASSERT_EQ(reports_.back().shard_waits(0).shard(), 0);
+  EXPECT_LE(1ms * reports_.back().shard_waits(0).ms(), now_ - reset + 600ms);
+}
+
 TEST_F(SessionTest, AHelloThatGetsHeartbeatsKeepsItsPlace) {
   session_->SetAgent(Connect("master"));
   Sent();

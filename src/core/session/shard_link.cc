@@ -251,7 +251,8 @@ void ShardLink::Probe(Time now) {
 // counts only from about when this worker first probed it.
 Duration ShardLink::Lateness(Time now) const {
   const Duration waited = now - waiting_since_.value_or(now);
-  return welcomed_ ? std::min(waited, now - first_probe_at_ + kAcknowledgeAfter) : waited;
+  const Duration probed_for = unanswered_probes_ > 0 ? now - first_probe_at_ : Duration{};
+  return welcomed_ ? std::min(waited, probed_for + kAcknowledgeAfter) : waited;
 }
 
 std::optional<pb::ShardWait> ShardLink::Wait(Time now) const {

@@ -51,6 +51,7 @@ else()
   add_open_seed(3034105 "job succeeds")
   add_test(NAME simulation_beside_peer COMMAND simulate --seed 6035912 --steps 200)
   add_test(NAME simulation_reset_while_parked COMMAND simulate --seed 5231)
+  add_test(NAME simulation_fourth_failure_at_start COMMAND simulate --seed 20293738)
   add_test(NAME simulation_workers_behind_one_cut COMMAND simulate --weather lasting --seed 1016979)
   add_test(NAME simulation_large COMMAND simulate --seeds 4 --workers 120 --servers 16 --matrices 20
                                          --steps 10 --weather storm)

@@ -153,6 +153,7 @@ class Masters::Host : public Node, public MasterHost {
     setup.job = job_.scenario.job;
     setup.plan = job_.scenario.plan;
     setup.host = masters_.machines_[self_.machine()].host();
+    setup.agent = masters_.machines_[self_.machine()].name();
     setup.pid = pid_;
     setup.attempt = attempt_;
     setup.job_age = stage_.world.now() - masters_.submitted_;

@@ -260,8 +260,10 @@ std::optional<Verdict> Liveness::JudgeSilence(Slot slot) const {
   const ProcessView& view = cluster_.view(slot);
   const MachineView& machine = *cluster_.MachineOf(slot);
   const ListeningClock& clock = cluster_.clock;
-  // If most links have broken since, it was the master's end that closed them.
+  // If most links have broken since, it was the master's end that closed them. And the master's own
+  // agent is only dialling again: if it had ended, so would this process have.
   if (view.heard && machine.closed > most_steady_since_ &&
+      machine.report.name() != cluster_.own_agent &&
       clock.Since(std::max(*machine.closed, deaf_until_)) >=
           kWitnessedLimit + 2 * clock.lateness()) {
     return Verdict{.cause = pb::Replacement::MACHINE_LOST,

@@ -27,6 +27,7 @@ Cluster::Cluster(MasterSetup setup, StateStore& store, const Observations& obser
       expected_agents(setup.agents),
       reports_per_second(setup.reports_per_second),
       continuation(std::move(setup.continuation)),
+      own_agent(std::move(setup.agent)),
       saved_state(store.saved()),
       draft(store.draft()),
       observed(observations) {}

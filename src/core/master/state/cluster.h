@@ -126,6 +126,7 @@ struct Cluster {
   const uint32_t expected_agents;
   const uint32_t reports_per_second;
   const ContinuationPolicy continuation;
+  const std::string own_agent;
   const SavedState saved_state;
   const pb::MasterState& draft;
   const Observations& observed;
