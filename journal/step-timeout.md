@@ -39,4 +39,4 @@ Built-in workers keep the ladder, and with it the session's measure of idle time
 
 The manual states the rules that a user needs. These complete them.
 
-- A custom worker has `--step-timeout` and `--start-timeout`. Once other faults have held its task up, a limit of 15 to 20 s is 15 s for one attempt. Scoring, and a start after a timeout, get twice the job's longest start, within those two. So does, once, [a start that lags behind the others](bugs/start-hang-costs-ten-minutes.md).
+- A custom worker has `--step-timeout` and `--start-timeout`. Once other faults have held its task up, a limit of 15 to 20 s is 15 s for one attempt. Scoring, and a start after a timeout, get twice the job's longest start, within those two. Any other start [is cut off at that limit, and then at eight times as much](bugs/unmeasured-start-hang-costs-ten-minutes.md).

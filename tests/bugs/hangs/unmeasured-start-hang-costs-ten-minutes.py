@@ -1,9 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A job's only custom worker hangs in its first step, and is not replaced for ten minutes.
+"""A job's only custom worker hangs in its first step, and was not replaced for ten minutes.
 
-No start has been measured, so the hang looks like a long compilation. The same holds if most workers
-hang in their starts, or if the successor of a start that was cut off does. The script waits 35 s.
+No start has been measured, so the hang looks like a long compilation. The script waits 35 s.
 
 Kind: hang
 --control: the worker hangs in its tenth step, and is replaced after 20 s.

@@ -319,17 +319,15 @@ void Faults::HangSuccessor(const std::string& name) {
   });
 }
 
-// Where the master has nothing to compare a custom worker's start with, or has already cut one off,
-// it waits for ten minutes: see tests/bugs/hangs/unmeasured-start-hang-costs-ten-minutes.py.
+// Once a start has been cut off, the next may honestly be a long one and gets more than the
+// promised time. So does the scoring of a first attempt that had too few steps to warm up.
 void Faults::EndHangsLikeLongStarts(const StagedJob& job) {
   pb::MasterState state;
   NJ_CHECK(state.ParseFromString(job.saved.state.value_or("")));
   if (!job.scenario.job.custom_worker()) return;
   std::vector<std::pair<const pb::TaskState*, Process*>> hung;
-  size_t placed = 0;
   for (int id = 0; id < state.tasks_size(); ++id) {
     const pb::AttemptState& attempt = state.tasks(id).attempt();
-    placed += attempt.has_machine() ? 1 : 0;
     for (const Machine& machine : machines_) {
       const std::string name =
           absl::StrCat("worker", id, ".", attempt.number(), "@", machine.id(), job.name_suffix);
@@ -339,13 +337,9 @@ void Faults::EndHangsLikeLongStarts(const StagedJob& job) {
       }
     }
   }
-  const bool has_measure = state.has_longest_start_seconds() && 2 * hung.size() <= placed + 1;
   for (const auto& [task, process] : hung) {
     const bool first_scores = task->done() && task->attempt().number() == 1;
-    // A lone task's first attempt has only its own earlier steps, which are no measure.
-    const bool is_only_start = state.tasks_size() == 1 && task->attempt().number() == 1;
-    if (has_measure && !task->attempt().start_was_cut() && !first_scores && !is_only_start)
-      continue;
+    if (task->attempt().cut_starts() == 0 && !first_scores) continue;
     if (warmed_up_.contains(process)) continue;
     world_.Trace("== ", process->name(), " was only slow to start");
     process->hangs = 0;

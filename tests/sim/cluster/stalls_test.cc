@@ -33,22 +33,47 @@ TEST(Stalls, AHangAfterOneLongStepEndsWithinThePromise) {
   EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
 }
 
-TEST(Stalls, EveryAttemptMayStartSlowlyAndALaterHangEndsWithinThePromise) {
+// For 20 s, these starts are the same as the hangs of the next case.
+TEST(Stalls, SlowStartsCostOneRestartInAllAndALaterHangEndsWithinThePromise) {
   StalledJob job({});
   job.Submit();
-  for (const char* name : {"worker0.", "worker1.", "worker2."}) job.Victim(name).hangs = 1;
-  job.Run(150s);
-  for (Process* worker : job.Named("worker")) worker->hangs = 0;
-  job.TimeUntilAllSave(20);
-  EXPECT_EQ(job.status().attempts_replaced(), 0);
-  job.Victim("worker1.1@").hangs = 1;
+  std::map<std::string, Time> ready_at;
+  job.meanwhile = [&] {
+    const Time now = job.stage.world.now();
+    for (Process* worker : job.Named("worker")) {
+      job.stage.audit.Struck(*worker);
+      worker->hangs = now < ready_at.try_emplace(worker->name(), now + 150s).first->second ? 1 : 0;
+    }
+  };
+  EXPECT_LT(job.TimeUntilAllSave(20), 150s + kPromise);
+  job.meanwhile = [] {};
+  EXPECT_EQ(job.status().attempts_replaced(), 1);
+  job.Victim("worker1.").hangs = 1;
   EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
-  job.Victim("worker2.1@").hangs = 1;
-  job.Victim("worker2.2@");
-  job.TimeUntil([&] { return job.Named("worker2.1@").empty(); });
+  Process& hung = job.Victim("worker2.");
+  hung.hangs = 1;
+  job.TimeUntil([&] { return !hung.alive(); });
   job.LongStep(2, 150s);
   job.TimeUntilAllSave(20);
-  EXPECT_EQ(job.status().replaced_by_cause(pb::Replacement::HUNG), 2);
+  EXPECT_EQ(job.status().replaced_by_cause(pb::Replacement::HUNG), 3);
+}
+
+TEST(Stalls, HangsInEveryFirstStartEndWithinThePromise) {
+  for (const uint32_t workers : {1, 2, 12}) {
+    StalledJob job({.workers = workers});
+    job.Submit();
+    for (TaskIndex task = 0; task < workers; ++task)
+      job.Victim(absl::StrCat("worker", task, ".")).hangs = 1;
+    EXPECT_LT(job.TimeUntilAllSave(8), kPromise) << workers;
+  }
+}
+
+TEST(Stalls, ASecondHangInAStartCostsUnderThreeMinutes) {
+  StalledJob job({.workers = 1});
+  job.Submit();
+  job.Victim("worker0.1@").hangs = 1;
+  job.Victim("worker0.2@").hangs = 1;
+  EXPECT_LT(job.TimeUntilAllSave(8), 3min);
 }
 
 TEST(Stalls, HangsInAStartEndWithinThePromiseOnceOthersHaveStarted) {
@@ -225,6 +250,17 @@ TEST(Stalls, WorkersThatWaitForABusyAgentToStartThemAreLeftAlone) {
   };
   EXPECT_LT(job.TimeUntilAllSave(1), 60s) << job.status().explanation();
   EXPECT_EQ(job.status().attempts_replaced(), 0);
+}
+
+TEST(Stalls, AStoppedLastReplicaIsContinued) {
+  StalledJob job({.servers = 2, .spare_server_machines = 1});
+  job.Submit();
+  job.TimeUntilAllSave(20);
+  Process& stopped = job.Victim("server1.");
+  stopped.shows_pause = true;
+  stopped.Pause();
+  job.machines[job.Victim("server0.").machine()].LosePower();
+  EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
 }
 
 TEST(Stalls, SnapshotsOfAnotherReleaseFailTheJobByName) {

@@ -10,21 +10,34 @@ namespace {
 // What is left of the promise is for the successor's start.
 constexpr Duration kDefaultStepTimeout = kPromise - kOneFault;
 constexpr Duration kDefaultStartTimeout = 10min;
+// Each start that was cut off gives the task's next so many times as long. An honest start that is
+// cut off begins again, so the limit rises steeply: 20 s, 160 s, and then the whole timeout.
+constexpr int kStartLimitGrowth = 8;
 
-// At most half of the other tasks are still at their own starts.
-bool OthersHaveStarted(const Cluster& cluster, TaskIndex task) {
-  // A lone task's first attempt would be measured against its own earlier steps.
-  if (cluster.workers.size() == 1) return cluster.task(task).attempt().number() > 1;
-  // All tasks may have moved together, and they had started before that.
-  if (cluster.observed.moved_for_spare.contains(task)) return true;
+// The attempt is past its warm-up, or has for a while only waited for others or made quick steps.
+bool HasStarted(const WorkerView& worker) {
+  constexpr Duration kAWhile = kStallLimit / 2;
+  return worker.report.warmed_up() ||
+         (worker.report.joined() && Millis(worker.report.unaided_ms()) < kAWhile &&
+          worker.last_heard - worker.first_heard >= kAWhile);
+}
+
+// While most tasks are still starting, they may all be compiling. So only one is cut off, and the
+// others follow once a successor has shown that this helps.
+bool MayCutStart(const Cluster& cluster, TaskIndex task) {
+  if (cluster.task(task).attempt().cut_starts() > 0) return true;
   int balance = 0;
+  bool another_was_cut = false;
   for (TaskIndex other = 0; other < cluster.workers.size(); ++other) {
-    if (other == task || !cluster.task(other).attempt().has_machine()) continue;
-    const pb::WorkerReport& report = cluster.workers[other].report;
-    const bool waits = report.joined() && Millis(report.unaided_ms()) < kStallLimit;
-    balance += report.warmed_up() || waits ? 1 : -1;
+    const pb::AttemptState& attempt = cluster.task(other).attempt();
+    if (other == task) continue;
+    another_was_cut |= attempt.cut_starts() > 0;
+    if (!attempt.has_machine()) continue;
+    const bool has_started = HasStarted(cluster.workers[other]);
+    if (has_started && attempt.number() > 1) return true;
+    balance += has_started ? 1 : -1;
   }
-  return balance >= 0;
+  return !another_was_cut || balance > 0;
 }
 
 }  // namespace
@@ -40,10 +53,9 @@ std::optional<Verdict> JudgeByTimeout(const Cluster& cluster, TaskIndex task,
   const Duration step = given(cluster.job.step_timeout_ms(), kDefaultStepTimeout);
   const Duration start =
       std::max(step, given(cluster.job.start_timeout_ms(), kDefaultStartTimeout));
-  const Duration usual_start =
-      cluster.draft.has_longest_start_seconds()
-          ? std::clamp<Duration>(2s * cluster.draft.longest_start_seconds(), step, start)
-          : start;
+  const Duration quick_start =
+      std::clamp<Duration>(2s * cluster.draft.longest_start_seconds(), step, start);
+  const Duration usual_start = cluster.draft.has_longest_start_seconds() ? quick_start : start;
   const pb::AttemptState& attempt = cluster.task(task).attempt();
   // A hang that begins as another fault ends would break the promise, though each alone fits it. So
   // one attempt gets less time. Its successor gets all of it, in case the step was merely long.
@@ -61,17 +73,21 @@ std::optional<Verdict> JudgeByTimeout(const Cluster& cluster, TaskIndex task,
   const bool is_usual = !compares && (warmed_up || attempt.follows_timeout());
   const bool timed_out =
       (warmed_up && activity == Stall::kStep) || exceeds(is_usual ? usual_start : start);
-  // A start that is far longer than the others is probably a hang. It may be a compilation with a
-  // cold cache, so its successor gets the whole timeout, and nobody is blamed.
+  // A start that is longer than any has needed so far may be a hang, and only a second attempt can
+  // tell. It may also be a compilation with a cold cache, so nobody is blamed.
+  Duration start_limit = quick_start;
+  for (uint32_t cut = 0; cut < attempt.cut_starts() && start_limit < start; ++cut) {
+    start_limit *= kStartLimitGrowth;
+  }
   const bool starts =
       !compares && !warmed_up && !(cluster.task(task).done() && attempt.number() == 1);
   const bool cuts_start = !timed_out && starts && cluster.job.start_timeout_ms() == 0 &&
-                          !attempt.start_was_cut() && exceeds(usual_start) &&
-                          OthersHaveStarted(cluster, task);
+                          exceeds(start_limit) && MayCutStart(cluster, task);
   if (!timed_out && !cuts_start) return std::nullopt;
   return Verdict{
       .cause = pb::Replacement::HUNG,
-      .detail = absl::StrFormat("%s after %.1f s", Describe(activity), Seconds(witnessed)),
+      .detail = absl::StrFormat("%s after %.1f s%s", Describe(activity), Seconds(witnessed),
+                                cuts_start ? " (for slow starts, give --start-timeout)" : ""),
       .stalled = timed_out ? witnessed : Duration{},
       .timed_out = timed_out,
       .cuts_start = cuts_start};

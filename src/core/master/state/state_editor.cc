@@ -291,6 +291,11 @@ uint32_t StateEditor::CountTimeout(TaskIndex id) {
   return attempt.timeouts();
 }
 
+void StateEditor::NoteCutStart(TaskIndex id) {
+  pb::AttemptState& attempt = this->attempt(Slot::Worker(id));
+  attempt.set_cut_starts(attempt.cut_starts() + 1);
+}
+
 void StateEditor::NoteStart(Duration lasted) {
   const auto seconds =
       static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(lasted).count());
@@ -512,7 +517,7 @@ void StateEditor::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
   pb::TaskState& task = this->task(id);
   if (report.warmed_up()) {
     task.mutable_attempt()->clear_follows_timeout();
-    task.mutable_attempt()->clear_start_was_cut();
+    task.mutable_attempt()->clear_cut_starts();
   }
   if (report.saved_steps() > task.steps()) {
     task.set_steps(report.saved_steps());

@@ -85,7 +85,7 @@ class StateEditor {
   // It has made progress, so its crashes, kills and stalls no longer count against it.
   void ForgiveCrashes(Slot slot);
   void NoteStart(Duration lasted);
-  void NoteCutStart(TaskIndex id) { attempt(Slot::Worker(id)).set_start_was_cut(true); }
+  void NoteCutStart(TaskIndex id);
   void SetWhole(ServerId id, bool whole);
   void SetAside(ServerId id, bool aside);
 
