@@ -74,6 +74,13 @@ int64_t nightjar_score(nightjar_scorer* scorer, const nightjar_value* values, si
 int64_t nightjar_score_outputs(nightjar_scorer* scorer, const nightjar_value* values, size_t rows,
                                float* predictions);
 
+// As nightjar_score_outputs, for rows that have some values in common, such as one user's
+// candidates. `shared` has a value for each of the scorer's first `shared_count` columns, which
+// holds for all rows. Each row of `values` has only the remaining columns.
+int64_t nightjar_score_shared(nightjar_scorer* scorer, const nightjar_value* shared,
+                              size_t shared_count, const nightjar_value* values, size_t rows,
+                              float* predictions);
+
 // As nightjar_score, for a LIBSVM model. Row i has the entries from row_starts[i] up to
 // row_starts[i + 1].
 int64_t nightjar_score_sparse(nightjar_scorer* scorer, const uint64_t* row_starts,

@@ -214,8 +214,21 @@ class Model:
     ) -> NDArray[np.float32]:
         """One prediction for each row of some files, or of columns given by name.
 
-        The keywords are for files, and mean what `--columns`, `--header` and `--quote` do.
+        A column of one row holds for all rows. The keywords are for files, and mean what
+        `--columns`, `--header` and `--quote` do.
         """
+    def evaluate(
+        self,
+        data: str | PathLike[str] | Sequence[str | PathLike[str]],
+        *,
+        by: str | Sequence[str] = (),
+        group: str | None = None,
+        max_damaged: float | None = None,
+        columns: Sequence[str] | None = None,
+        header: bool | str | None = None,
+        quote: str | None = None,
+    ) -> dict[str, Any]:
+        """What `nightjar eval --json` prints for labelled files, under the same options."""
     def encode(self, data: _Columns | _ArrowTable) -> Rows:
         """The columns and numbers that a worker would have read from a file of these values."""
     def lookup(self, matrix: str | int, keys: ArrayLike, as_of: Rows | None = None) -> NDArray[Any]:
@@ -231,7 +244,7 @@ def join(program: dict[str, int]) -> Task:
 def load(model: str | PathLike[str], poll_seconds: float = 0) -> Model:
     """Unless `poll_seconds` is 0, a background thread refreshes the model that often."""
 
-# The rest is for nightjar.torch: see python/src/torch.cc.
+# The rest is for nightjar.torch: see python/src/torch.cc and torch_scoring.cc.
 
 class ModuleJob:
     @property
@@ -260,7 +273,6 @@ class ModuleBatch:
     def numbers(self, index: int) -> NDArray[np.float64]: ...
     def further_labels(self, index: int) -> NDArray[np.float64]: ...
     def slopes(self, first: int, count: int) -> NDArray[np.float32]: ...
-    def predictions(self, first: int, count: int) -> NDArray[np.float32]: ...
     def tensor(self, index: int) -> NDArray[np.float32]: ...
     def lists(self, table: int) -> list[int]: ...
     def lengths(self, table: int, column: int, first: int, count: int) -> NDArray[np.int64]: ...
@@ -275,17 +287,27 @@ class ModuleBatch:
 class PublishedModule:
     job: ModuleJob
     version: int
-    def __init__(self, model: str | PathLike[str]) -> None: ...
     def tensor(self, index: int) -> NDArray[np.float32]: ...
-    def scan(
-        self,
-        data: Any,
-        visit: Callable[[ModuleBatch], None],
-        columns: Sequence[str] | None,
-        header: bool | str | None,
-        quote: str | None,
-    ) -> list[int]: ...
 
+def load_module(
+    model: str | PathLike[str], poll_seconds: float, make: Callable[[PublishedModule], Any]
+) -> Model: ...
+def code_of(model: Model) -> Any: ...
+def scan_module(
+    model: Model,
+    data: Any,
+    visit: Callable[[PublishedModule, ModuleBatch], None],
+    columns: Sequence[str] | None,
+    header: bool | str | None,
+    quote: str | None,
+) -> list[int]: ...
+def serve_module(
+    model: str | PathLike[str],
+    listen: str,
+    name: str,
+    make: Callable[[PublishedModule], Any],
+    wait: Callable[[], None],
+) -> None: ...
 def train_module(
     task: Task,
     learn: Callable[[ModuleBatch], None],

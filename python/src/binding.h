@@ -48,6 +48,11 @@ struct EncodedRows : Rows {
   std::shared_ptr<const Model> version = nullptr;  // That encoded them, unless a task read them.
 };
 
+// The job of a PyTorch module.
+struct ModuleJob {
+  pb::JobSpec spec;
+};
+
 // Converting to this copies only an array of another type or layout.
 template <typename T>
 using Array = py::array_t<T, py::array::c_style | py::array::forcecast>;
@@ -93,6 +98,7 @@ void BindTypes(py::module_& module);
 void BindTask(py::module_& module);
 void BindModel(py::module_& module);
 void BindTorch(py::module_& module);
+void BindTorchScoring(py::module_& module);
 
 // Raises what a signal's handler raises, such as KeyboardInterrupt. Takes the GIL.
 inline void CheckSignals() {

@@ -1,5 +1,6 @@
 // Scoring an exported model in this process.
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
 #include <pybind11/stl/filesystem.h>
 
 #include <charconv>
@@ -11,7 +12,7 @@
 #include "core/session/routing.h"
 #include "io/os/logins.h"
 #include "learn/client/throwing.h"
-#include "named_values.h"
+#include "loaded_model.h"
 #include "scored_files.h"
 #include "serving/predict/live_model.h"
 #include "serving/predict/score_files.h"
@@ -23,47 +24,6 @@ namespace {
 
 using namespace pybind11::literals;
 using Path = std::filesystem::path;
-
-void LogWarning(const std::string& text) {
-  const py::object logger = py::module_::import("logging").attr("getLogger")("nightjar");
-  logger.attr("warning")("%s", py::bytes(text).attr("decode")("utf-8", "replace"));
-}
-
-// A model as Python holds it.
-struct LoadedModel {
-  explicit LoadedModel(std::unique_ptr<LiveModel> model) : live(std::move(model)) {}
-  LoadedModel(const LoadedModel&) = delete;
-  LoadedModel& operator=(const LoadedModel&) = delete;
-  ~LoadedModel() {
-    const WithoutGil gil;  // Its polling thread may be waiting for storage.
-    live.reset();
-  }
-
-  // Logs why a new version is not in use, once for each reason. Needs the GIL.
-  void WarnIfStale() {
-    const absl::Status status = live->status();
-    if (std::exchange(seen, status) == status || status.ok()) return;
-    // Callers with different columns may end and renew a reason with every call.
-    if (status == logged && Time::clock::now() < logged_at + 1min) return;
-    logged = status;
-    logged_at = Time::clock::now();
-    LogWarning(std::string(status.message()));
-  }
-
-  // Logs it only once. Needs the GIL.
-  void WarnOfLackedFolders(const NamedValues& values) {
-    if (has_warned_of_folders) return;
-    const std::string warning = LackedFoldersWarning(values.model().job().input(), values.places());
-    has_warned_of_folders = !warning.empty();
-    if (has_warned_of_folders) LogWarning(warning);
-  }
-
-  std::unique_ptr<LiveModel> live;
-  bool has_warned_of_folders = false;
-  absl::Status seen;
-  absl::Status logged;
-  Time logged_at;
-};
 
 Array<float> ToArray(std::vector<float> values) {
   auto owned = std::make_unique<std::vector<float>>(std::move(values));
@@ -77,7 +37,7 @@ Array<float> PredictRows(const Model& model, const EncodedRows& rows) {
   std::vector<float> predictions;
   {
     const WithoutGil gil;
-    ThrowIfError(CheckPredicts(model.job()));
+    ThrowIfError(model.CheckScores());
     ThrowIfError(CheckSameEncoding(*rows.input, model.job().input()));
     Scorer scorer(model);
     const std::span<const float> own = ValueOrThrow(scorer.Predict(rows));
@@ -145,7 +105,13 @@ auto WithValues(LoadedModel& loaded, const py::object& data, auto use) {
 Array<float> PredictValues(LoadedModel& loaded, const py::object& data) {
   return ToArray(WithValues(loaded, data, [](ValueScorer& scorer, const auto& source, size_t rows) {
     std::vector<float> predictions(rows * scorer.outputs());
-    ThrowIfError(ValueOrThrow(scorer.Predict(source, predictions, scorer.outputs())).first);
+    if constexpr (std::is_same_v<decltype(source), const NamedValues&>) {
+      ThrowIfError(
+          ValueOrThrow(scorer.Predict(source, predictions, scorer.outputs(), source.is_shared()))
+              .first);
+    } else {
+      ThrowIfError(ValueOrThrow(scorer.Predict(source, predictions, scorer.outputs())).first);
+    }
     return predictions;
   }));
 }
@@ -179,22 +145,16 @@ void ParseLines(std::string_view text, std::vector<float>& numbers) {
 }
 
 // The files are read on other threads, while this one watches for Ctrl-C.
-Array<float> PredictPaths(LoadedModel& loaded, const ScoredFiles& files) {
-  std::vector<float> predictions;
+void ScoreFiles(LoadedModel& loaded, absl::FunctionRef<absl::Status(const Model&)> score) {
   {
     const WithoutGil gil;
     ThrowIfError(StorageCall::CheckIsSafe());  // ScoreFiles checks too, but on the new thread.
     const StorageCall call;
     std::stop_source interrupt;
-    const auto score = [&](const Model& model) {
+    auto done = std::async(std::launch::async, [&] {
       const StoppableStorage stoppable(interrupt.get_token());
-      predictions.clear();
-      return PredictFiles(model, files, [&](std::string_view lines) {
-        ParseLines(lines, predictions);
-        return interrupt.stop_requested() ? absl::CancelledError() : absl::OkStatus();
-      });
-    };
-    auto done = std::async(std::launch::async, [&] { return loaded.live->ScoreFiles(score); });
+      return loaded.live->ScoreFiles(score);
+    });
     const absl::Cleanup stop = [&] { interrupt.request_stop(); };
     while (done.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
       CheckSignals();
@@ -202,6 +162,17 @@ Array<float> PredictPaths(LoadedModel& loaded, const ScoredFiles& files) {
     ThrowIfError(done.get());
   }
   loaded.WarnIfStale();
+}
+
+Array<float> PredictPaths(LoadedModel& loaded, const ScoredFiles& files) {
+  std::vector<float> predictions;
+  ScoreFiles(loaded, [&](const Model& model) {
+    predictions.clear();
+    return PredictFiles(model, files, [&](std::string_view lines) {
+      ParseLines(lines, predictions);
+      return absl::OkStatus();
+    });
+  });
   return ToArray(std::move(predictions));
 }
 
@@ -226,8 +197,31 @@ Array<float> PredictAny(LoadedModel& loaded, const py::object& data, const FileC
 py::array Predict(LoadedModel& loaded, const py::object& data, const FileColumns& columns,
                   const FileHeader& header, const std::optional<std::string>& quote) {
   py::array predictions = PredictAny(loaded, data, columns, header, quote);
-  const py::ssize_t outputs = OutputCount(loaded.live->current()->job().input());
+  const py::ssize_t outputs = std::ssize(ScoredLabels(loaded.live->current()->job()));
   return outputs == 1 ? predictions : predictions.reshape({predictions.size() / outputs, outputs});
+}
+
+py::object EvaluatePaths(LoadedModel& loaded, const py::object& data,
+                         const std::variant<std::string, Names>& by,
+                         const std::optional<std::string>& group, std::optional<double> max_damaged,
+                         const FileColumns& columns, const FileHeader& header,
+                         const std::optional<std::string>& quote) {
+  std::optional<ScoredFiles> files = FilesOf(data, columns, header, quote);
+  if (!files) throw py::type_error("evaluate takes the paths of labelled files");
+  files->max_damaged_share = max_damaged;
+  const Names* names = std::get_if<Names>(&by);
+  const Breakdown breakdown{
+      names != nullptr ? *names
+                       : Names(absl::StrSplit(std::get<std::string>(by), ',', absl::SkipEmpty())),
+      group.value_or("")};
+  std::string json;
+  ScoreFiles(loaded, [&](const Model& model) -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(const ScoredData scored, EvaluateFiles(model, *files, breakdown));
+    NJ_ASSIGN_OR_RETURN(const auto slices, SliceRecords(scored, breakdown.by));
+    json = EvaluationJson(Evaluate(scored, slices, scored.records.groups), breakdown, slices);
+    return absl::OkStatus();
+  });
+  return py::module_::import("json").attr("loads")(json);
 }
 
 EncodedRows Encode(LoadedModel& loaded, const py::object& data) {
@@ -274,15 +268,17 @@ void BindModel(py::module_& module) {
   };
   py::class_<LoadedModel>(module, "Model")
       .def_property_readonly("columns", columns)
-      .def_property_readonly("outputs",
-                             [](const LoadedModel& loaded) {
-                               return LabelsOfOutputs(loaded.live->current()->job().input());
-                             })
+      .def_property_readonly(
+          "outputs",
+          [](const LoadedModel& loaded) { return ScoredLabels(loaded.live->current()->job()); })
       .def_property_readonly("version",
                              [](const LoadedModel& loaded) { return loaded.live->version(); })
       .def_property_readonly("matrices",
                              [](const LoadedModel& loaded) { return loaded.live->matrix_names(); })
       .def("predict", Predict, "data"_a, py::kw_only(), "columns"_a = py::none(),
+           "header"_a = py::none(), "quote"_a = py::none())
+      .def("evaluate", EvaluatePaths, "data"_a, py::kw_only(), "by"_a = Names(),
+           "group"_a = py::none(), "max_damaged"_a = py::none(), "columns"_a = py::none(),
            "header"_a = py::none(), "quote"_a = py::none())
       .def("explain", Explain, "row"_a)
       .def("check", [](const LoadedModel& loaded) { ThrowIfError(loaded.live->status()); })

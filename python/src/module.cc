@@ -10,4 +10,5 @@ PYBIND11_MODULE(_core, module) {
   nightjar::python::BindTask(module);
   nightjar::python::BindModel(module);
   nightjar::python::BindTorch(module);
+  nightjar::python::BindTorchScoring(module);
 }

@@ -20,14 +20,19 @@ class NamedValues {
   const Names& names() const { return names_; }
   const Places& places() const { return places_; }
   size_t rows() const { return rows_; }
-  std::string_view operator()(size_t row, size_t place) const { return columns_[place][row]; }
+  // For each name, whether its column has one row, which then holds for all.
+  const std::vector<uint8_t>& is_shared() const { return is_shared_; }
+  std::string_view operator()(size_t row, size_t place) const {
+    return columns_[place][is_shared_[place] != 0 ? 0 : row];
+  }
 
  private:
   Names names_;
   Places places_;
   std::shared_ptr<const Model> model_;
   std::vector<TextColumn> columns_;  // By name. Those that are not read stay empty.
-  size_t rows_ = 0;
+  std::vector<uint8_t> is_shared_;
+  size_t rows_ = 1;
 };
 
 }  // namespace nightjar::python

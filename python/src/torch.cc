@@ -1,26 +1,17 @@
 // What nightjar.torch needs of the library. It deals in NumPy arrays, and does not link PyTorch.
 #include <google/protobuf/util/json_util.h>
-#include <pybind11/stl/filesystem.h>
 
 #include <cmath>
-#include <numeric>
 
 #include "binding.h"
-#include "io/os/logins.h"
 #include "job/module.h"
 #include "job/shape.h"
 #include "learn/client/throwing.h"
 #include "learn/models/torch/module_batch.h"
 #include "learn/train/trainer.h"
-#include "named_values.h"
-#include "scored_files.h"
 
 namespace nightjar::python {
 namespace {
-
-struct ModuleJob {
-  pb::JobSpec spec;
-};
 
 ModuleJob JobOfTask(const Task& task) {
   ModuleJob job;
@@ -94,88 +85,6 @@ void TrainModule(Task& task, const py::function& learn, const py::function& scor
   const WithoutGil gil;
   RunTrainer(task, make_batch, probe_sums);
 }
-
-// One version of a model, which is never refreshed: the module holds a copy of its tensors.
-class PublishedModule {
- public:
-  explicit PublishedModule(const std::filesystem::path& path)
-      : live_(ValueOrThrow(
-            LiveModel::Open(TakeLogin(path.string()), 0, LiveModel::Columns::kOfEachCall))),
-        model_(live_->current()) {
-    if (!job().has_module()) {
-      throw Error(path.string() + " was not trained as a PyTorch module: use nightjar.load");
-    }
-    ThrowIfError(CheckModuleFits(job()));
-  }
-
-  const pb::JobSpec& job() const { return model_->job(); }
-  uint32_t version() const { return model_->version(); }
-
-  Array<float> Tensor(int index) const {
-    if (index < 0 || index >= job().module().tensors_size()) throw py::index_error();
-    const ServedMatrix& matrix = model_->matrix(MatrixOfTensor(job().module(), index));
-    std::vector<Key> keys(matrix.rows());
-    std::iota(keys.begin(), keys.end(), Key{0});
-    Array<float> values = NewArray<float>({keys.size() * matrix.width()});
-    matrix.Copy(keys, {values.mutable_data(), keys.size() * matrix.width()});
-    return values;
-  }
-
-  // Gives `visit` the sound rows, in batches that have their embeddings. Returns, for each damaged
-  // record, how many sound ones come before it.
-  std::vector<size_t> Scan(const py::object& data, const py::function& visit,
-                           const FileColumns& columns, const FileHeader& header,
-                           const std::optional<std::string>& quote) const {
-    ModuleBatch batch(job(), [&](ModuleBatch& own, bool /*learns*/) {
-      const py::gil_scoped_acquire gil;
-      visit(&own);
-    });
-    if (NamedValues::Takes(data)) {
-      if (columns || header || quote) throw py::type_error(kOnlyForFiles);
-      const NamedValues values(*live_, data);
-      const WithoutGil gil;
-      Show(ValueOrThrow(EncodeValues(job().input(), values.names(), values, values.rows())), batch);
-      return {};
-    }
-    const std::optional<ScoredFiles> files = FilesOf(data, columns, header, quote);
-    if (!files)
-      throw py::type_error("give paths, a dict of columns, a data frame or an Arrow table");
-    const WithoutGil gil;
-    return ScanFiles(*files, batch);
-  }
-
- private:
-  std::vector<size_t> ScanFiles(const ScoredFiles& files, ModuleBatch& batch) const {
-    OrderedScan scan(Labels::kIgnored);
-    ThrowIfError(scan.PlanForModule(job(), files));
-    ThrowIfError(scan.CheckReadings(*model_, batch));
-    std::vector<size_t> damaged;
-    size_t sound = 0;
-    for (size_t split = 0; split < scan.splits(); ++split) {
-      ThrowIfError(scan.Read(split, [&](const ScannedRows& scanned) {
-        for (const DamagedRecord& record : scanned.damaged) {
-          damaged.push_back(sound + record.before_row);
-        }
-        sound += scanned.rows.size();
-        Show(scanned.rows, batch);
-        return absl::OkStatus();
-      }));
-    }
-    return damaged;
-  }
-
-  void Show(const Rows& rows, ModuleBatch& batch) const {
-    for (const KeyedValues& part : batch.Hold(rows)) {
-      if (part.matrix == MatrixOfTensor(job().module(), 0)) break;  // The module has those.
-      const std::span values = std::get<std::span<float>>(part.values);
-      ThrowIfError(model_->Read([&] { model_->matrix(part.matrix).Copy(part.keys, values); }));
-    }
-    batch.Score();
-  }
-
-  std::unique_ptr<LiveModel> live_;
-  std::shared_ptr<const Model> model_;
-};
 
 // An array over a batch's memory, valid only while the batch is with Python.
 template <typename T>
@@ -263,11 +172,6 @@ void BindModuleBatch(py::module_& module) {
              const std::vector<float> slopes = b.FindSlopes(RangeIn(b, first, count));
              return NewArray({slopes.size()}, slopes.data());
            })
-      .def("predictions",
-           [](B& b, size_t first, size_t count) {
-             const std::vector<float> predictions = b.Predictions(RangeIn(b, first, count));
-             return NewArray({predictions.size()}, predictions.data());
-           })
       .def("set_margins", SetMargins);
 }
 
@@ -304,15 +208,6 @@ void BindTorch(py::module_& module) {
       .def("other_sketch", [](J& job, const std::string& module) {
         return OtherSketch(job.spec.module(), ParseModule(module));
       });
-  py::class_<PublishedModule>(module, "PublishedModule")
-      .def(py::init([](const std::filesystem::path& path) {
-        const WithoutGil gil;
-        return std::make_unique<PublishedModule>(path);
-      }))
-      .def_property_readonly("job", [](const PublishedModule& own) { return ModuleJob{own.job()}; })
-      .def_property_readonly("version", &PublishedModule::version)
-      .def("tensor", &PublishedModule::Tensor)
-      .def("scan", &PublishedModule::Scan);
   module.def("train_module", TrainModule);
   module.def(
       "job_rows", [](const Task& task) { return task.pace().job_rows; },

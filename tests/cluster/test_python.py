@@ -237,6 +237,6 @@ def test_predict_matches_the_command(lab, clicks):
     columns["I1"] = [int(text) if text else None for text in columns["I1"]]
     np.testing.assert_array_equal(model.predict(columns), np.delete(expected, 100))
     with pytest.raises(nightjar.Error, match="differ in length"):
-        model.predict(columns | {"C3": ["a"]})
+        model.predict(columns | {"C3": ["a", "b"]})
     with pytest.raises(nightjar.Error, match="nowhere"):
         nightjar.load(lab.folder / "nowhere")

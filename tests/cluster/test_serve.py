@@ -309,7 +309,7 @@ def test_the_protocols_calls_and_its_refusals(lab):
         "2 values, but its shape says 3": with_price(shape=[3]),
         "a row has 2 values": with_price(shape=[2, 1], data=[["1", "2"], []]),
         "mixes arrays and values": with_price(data=[["1"], "2"]),
-        "has 1 rows, but 'site' has 2": with_price(shape=[1], data=["1"]),
+        "has 3 rows, but 'site' has 2": with_price(shape=[3], data=["1", "2", "3"]),
         "'1' is not of its datatype": with_price(data=[1, 2]),
         "'300' is not of its datatype": with_price(datatype="INT8", data=[1, 300]),
         "'price' takes one value for each row": with_price(data=[["1", "2"], []]),

@@ -40,8 +40,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const size_t rows = (*request)->rows;
   NJ_CHECK((*request)->inputs.size() == (*request)->names.size());
   for (const nightjar::InputTensor& input : (*request)->inputs) {
-    NJ_CHECK(!input.has_lists() || input.list_ends.size() == rows);
-    NJ_CHECK(std::ranges::is_sorted(input.list_ends) && input.StartOf(rows) == input.values());
+    NJ_CHECK(!input.has_lists() || input.list_ends.size() == input.rows);
+    NJ_CHECK(input.rows == rows || input.rows == 1);
+    NJ_CHECK(std::ranges::is_sorted(input.list_ends) &&
+             input.StartOf(input.rows) == input.values());
   }
   return 0;
 }

@@ -1,7 +1,7 @@
 """Train your own PyTorch module on Nightjar. See docs/pytorch.md."""
 
 from nightjar.torch._inputs import Batch, Embedding, EmbeddingBag, Numbers
-from nightjar.torch._scoring import Scorer, load
+from nightjar.torch._scoring import Scorer, load, serve
 from nightjar.torch._training import train
 
-__all__ = ["Batch", "Embedding", "EmbeddingBag", "Numbers", "Scorer", "load", "train"]
+__all__ = ["Batch", "Embedding", "EmbeddingBag", "Numbers", "Scorer", "load", "serve", "train"]

@@ -119,6 +119,17 @@ class Model:
             elif constants or not isinstance(stored, Constant):
                 stored.load(values)
 
+    def clash_with(self, other: "Model", source: _Source) -> str | None:
+        """Names what loading `source` into this module would change in the other."""
+        if self.module is other.module:
+            return "the module"
+        for stored, values in self.matrices(source):
+            if stored.memory() not in other._memory:
+                continue
+            if not isinstance(stored, Constant) or not stored.initial_values().equal(values):
+                return f"'{stored.name}'"
+        return None
+
     @torch.inference_mode(False)
     def serve(self, source: _Source) -> None:
         """Readies the module for scoring, unless it is ready. The gate and scorers both come here.

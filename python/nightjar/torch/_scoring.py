@@ -1,14 +1,20 @@
-"""Scores rows with a published module."""
+"""Scores rows with a published module. The other half is python/src/module_formula.h."""
 
 import json
+import signal
+import sys
+import threading
+import time
+import weakref
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext, suppress
 from os import PathLike
 from typing import Any
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor
+from torch import Tensor, nn
 
 from nightjar import _core
 from nightjar.torch._inputs import Batch, batches
@@ -18,39 +24,109 @@ from nightjar.torch._probe import miss_of_probe
 SCORED_ROWS = 1024  # In one call of `forward`.
 
 
-class Scorer:
-    """One version of a published model. `module` has its parameters and buffers."""
+class _Code:
+    """The module that scores one version."""
+
+    def __init__(self, model: Model, one_at_a_time: bool) -> None:
+        self.model = model
+        self._turn: AbstractContextManager[Any] = nullcontext()
+        if one_at_a_time:
+            self._turn = threading.Lock()
+
+    def score(
+        self,
+        published: _core.PublishedModule,
+        step: _core.ModuleBatch,
+        function: Callable[[Batch], Tensor] | None = None,
+    ) -> NDArray[np.float32]:
+        """What `function` gives for the step's rows. By default, their log odds."""
+        function = function or self.model.forward
+        with self._turn, torch.no_grad():
+            self.model.serve(published)
+            return torch.cat(
+                [function(batch).float() for batch in batches(step, SCORED_ROWS)]
+            ).numpy()
+
+
+class _CodeMaker:
+    """Makes the module for each version of a model, and refuses a version that it does not fit."""
 
     def __init__(
-        self, model: str | PathLike[str], make: Maker, *, check_forward: bool = True
+        self, model: str | PathLike[str], make: Maker, check_forward: bool, one_at_a_time: bool
     ) -> None:
-        self._published = _core.PublishedModule(model)
-        job = self._published.job
+        self._name = model
+        self._make = make
+        self._check_forward = check_forward
+        self._one_at_a_time = one_at_a_time
+        self._in_use: weakref.WeakSet[_Code] = weakref.WeakSet()
+
+    def __call__(self, published: _core.PublishedModule) -> _Code:
+        job = published.job
         spec = json.loads(job.module)
-        self._model = Model(Recipe(make, spec["params"], spec["labels"], job), job)
-        if change := self._model.change_since(job):
-            raise _core.Error(f"the module is not the one that {model} was trained as: {change}")
-        self._model.serve(self._published)
-        self._lists_outputs = job.lists_outputs
-        self.module = self._model.module
-        self.version = self._published.version
-        if check_forward and (miss := miss_of_probe(self._model, job)):
+        model = Model(Recipe(self._make, spec["params"], spec["labels"], job), job)
+        if change := model.change_since(job):
             raise _core.Error(
-                f"the module does not compute what version {self.version} of {model} was judged "
-                f"by: {miss}. Use the code that trained that version, and keep in buffers whatever "
-                "differs between processes. If the difference is meant, give check_forward=False"
+                f"the module is not the one that {self._name} was trained as: {change}"
             )
+        for other in list(self._in_use):
+            if shared := model.clash_with(other.model, published):
+                raise _core.Error(
+                    f"{shared} is the same object for each version, so two cannot be in memory. "
+                    "Make it in the constructor, or start the process again"
+                )
+        model.serve(published)
+        if self._check_forward and (miss := miss_of_probe(model, job)):
+            raise _core.Error(
+                f"the module does not compute what version {published.version} of {self._name} "
+                f"was judged by: {miss}. Use the code that trained that version, and keep in "
+                "buffers whatever differs between processes. If the difference is meant, give "
+                "check_forward=False"
+            )
+        code = _Code(model, self._one_at_a_time)
+        self._in_use.add(code)
+        return code
+
+
+class Scorer:
+    """A published model with its module. Each call uses one whole version."""
+
+    def __init__(
+        self,
+        model: str | PathLike[str],
+        make: Maker,
+        *,
+        check_forward: bool = True,
+        poll_seconds: float = 0,
+    ) -> None:
+        maker = _CodeMaker(model, make, check_forward, one_at_a_time=False)
+        self._loaded = _core.load_module(model, poll_seconds, maker)
+        self._polls = poll_seconds > 0
+
+    @property
+    def version(self) -> int:
+        return self._loaded.version
+
+    @property
+    def module(self) -> nn.Module:
+        """It has the parameters and buffers of the version in use."""
+        return _core.code_of(self._loaded).model.module
+
+    @property
+    def outputs(self) -> list[str]:
+        """The label of each column of `predict`."""
+        return self._loaded.outputs
+
+    def check(self) -> None:
+        """Raises if a new version could not be taken up. For health checks."""
+        self._loaded.check()
 
     def predict(self, data: Any, **reading: Any) -> NDArray[np.float32]:
         """Each label's probability or mean: (rows,), or (rows, labels) if there are several."""
-        return self.apply(self._predict, data, **reading)
+        return self._loaded.predict(data, **reading)
 
-    def _predict(self, batch: Batch) -> Tensor:
-        outputs = self._model.forward(batch)
-        if not self._lists_outputs:
-            return outputs.sigmoid()
-        batch._step.set_margins(batch._rows.start, outputs.numpy())
-        return torch.from_numpy(batch._step.predictions(*batch._range)).reshape(outputs.shape)
+    def evaluate(self, data: Any, **options: Any) -> dict[str, Any]:
+        """Scores on labelled files. It takes `by` and `group`, as `nightjar.Model.evaluate`."""
+        return self._loaded.evaluate(data, **options)
 
     def apply(
         self,
@@ -65,21 +141,58 @@ class Scorer:
 
         `data` and the keywords are as for `nightjar.Model.predict`. A damaged line gets NaN.
         """
-        self._model.serve(self._published)
-        parts: list[Tensor] = []
+        if self._polls:
+            raise _core.Error(
+                "apply could mix one version's module with the next one's embeddings: load the "
+                "model without poll_seconds"
+            )
+        code: _Code = _core.code_of(self._loaded)
+        parts: list[NDArray[np.float32]] = []
 
-        def visit(step: _core.ModuleBatch) -> None:
-            parts.extend(function(batch).float() for batch in batches(step, SCORED_ROWS))
+        def visit(published: _core.PublishedModule, step: _core.ModuleBatch) -> None:
+            parts.append(code.score(published, step, function))
 
-        with torch.no_grad():
-            damaged = self._published.scan(data, visit, columns, header, quote)
-        results = torch.cat(parts).numpy() if parts else np.empty(0, np.float32)
+        damaged = _core.scan_module(self._loaded, data, visit, columns, header, quote)
+        results = np.concatenate(parts) if parts else np.empty(0, np.float32)
         return np.insert(results, damaged, np.nan, axis=0) if damaged else results
 
 
-def load(model: str | PathLike[str], make: Maker, *, check_forward: bool = True) -> Scorer:
+def load(
+    model: str | PathLike[str], make: Maker, *, check_forward: bool = True, poll_seconds: float = 0
+) -> Scorer:
     """Makes the module as its job did, and gives it the weights of a folder's current version.
 
-    With `check_forward`, it must score some made-up rows as it did when the job ended.
+    With `check_forward`, it must score some made-up rows as it did when the job ended. Unless
+    `poll_seconds` is 0, a background thread does the same for each later version.
     """
-    return Scorer(model, make, check_forward=check_forward)
+    return Scorer(model, make, check_forward=check_forward, poll_seconds=poll_seconds)
+
+
+def serve(
+    make: Maker,
+    model: str | PathLike[str],
+    *,
+    listen: str = "127.0.0.1:8000",
+    name: str = "",
+    check_forward: bool = True,
+) -> None:
+    """Runs `nightjar serve` with the module as its scorer, until SIGINT or SIGTERM.
+
+    `forward` gets one request at a time.
+    """
+
+    def wait() -> None:
+        with suppress(KeyboardInterrupt):
+            while True:
+                time.sleep(0.1)  # A signal that another thread has caught would not end a sleep.
+        print("Answering the last requests.", file=sys.stderr)
+
+    is_main = threading.current_thread() is threading.main_thread()
+    earlier = signal.signal(signal.SIGTERM, signal.default_int_handler) if is_main else None
+    try:
+        maker = _CodeMaker(model, make, check_forward, one_at_a_time=True)
+        with suppress(KeyboardInterrupt):
+            _core.serve_module(model, listen, name, maker, wait)
+    finally:
+        if earlier is not None:
+            signal.signal(signal.SIGTERM, earlier)

@@ -20,7 +20,8 @@ struct ModelOptions {
   std::vector<std::string> others;
   std::vector<std::string> data;
   OptionTexts reading;
-  std::string by;
+  Breakdown breakdown;
+  Names with;
   std::optional<double> max_damaged;
   uint64_t row = 0;
   bool json = false;
@@ -55,19 +56,16 @@ absl::StatusOr<ScoredFiles> FilesOf(const ModelOptions& options, PipedInput& pip
 absl::Status Eval(const ModelOptions& options) {
   PipedInput piped;
   NJ_ASSIGN_OR_RETURN(const ScoredFiles files, FilesOf(options, piped));
-  if (!options.others.empty()) {
-    NJ_ASSIGN_OR_RETURN(const std::string text,
-                        CompareModels(options.model, options.others, files, options.json));
-    return Print(text);
-  }
-  NJ_ASSIGN_OR_RETURN(const Evaluation evaluation, EvaluateFiles(options.model, files, options.by));
-  return Print(FormatEvaluation(evaluation, options.by, options.json));
+  Names models = options.others;
+  models.insert(models.begin(), options.model);
+  NJ_ASSIGN_OR_RETURN(const auto comparison, CompareModels(models, files, options.breakdown));
+  return Print(FormatComparison(comparison, options.json));
 }
 
 absl::Status Predict(const ModelOptions& options) {
   PipedInput piped;
   NJ_ASSIGN_OR_RETURN(const ScoredFiles files, FilesOf(options, piped));
-  return PredictFiles(options.model, files, Print);
+  return PredictFiles(options.model, files, options.with, Print);
 }
 
 absl::Status Explain(const ModelOptions& options) {
@@ -121,11 +119,16 @@ void AddModelCommands(CLI::App& app) {
                    "Fail above this share of damaged lines (default: as in training)")
       ->type_name("SHARE")
       ->check(CLI::Range(0.0, 1.0).description(""));
-  CLI::Option* others =
-      eval->add_option("OTHER", options->others, "Models to compare with it, on the same rows");
-  eval->add_option("--by", options->by, "Also score each value of this column")
-      ->type_name("COL")
-      ->excludes(others);
+  eval->add_option("OTHER", options->others, "Models to compare with it, on the same rows");
+  const auto add_columns = [](CLI::App* command, const char* name, Names& to, const char* help) {
+    command->add_option(name, to, help)->type_name("A,B")->delimiter(',')->allow_extra_args(false);
+  };
+  add_columns(eval, "--by", options->breakdown.by,
+              "Also score each combination of these columns' values, with numbers in buckets");
+  eval->add_option("--group", options->breakdown.group,
+                   "Also give the mean AUC within this column's values, such as requests")
+      ->type_name("COL");
+  add_columns(predict, "--with", options->with, "Print these columns before the predictions");
   eval->add_flag("--json", options->json, "Print the scores as JSON");
   explain->add_option("--row", options->row, "Explain the prediction for this row, counted from 1")
       ->type_name("N")

@@ -1,71 +1,127 @@
 #include "cli/commands/model_comparison.h"
 
-#include <absl/strings/str_format.h>
+#include <numeric>
 
-#include <nlohmann/json.hpp>
-
+#include "job/outputs.h"
 #include "learn/train/paired_losses.h"
-#include "registry/model_io/manifest.h"
 
 namespace nightjar {
 namespace {
 
-// In log loss or RMSE, over the rows that both models can read.
-struct PairedDifference {
-  double difference = 0;
-  double standard_error = 0;
+absl::Status UnlikeLabels() {
+  return absl::InvalidArgumentError(
+      "the models do not read the same labels and weights from these rows");
+}
+
+// One output of a model, beside the same output of the first model.
+class OutputPair {
+ public:
+  // Nothing if the first model does not predict that label, under the same condition and loss.
+  static std::optional<OutputPair> Find(const ScoredData& own, int output,
+                                        const ScoredData& first) {
+    const pb::Output& listed = OutputOf(own.input, output);
+    const std::optional<int> place = output == 0 ? 0 : PlaceOfOutput(first.input, listed.label());
+    if (!place) return std::nullopt;
+    const pb::Output& theirs = OutputOf(first.input, *place);
+    if (listed.loss() != theirs.loss() || listed.given() != theirs.given()) return std::nullopt;
+    return OutputPair(own, output, first, *place);
+  }
+
+  // An amount's label is a rate on its model's own scale, so those of two models differ.
+  bool HaveSameLabels() const {
+    const bool is_amount = IsAmount(OutputOf(own_.input, output_));
+    for (size_t record = 0; record < own_.records.size(); ++record) {
+      if (!TeachesBoth(record)) continue;
+      if (own_.records.weights[record] != first_.records.weights[record]) return false;
+      if (!is_amount && own_.records.labels[output_][record] != LabelOf(record)) return false;
+    }
+    return true;
+  }
+
+  // In log loss, deviance or RMSE.
+  std::optional<RecordScores::Difference> Subtract(std::vector<uint32_t> records) const {
+    std::erase_if(records, [&](uint32_t record) { return !TeachesBoth(record); });
+    if (records.empty()) return std::nullopt;
+    const pb::PairedLosses losses = PairLosses(records.size(), [&](size_t i) {
+      return RowLosses{own_.records.weights[records[i]], LossIn(own_, output_, records[i]),
+                       LossIn(first_, first_output_, records[i])};
+    });
+    // Squared errors differ by the difference of their roots, times the sum of those.
+    const double roots = std::sqrt(losses.loss()) + std::sqrt(losses.previous_loss());
+    const double unit = own_.type == ScoreType::kRating && roots > 0 ? roots : 1;
+    return {{(losses.loss() - losses.previous_loss()) / unit, losses.standard_error() / unit}};
+  }
+
+ private:
+  OutputPair(const ScoredData& own, int output, const ScoredData& first, int first_output)
+      : own_(own), first_(first), output_(output), first_output_(first_output) {}
+
+  bool TeachesBoth(size_t record) const {
+    return own_.records.Teaches(record, output_) && first_.records.Teaches(record, first_output_) &&
+           own_.records.weights[record] != 0 && first_.records.weights[record] != 0;
+  }
+  float LabelOf(size_t record) const { return first_.records.labels[first_output_][record]; }
+
+  // The loss that the model's own metrics count for the record.
+  static double LossIn(const ScoredData& data, int output, size_t record) {
+    const pb::Output& listed = OutputOf(data.input, output);
+    const float label = data.records.labels[output][record];
+    const float score = data.records.scores[output][record];
+    if (!IsAmount(listed)) return LossOf(data.type, score, label);
+    return Deviance(listed, AmountAt(listed, label), PredictionAt(listed, score));
+  }
+
+  const ScoredData& own_;
+  const ScoredData& first_;
+  int output_;
+  int first_output_;
 };
 
-absl::StatusOr<PairedDifference> Subtract(const Evaluation& other, const Evaluation& first) {
-  const absl::Status unlike = absl::InvalidArgumentError(
-      "the models do not read the same labels and weights from these rows");
-  if (other.type != first.type || other.records.size() != first.records.size()) return unlike;
-  if (first.all.amounts || other.all.amounts) {
-    return absl::InvalidArgumentError(
-        "models are compared by a first label of clicks or ratings: give eval one at a time");
+absl::Status AddDifferences(const ScoredData& own, const ScoredData& first,
+                            std::span<const RecordSlice> slices, Evaluation& evaluation) {
+  std::vector<uint32_t> all(own.records.size());
+  std::iota(all.begin(), all.end(), 0);
+  for (int output = 0; output < OutputCount(own.input); ++output) {
+    const std::optional<OutputPair> pair = OutputPair::Find(own, output, first);
+    if (pair ? !pair->HaveSameLabels() : output == 0) return UnlikeLabels();
+    if (!pair) continue;
+    // The first job is for all rows.
+    NJ_RETURN_IF_ERROR(ForEachInBatches(1 + slices.size(), [&](size_t job) {
+      SliceScores& scores = job == 0 ? evaluation.all : evaluation.slices[job - 1];
+      scores.outputs[output].difference = pair->Subtract(job == 0 ? all : slices[job - 1].records);
+      return absl::OkStatus();
+    }));
   }
-  std::vector<PairedRow> rows;
-  rows.reserve(first.records.size());
-  for (size_t i = 0; i < first.records.size(); ++i) {
-    const auto& [one, two] = std::pair(first.records[i], other.records[i]);
-    if (one.weight == 0 || two.weight == 0) continue;
-    if (one.weight != two.weight || one.label != two.label) return unlike;
-    rows.push_back({one.weight, one.label, two.score, one.score});
-  }
-  const pb::PairedLosses losses = CompareLosses(first.type, rows).plain();
-  // Squared errors differ by the difference of their roots, times the sum of those.
-  const double roots = std::sqrt(losses.loss()) + std::sqrt(losses.previous_loss());
-  const double unit = first.type == ScoreType::kRating && roots > 0 ? roots : 1;
-  return PairedDifference{(losses.loss() - losses.previous_loss()) / unit,
-                          losses.standard_error() / unit};
+  return absl::OkStatus();
+}
+
+// Two amounts cannot be told apart by their rates.
+bool HaveOtherAmounts(const pb::InputSpec& one, const pb::InputSpec& other) {
+  return IsAmount(OutputOf(one, 0)) && OutputOf(one, 0).label() != OutputOf(other, 0).label();
 }
 
 }  // namespace
 
-absl::StatusOr<std::string> CompareModels(const std::string& first,
-                                          const std::vector<std::string>& others, ScoredFiles files,
-                                          bool json) {
-  auto list = nlohmann::ordered_json::array();
-  std::string text;
-  const auto add = [&](const std::string& model, const Metrics& metrics) {
-    list.push_back({{"model", PublicUrl(model)}});
-    list.back().update(nlohmann::ordered_json::parse(ToJson(metrics)));
-    absl::StrAppendFormat(&text, "%s\n  %s\n", PublicUrl(model), Describe(metrics));
-  };
-  files.keeps_records = true;
-  NJ_ASSIGN_OR_RETURN(const Evaluation base, EvaluateFiles(first, files, ""));
-  add(first, base.all);
-  for (const std::string& model : others) {
-    NJ_ASSIGN_OR_RETURN(const Evaluation evaluation, EvaluateFiles(model, files, ""));
-    NJ_ASSIGN_OR_RETURN(const PairedDifference paired, Subtract(evaluation, base));
-    add(model, evaluation.all);
-    list.back()["difference"] = paired.difference;
-    list.back()["standard_error"] = paired.standard_error;
-    absl::StrAppendFormat(&text, "  Loss against the first: %+.6f, with a standard error of %.6f\n",
-                          paired.difference, paired.standard_error);
+absl::StatusOr<ModelComparison> CompareModels(const Names& models, const ScoredFiles& files,
+                                              const Breakdown& breakdown) {
+  ModelComparison comparison{models, breakdown};
+  NJ_ASSIGN_OR_RETURN(const ScoredData first, EvaluateFiles(models[0], files, breakdown,
+                                                            /*keeps_records=*/models.size() > 1));
+  NJ_ASSIGN_OR_RETURN(comparison.slices, SliceRecords(first, breakdown.by));
+  const std::span<const uint64_t> groups = first.records.groups;
+  comparison.evaluations.push_back(Evaluate(first, comparison.slices, groups));
+  for (const std::string& model : std::span(models).subspan(1)) {
+    NJ_ASSIGN_OR_RETURN(const ScoredData own,
+                        EvaluateFiles(model, files, {}, /*keeps_records=*/true));
+    if (own.type != first.type || own.records.size() != first.records.size() ||
+        HaveOtherAmounts(own.input, first.input)) {
+      return UnlikeLabels();
+    }
+    comparison.evaluations.push_back(Evaluate(own, comparison.slices, groups));
+    NJ_RETURN_IF_ERROR(
+        AddDifferences(own, first, comparison.slices, comparison.evaluations.back()));
   }
-  if (!json) return text;
-  return list.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  return comparison;
 }
 
 }  // namespace nightjar

@@ -31,7 +31,9 @@ class Formula {
   // Another formula of the same model, which shares the tables that this one has prepared. Null if
   // there are none. Any thread may call it.
   virtual std::unique_ptr<Formula> Share() const { return nullptr; }
-  // Writes one score for each output and row: see OfOutput.
+  // How many rows it scores best in one call.
+  virtual size_t RowsAtOnce() const { return kUsualRows; }
+  // Writes one score for each output and row: see OfOutput. Only a PyTorch module's may throw.
   virtual void Score(const Rows& rows, std::span<float> scores) = 0;
   virtual absl::StatusOr<Effects> Explain(const Rows& rows, size_t row) = 0;
   // Whether the model has a weight for this value of a category, or item of a list. In a hashed

@@ -27,40 +27,13 @@ double BestShift(std::span<const PairedRow> rows, float PairedRow::*score) {
   return shift;
 }
 
-// Neighbours in a log are alike, such as one user's rows, so the standard error treats a run of
-// rows as one observation.
 pb::PairedLosses LossesAt(ScoreType type, std::span<const PairedRow> rows, double shift,
                           double previous_shift) {
-  constexpr size_t kRuns = 200;
-  struct Sums {
-    double weight = 0;
-    double loss = 0;
-    double previous = 0;
-  };
-  std::vector<Sums> runs(std::min(kRuns, rows.size()));
-  Sums all;
-  for (size_t i = 0; i < rows.size(); ++i) {
+  return PairLosses(rows.size(), [&](size_t i) {
     const PairedRow& row = rows[i];
-    const double loss = LossOf(type, row.score + shift, row.label);
-    const double previous = LossOf(type, row.previous_score + previous_shift, row.label);
-    for (Sums* sums : {&all, &runs[i * runs.size() / rows.size()]}) {
-      sums->weight += row.weight;
-      sums->loss += row.weight * loss;
-      sums->previous += row.weight * previous;
-    }
-  }
-  pb::PairedLosses result;
-  if (all.weight <= 0) return result;
-  const double excess = (all.loss - all.previous) / all.weight;
-  double squares = 0;
-  for (const Sums& run : runs)
-    squares += std::pow(run.loss - run.previous - excess * run.weight, 2);
-  result.set_loss(all.loss / all.weight);
-  result.set_previous_loss(all.previous / all.weight);
-  // Without the second term, a handful of rows could seem to have no error at all.
-  result.set_standard_error(std::sqrt(squares) / all.weight +
-                            std::abs(excess) / std::sqrt(static_cast<double>(runs.size())) / 2);
-  return result;
+    return RowLosses{row.weight, LossOf(type, row.score + shift, row.label),
+                     LossOf(type, row.previous_score + previous_shift, row.label)};
+  });
 }
 
 double MeanOf(std::span<const PairedRow> rows, auto value) {
@@ -91,6 +64,39 @@ double PreviousRelativeLoss(ScoreType type, std::span<const PairedRow> rows,
 }
 
 }  // namespace
+
+// Neighbours in a log are alike, such as one user's rows, so the standard error treats a run of
+// rows as one observation.
+pb::PairedLosses PairLosses(size_t count, absl::FunctionRef<RowLosses(size_t row)> losses_of) {
+  constexpr size_t kRuns = 200;
+  struct Sums {
+    double weight = 0;
+    double loss = 0;
+    double previous = 0;
+  };
+  std::vector<Sums> runs(std::min(kRuns, count));
+  Sums all;
+  for (size_t i = 0; i < count; ++i) {
+    const RowLosses row = losses_of(i);
+    for (Sums* sums : {&all, &runs[i * runs.size() / count]}) {
+      sums->weight += row.weight;
+      sums->loss += row.weight * row.loss;
+      sums->previous += row.weight * row.previous;
+    }
+  }
+  pb::PairedLosses result;
+  if (all.weight <= 0) return result;
+  const double excess = (all.loss - all.previous) / all.weight;
+  double squares = 0;
+  for (const Sums& run : runs)
+    squares += std::pow(run.loss - run.previous - excess * run.weight, 2);
+  result.set_loss(all.loss / all.weight);
+  result.set_previous_loss(all.previous / all.weight);
+  // Without the second term, a handful of rows could seem to have no error at all.
+  result.set_standard_error(std::sqrt(squares) / all.weight +
+                            std::abs(excess) / std::sqrt(static_cast<double>(runs.size())) / 2);
+  return result;
+}
 
 pb::Comparison CompareLosses(ScoreType type, std::span<const PairedRow> rows) {
   pb::Comparison comparison;

@@ -15,6 +15,7 @@ struct nightjar_model {
 
 struct nightjar_scorer {
   std::unique_ptr<nightjar::LiveScorer> live;
+  std::vector<uint8_t> is_shared;  // For each column, during nightjar_score_shared.
   nightjar::Explanation explanation;
   std::vector<nightjar_effect> effects;
 };
@@ -51,22 +52,30 @@ const char* const* LastingNames(const nightjar_model* model, Names (*list)(const
   });
 }
 
+std::string_view TextOf(nightjar_value value) {
+  return value.size == 0 ? "" : std::string_view(value.data, value.size);
+}
+
 auto ValuesAt(const nightjar_scorer* scorer, const nightjar_value* values) {
   return [values, width = scorer->live->names()](size_t row, size_t place) {
-    const nightjar_value value = values[row * width + place];
-    return value.size == 0 ? "" : std::string_view(value.data, value.size);
+    return TextOf(values[row * width + place]);
   };
+}
+
+// `predict` gets the ValueScorer of the version in use.
+int64_t CountMisfits(nightjar_scorer* scorer, auto predict) {
+  return Guard<int64_t>(-1, [&]() -> absl::StatusOr<int64_t> {
+    NJ_ASSIGN_OR_RETURN(const Misfits misfits, scorer->live->Use(predict));
+    if (misfits.rows > 0) latest_error = std::string(misfits.first.message());
+    return misfits.rows;
+  });
 }
 
 int64_t Predict(nightjar_scorer* scorer, const auto& source, size_t rows, float* predictions,
                 bool all_outputs = false) {
-  return Guard<int64_t>(-1, [&]() -> absl::StatusOr<int64_t> {
-    NJ_ASSIGN_OR_RETURN(const Misfits misfits, scorer->live->Use([&](ValueScorer& own) {
-      const size_t width = all_outputs ? own.outputs() : 1;
-      return own.Predict(source, {predictions, rows * width}, width);
-    }));
-    if (misfits.rows > 0) latest_error = std::string(misfits.first.message());
-    return misfits.rows;
+  return CountMisfits(scorer, [&](ValueScorer& own) {
+    const size_t width = all_outputs ? own.outputs() : 1;
+    return own.Predict(source, {predictions, rows * width}, width);
   });
 }
 
@@ -148,6 +157,27 @@ int64_t nightjar_score_outputs(nightjar_scorer* scorer, const nightjar_value* va
                                float* predictions) {
   return nightjar::Predict(scorer, nightjar::ValuesAt(scorer, values), rows, predictions,
                            /*all_outputs=*/true);
+}
+
+int64_t nightjar_score_shared(nightjar_scorer* scorer, const nightjar_value* shared,
+                              size_t shared_count, const nightjar_value* values, size_t rows,
+                              float* predictions) {
+  using nightjar::Misfits;
+  const size_t columns = scorer->live->names();
+  const auto value_of = [&](size_t row, size_t place) {
+    return nightjar::TextOf(place < shared_count
+                                ? shared[place]
+                                : values[row * (columns - shared_count) + place - shared_count]);
+  };
+  return nightjar::CountMisfits(scorer, [&](nightjar::ValueScorer& own) -> absl::StatusOr<Misfits> {
+    if (shared_count > columns) {
+      return absl::InvalidArgumentError("there are more shared values than the scorer has columns");
+    }
+    scorer->is_shared.assign(shared_count, 1);
+    scorer->is_shared.resize(columns, 0);
+    return own.Predict(value_of, {predictions, rows * own.outputs()}, own.outputs(),
+                       scorer->is_shared);
+  });
 }
 
 int64_t nightjar_score_sparse(nightjar_scorer* scorer, const uint64_t* row_starts,

@@ -28,6 +28,7 @@ absl::StatusOr<RowsAndModel> ReadAndLoad(
   OrderedScan scan(Labels::kIgnored);
   const auto choose =
       [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
+    NJ_RETURN_IF_ERROR(CheckPredicts(index.job()));
     NJ_RETURN_IF_ERROR(scan.Plan(index.job(), files));
     scan.KeepAllTexts();
     NJ_ASSIGN_OR_RETURN(both.batches, read(scan));
@@ -39,7 +40,7 @@ absl::StatusOr<RowsAndModel> ReadAndLoad(
     return filter;
   };
   NJ_ASSIGN_OR_RETURN(both.model, Model::Load(url, choose));
-  NJ_RETURN_IF_ERROR(scan.CheckReadings(*both.model, *NewBatch(both.model->job())));
+  NJ_RETURN_IF_ERROR(scan.CheckReadings(*both.model));
   return both;
 }
 

@@ -12,14 +12,17 @@ namespace nightjar {
 // Thread-safe. It has no lock, which a forked child might find held.
 class FormulaPool {
  public:
-  // The arguments must last until the last Take.
-  FormulaPool(const pb::JobSpec& job, std::span<const ServedMatrix> matrices)
-      : job_(job), matrices_(matrices), first_(Make()) {}
+  // The arguments must last until the last Take. A given `first` must be able to Share.
+  FormulaPool(const pb::JobSpec& job, std::span<const ServedMatrix> matrices,
+              std::unique_ptr<Formula> first = nullptr)
+      : job_(job), matrices_(matrices), first_(first ? std::move(first) : Make()) {}
   FormulaPool(const FormulaPool&) = delete;
   FormulaPool& operator=(const FormulaPool&) = delete;
   ~FormulaPool() {
     for (const std::atomic<Formula*>& place : idle_) delete place.load();
   }
+
+  const Formula& first() const { return *first_; }
 
   std::unique_ptr<Formula> Take() {
     for (std::atomic<Formula*>& place : idle_) {

@@ -153,7 +153,8 @@ class LiveModel::ForkHandlers {
 };
 
 absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& url,
-                                                           double poll_seconds, Columns columns) {
+                                                           double poll_seconds, Columns columns,
+                                                           ModuleFormulaMaker module_formula) {
   constexpr double kLongestPoll = 1e9;
   if (!(poll_seconds >= 0 && poll_seconds <= kLongestPoll)) {
     return absl::InvalidArgumentError("the seconds between polls must be from 0 to a billion");
@@ -162,10 +163,11 @@ absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& ur
   NJ_RETURN_IF_ERROR(StorageCall::CheckIsSafe());
   const StorageCall call;
   NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> first,
-                      Model::Load(url, LoadOptions{.least_mapped_weights = kLeastMappedWeights}));
+                      Model::Load(url, LoadOptions{.least_mapped_weights = kLeastMappedWeights,
+                                                   .module_formula = module_formula}));
   // The process may change its folder later.
-  std::unique_ptr<LiveModel> model(
-      new LiveModel(AbsoluteUrl(url), poll_seconds, columns, std::move(first)));
+  std::unique_ptr<LiveModel> model(new LiveModel(AbsoluteUrl(url), poll_seconds, columns,
+                                                 std::move(module_formula), std::move(first)));
   forks.Add(model.get());
   return model;
 }
@@ -286,9 +288,11 @@ absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& 
   };
   auto model = ReadUnlessForkWaits(
       /*is_long=*/true, [&] {
-        return Model::Load(
-            url_, all_rows,
-            {.threads = 1, .earlier = current_.get(), .least_mapped_weights = kLeastMappedWeights});
+        return Model::Load(url_, all_rows,
+                           {.threads = 1,
+                            .earlier = current_.get(),
+                            .least_mapped_weights = kLeastMappedWeights,
+                            .module_formula = module_formula_});
       });
   // A damaged version must not keep a core busy. An outage is no damage, however long it took.
   if (!model.ok() && !IsTransient(model.status())) {
@@ -302,7 +306,8 @@ absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& 
 absl::Status LiveModel::CheckCanServe(const pb::JobSpec& job) const {
   const std::shared_ptr<const Model> old = current();
   const auto kind = [](const pb::JobSpec& of) {
-    return std::tuple(CheckPredicts(of).ok(), ScoreTypeOf(of),
+    return std::tuple(CheckPredicts(of).ok(), ScoreTypeOf(of), of.has_module(),
+                      Names(of.module().labels().begin(), of.module().labels().end()),
                       of.input().format() == pb::InputSpec::LIBSVM);
   };
   if (kind(job) != kind(old->job())) {

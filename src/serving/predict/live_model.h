@@ -30,9 +30,9 @@ class LiveModel {
   enum class Columns { kOfScorers, kOfEachCall };
 
   // Unless `poll_seconds` is 0, a thread of its own refreshes that often.
-  static absl::StatusOr<std::unique_ptr<LiveModel>> Open(const std::string& url,
-                                                         double poll_seconds,
-                                                         Columns columns = Columns::kOfScorers);
+  static absl::StatusOr<std::unique_ptr<LiveModel>> Open(
+      const std::string& url, double poll_seconds, Columns columns = Columns::kOfScorers,
+      ModuleFormulaMaker module_formula = nullptr);
   ~LiveModel();
 
   // From now on, the polling thread gives way to the process's others. It still gets a tenth of a
@@ -75,10 +75,11 @@ class LiveModel {
   class ForkHandlers;
 
   LiveModel(std::string url, double poll_seconds, Columns columns,
-            std::shared_ptr<const Model> model)
+            ModuleFormulaMaker module_formula, std::shared_ptr<const Model> model)
       : url_(std::move(url)),
         poll_seconds_(poll_seconds),
         columns_(columns),
+        module_formula_(std::move(module_formula)),
         current_(std::move(model)) {
     NumberMatrices();
   }
@@ -115,6 +116,7 @@ class LiveModel {
   const std::string url_;
   const double poll_seconds_;
   const Columns columns_;
+  const ModuleFormulaMaker module_formula_;
   std::stop_source closing_;
   std::atomic<bool> lowers_priority_ = false;  // Until the polling thread has done so.
   std::mutex refresh_mutex_;                   // Locked in this order.

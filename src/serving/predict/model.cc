@@ -3,7 +3,9 @@
 #include <absl/strings/str_format.h>
 #include <unistd.h>
 
+#include "data/input/encode/raw_numbers.h"
 #include "io/blob/parallel.h"
+#include "job/outputs.h"
 #include "learn/models/formula.h"
 #include "registry/model_io/manifest.h"
 #include "registry/model_io/version_rows.h"
@@ -73,7 +75,7 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
 absl::Status CheckPredicts(const pb::JobSpec& job) {
   if (job.has_module()) {
     return absl::InvalidArgumentError(
-        "only its own code can score a PyTorch module: see nightjar.torch.load");
+        "only its own code can score a PyTorch module: see nightjar.torch.load and serve");
   }
   const auto holds_floats = [&](const pb::MatrixSpec& matrix) {
     return matrix.rule() != pb::MatrixSpec::INTEGER_SUM &&
@@ -89,6 +91,14 @@ absl::Status CheckPredicts(const pb::JobSpec& job) {
 ScoreType ScoreTypeOf(const pb::JobSpec& job) {
   const FormulaKind* formula = FormulaOf(job.model());
   return formula != nullptr ? formula->score : ScoreType::kLogOdds;
+}
+
+Names ScoredLabels(const pb::JobSpec& job) {
+  Names labels = LabelsOfOutputs(job.input());
+  if (job.input().outputs().empty()) {
+    labels.insert(labels.end(), job.module().labels().begin(), job.module().labels().end());
+  }
+  return labels;
 }
 
 absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url,
@@ -120,10 +130,17 @@ absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url, const
   NJ_RETURN_IF_ERROR(chosen);
   if (CheckPredicts(model->job_).ok()) {
     model->formulas_ = std::make_shared<FormulaPool>(model->job_, model->matrices_);
-    model->encoders_ = MakeScoringEncoders(model->job_.input());
-    for (const ColumnEncoder& encoder : model->encoders_)
-      model->plain_encoders_.emplace_back(encoder);
+  } else if (model->job_.has_module() && options.module_formula) {
+    NJ_ASSIGN_OR_RETURN(std::unique_ptr<Formula> formula, options.module_formula(*model));
+    model->formulas_ =
+        std::make_shared<FormulaPool>(model->job_, model->matrices_, std::move(formula));
+    model->module_input_ = WithNumbersOf(model->job_.module(), model->job_.input());
+  } else {
+    return model;
   }
+  model->encoders_ = MakeScoringEncoders(model->input());
+  for (const ColumnEncoder& encoder : model->encoders_)
+    model->plain_encoders_.emplace_back(encoder);
   return model;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "data/input/encode/column_names.h"
 #include "data/input/encode/plain_encoder.h"
 #include "io/blob/parallel.h"
 #include "learn/models/served_matrix.h"
@@ -21,6 +22,10 @@ namespace nightjar {
 class KeyFilter;
 class Model;
 
+// Only its own code can score a PyTorch module. This makes a formula from that code, for a model
+// whose weights are loaded, or says why the code does not fit the model.
+using ModuleFormulaMaker = std::function<absl::StatusOr<std::unique_ptr<Formula>>(const Model&)>;
+
 struct LoadOptions {
   size_t threads = kUsualThreads;
   // The files that this version has open are shared, and not read again. It must have all its rows.
@@ -30,12 +35,16 @@ struct LoadOptions {
   // Tables of lr and fm are mapped only with this many weights, since that slows scoring by half:
   // see journal/mapped-models.md.
   uint64_t least_mapped_weights = UINT64_MAX;
+  ModuleFormulaMaker module_formula = nullptr;
 };
 
 // Refuses the kinds of model that do not predict, and damaged ones.
 absl::Status CheckPredicts(const pb::JobSpec& job);
 // For a model that predicts.
 ScoreType ScoreTypeOf(const pb::JobSpec& job);
+// The label of each score that a row gets. Beside the job's outputs, a PyTorch module may predict
+// labels under a loss of its own.
+Names ScoredLabels(const pb::JobSpec& job);
 
 // Any number of threads may share one.
 class Model {
@@ -69,7 +78,11 @@ class Model {
   uint32_t version() const { return version_; }
   std::span<const ServedMatrix> matrices() const { return matrices_; }
   const ServedMatrix& matrix(MatrixId matrix) const { return matrices_[matrix]; }
-  // These three only if the model passes CheckPredicts.
+  // As job().input(), and with the raw numbers that a PyTorch module reads.
+  const pb::InputSpec& input() const { return module_input_ ? *module_input_ : job_.input(); }
+  // As CheckPredicts, but a module passes if it was loaded with its code.
+  absl::Status CheckScores() const { return formulas_ ? absl::OkStatus() : CheckPredicts(job_); }
+  // These three only if the model passes CheckScores. The encoders are those of input().
   const std::shared_ptr<FormulaPool>& formulas() const { return formulas_; }
   std::span<const ColumnEncoder> encoders() const { return encoders_; }
   std::span<const PlainEncoder> plain_encoders() const { return plain_encoders_; }
@@ -89,6 +102,7 @@ class Model {
   absl::Status CheckIntact() const;
 
   pb::JobSpec job_;
+  std::optional<pb::InputSpec> module_input_;
   uint32_t version_ = 0;
   OpenTables tables_;
   MappedWeights weights_;

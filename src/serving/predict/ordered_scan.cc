@@ -7,6 +7,7 @@
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/planner.h"
 #include "learn/models/model_kind.h"
+#include "learn/models/torch/module_batch.h"
 #include "serving/predict/scorer.h"
 #include "serving/predict/value_scorer.h"
 
@@ -14,6 +15,10 @@ namespace nightjar {
 namespace {
 
 constexpr uint64_t kScannedRecords = 512;
+// Threads that share a split take this many at a time, so that they seldom wake each other.
+constexpr uint64_t kSharedRecords = 2048;
+// A split is worth sharing once it has shown this many.
+constexpr uint64_t kRecordsOfLongSplit = 16'384;
 constexpr uint32_t kReaders = 16;
 constexpr int kLoggedDamage = 5;
 // Reading a row of data once more costs about as much as keeping this many of a model's rows.
@@ -37,22 +42,10 @@ void WantWeights(const pb::JobSpec& job, const Rows& rows, Batch& batch, KeyFilt
 }
 
 absl::Status OrderedScan::Plan(const pb::JobSpec& job, const ScoredFiles& files) {
-  NJ_RETURN_IF_ERROR(CheckPredicts(job));
-  NJ_RETURN_IF_ERROR(PlanSplits(job, files));
-  if (labels_ == Labels::kRequired) spec_ = WithFurtherLabels(spec_);
-  return absl::OkStatus();
-}
-
-absl::Status OrderedScan::PlanForModule(const pb::JobSpec& job, const ScoredFiles& files) {
-  NJ_RETURN_IF_ERROR(PlanSplits(job, files));
-  spec_ = WithNumbersOf(job.module(), spec_);
-  return absl::OkStatus();
-}
-
-absl::Status OrderedScan::PlanSplits(const pb::JobSpec& job, const ScoredFiles& files) {
   pb::InputSpec spec = job.input();
   if (!kept_.empty() && spec.format() == pb::InputSpec::LIBSVM) {
-    return absl::InvalidArgumentError("--by names a column, and libsvm input has none");
+    return absl::InvalidArgumentError(
+        "libsvm input has no columns, so --by, --group and --with cannot name one");
   }
   // The model's --columns and --header describe its latest night, which a scored file need not
   // resemble. Only their width is kept, so that a file of that shape is refused, and not guessed
@@ -69,9 +62,14 @@ absl::Status OrderedScan::PlanSplits(const pb::JobSpec& job, const ScoredFiles& 
   spec_ = survey.spec;
   first_text_ = PlainColumns(spec_);
   texts_ = 0;
-  const auto list = spec_.lists().find(kept_);
-  if (!kept_.empty())
-    KeepText(kept_, /*optional=*/false, list == spec_.lists().end() ? "," : list->second);
+  for (const std::string& column : kept_) {
+    const auto list = spec_.lists().find(column);
+    KeepText(column, /*optional=*/false, list == spec_.lists().end() ? "," : list->second);
+  }
+  spec_ = WithNumbersOf(job.module(), spec_);
+  if (labels_ == Labels::kRequired) spec_ = WithFurtherLabels(spec_);
+  // PyTorch has threads of its own, and starts a team of them for each thread that calls it.
+  threads_ = job.has_module() ? 1 : kUsualThreads;
   other_readings_.clear();
   for (int column = 0; column < std::ssize(survey.columns); ++column) {
     const OtherReadings& readings = survey.columns[column].other_readings;
@@ -82,9 +80,19 @@ absl::Status OrderedScan::PlanSplits(const pb::JobSpec& job, const ScoredFiles& 
   return absl::OkStatus();
 }
 
-absl::Status OrderedScan::CheckReadings(const Model& model, Batch& batch) const {
+absl::Status OrderedScan::PlanFor(const Model& model, const ScoredFiles& files) {
+  NJ_RETURN_IF_ERROR(model.CheckScores());
+  NJ_RETURN_IF_ERROR(Plan(model.job(), files));
+  return CheckReadings(model);
+}
+
+absl::Status OrderedScan::CheckReadings(const Model& model) const {
+  if (other_readings_.empty()) return absl::OkStatus();
+  const pb::JobSpec& job = model.job();
+  const std::unique_ptr<Batch> batch =
+      job.has_module() ? std::make_unique<ModuleBatch>(job, nullptr) : NewBatch(job);
   for (const auto& [column, readings] : other_readings_) {
-    NJ_RETURN_IF_ERROR(CheckOtherReadings(model, column, readings, batch));
+    NJ_RETURN_IF_ERROR(CheckOtherReadings(model, column, readings, *batch));
   }
   return absl::OkStatus();
 }
@@ -104,6 +112,7 @@ absl::StatusOr<std::unique_ptr<Model>> OrderedScan::PlanAndLoad(const std::strin
                                                                 const ScoredFiles& files) {
   using Filter = absl::StatusOr<std::unique_ptr<KeyFilter>>;
   const auto choose = [&](const pb::ModelIndex& index) -> Filter {
+    NJ_RETURN_IF_ERROR(CheckPredicts(index.job()));
     NJ_RETURN_IF_ERROR(Plan(index.job(), files));
     uint64_t model_rows = 0;
     for (const pb::ModelPart& part : index.parts()) model_rows += part.nonzero_rows();
@@ -119,7 +128,7 @@ absl::StatusOr<std::unique_ptr<Model>> OrderedScan::PlanAndLoad(const std::strin
     return filter;
   };
   NJ_ASSIGN_OR_RETURN(auto model, Model::Load(url, choose, {.maps = false}));
-  if (needs_all_rows()) NJ_RETURN_IF_ERROR(CheckReadings(*model, *NewBatch(model->job())));
+  NJ_RETURN_IF_ERROR(CheckReadings(*model));
   return model;
 }
 
@@ -136,26 +145,90 @@ absl::StatusOr<uint64_t> OrderedScan::ReadBatch(SplitReader& reader, uint64_t re
 }
 
 absl::Status OrderedScan::Run(const std::function<absl::Status(size_t split)>& scan_split) {
-  const absl::Status outcome = ForEachInParallel(splits_.size(), [&](size_t split) {
-    absl::Status status = scan_split(split);
-    AwaitEarlierSplits(split).IgnoreError();
-    const std::lock_guard lock(mutex_);
-    failure_.Update(status);
-    ++ended_splits_;
-    split_ended_.notify_all();
-    return failure_;
-  });
+  const absl::Status outcome = ForEachInParallel(
+      splits_.size(),
+      [&](size_t split) {
+        absl::Status status = scan_split(split);
+        AwaitEarlierSplits(split).IgnoreError();
+        const std::lock_guard lock(mutex_);
+        failure_.Update(status);
+        ++ended_splits_;
+        split_ended_.notify_all();
+        return failure_;
+      },
+      threads_);
   if (damaged_ > kLoggedDamage) spdlog::warn("{} lines in all are damaged", damaged_.load());
   return outcome;
 }
 
-absl::Status OrderedScan::Read(size_t split, const Visit& visit) {
-  return ReadQuietly(split, [&](const ScannedRows& batch) {
+// Threads take turns at the split's one reader, and work on their batches side by side.
+class OrderedScan::SharedSplit {
+ public:
+  SharedSplit(OrderedScan& scan, size_t split, const Work& work)
+      : scan_(scan), work_(work), reader_(scan.Open(split)) {
+    // An archive is then decompressed on a thread of its own.
+    if (scan.splits() < scan.threads_) reader_.Prefetch(kRecordsOfLongSplit, scan.threads_);
+  }
+
+  // Handles the next `records`. False once the split has ended, or any batch has failed.
+  bool Advance(uint64_t records, ScannedRows& batch) {
+    std::unique_lock reading(reader_mutex_);
+    if (ended_) return false;
+    const uint64_t turn = batches_read_++;
+    absl::StatusOr<uint64_t> count =
+        texts_.During([&] { return scan_.ReadBatch(reader_, records, batch); });
+    if (StoppableStorage::Or({}).stop_requested()) count = absl::CancelledError("interrupted");
+    if (!count.ok() || *count < records) ended_ = true;
+    reading.unlock();
+
+    const absl::StatusOr<InOrder> rest = count.ok() ? work_(batch) : count.status();
+    for (uint64_t done = batches_done_; done != turn; done = batches_done_)
+      batches_done_.wait(done);
+    if (status_.ok()) status_ = rest.ok() ? Finish(batch, *rest) : rest.status();
+    if (!status_.ok()) ended_ = true;
+    ++batches_done_;
+    batches_done_.notify_all();
+    return !ended_;
+  }
+
+  const absl::Status& status() const { return status_; }  // Once no thread advances.
+
+ private:
+  absl::Status Finish(const ScannedRows& batch, const InOrder& rest) {
     for (const DamagedRecord& record : batch.damaged) {
-      if (damaged_++ < kLoggedDamage) spdlog::warn("{}", record.message);
+      if (scan_.damaged_++ < kLoggedDamage) spdlog::warn("{}", record.message);
     }
-    return visit(batch);
-  });
+    return rest();
+  }
+
+  OrderedScan& scan_;
+  const Work& work_;
+  std::mutex reader_mutex_;  // For the next three.
+  TextKeeper texts_;
+  SplitReader reader_;
+  uint64_t batches_read_ = 0;
+  std::atomic<bool> ended_ = false;
+  std::atomic<uint64_t> batches_done_ = 0;
+  absl::Status status_;  // Only for the thread whose batch is the next to be done.
+};
+
+absl::Status OrderedScan::Read(size_t split, const Work& work) {
+  SharedSplit shared(*this, split, work);
+  const auto is_earliest = [&] {
+    const std::lock_guard lock(mutex_);
+    return ended_splits_ == split;
+  };
+  ScannedRows batch;
+  for (uint64_t read = 0; read < kRecordsOfLongSplit || !is_earliest(); read += kScannedRecords) {
+    if (!shared.Advance(kScannedRecords, batch)) return shared.status();
+  }
+  const auto help = [&](size_t /*thread*/) {
+    for (ScannedRows own; shared.Advance(kSharedRecords, own);) {
+    }
+    return absl::OkStatus();
+  };
+  NJ_RETURN_IF_ERROR(ForEachInParallel(threads_, help));
+  return shared.status();
 }
 
 absl::Status OrderedScan::AwaitEarlierSplits(size_t split) {
@@ -165,9 +238,11 @@ absl::Status OrderedScan::AwaitEarlierSplits(size_t split) {
 }
 
 absl::Status OrderedScan::ReadQuietly(size_t split, const Visit& visit) const {
+  TextKeeper texts;
   SplitReader reader = Open(split);
   for (ScannedRows batch;;) {
-    NJ_ASSIGN_OR_RETURN(const uint64_t records, ReadBatch(reader, kScannedRecords, batch));
+    const auto read = [&] { return ReadBatch(reader, kScannedRecords, batch); };
+    NJ_ASSIGN_OR_RETURN(const uint64_t records, texts.During(read));
     NJ_RETURN_IF_ERROR(visit(batch));
     if (records < kScannedRecords) return absl::OkStatus();
   }

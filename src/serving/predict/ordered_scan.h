@@ -15,7 +15,6 @@ struct ScoredFiles {
   std::vector<std::string> paths;  // Files, folders or URLs, in the model's own input format.
   pb::InputSpec reading;           // Its field names and dialect. The model's names never apply.
   std::optional<double> max_damaged_share;  // For EvaluateFiles. By default, the model's.
-  bool keeps_records = false;               // Likewise.
 };
 
 struct ScannedRows {
@@ -28,17 +27,21 @@ struct ScannedRows {
 class OrderedScan {
  public:
   using Visit = std::function<absl::Status(const ScannedRows&)>;
+  // Work on a batch has two parts. The first may run beside that of other batches. It returns the
+  // second, which runs for one batch after the other, in their order.
+  using InOrder = std::function<absl::Status()>;
+  using Work = std::function<absl::StatusOr<InOrder>(const ScannedRows&)>;
 
-  // Unless `kept` is empty, it keeps the text of that column, which need not be a feature.
-  explicit OrderedScan(Labels labels, std::string kept = "")
-      : labels_(labels), kept_(std::move(kept)) {}
+  // It keeps the text of the `kept` columns, which need not be features.
+  explicit OrderedScan(Labels labels, Names kept = {}) : labels_(labels), kept_(std::move(kept)) {}
 
+  // The rows of a PyTorch module have its raw numbers, and are all read on the calling thread.
   absl::Status Plan(const pb::JobSpec& job, const ScoredFiles& files);
-  // Likewise for a PyTorch module, whose caller scores the rows. They have its raw numbers.
-  absl::Status PlanForModule(const pb::JobSpec& job, const ScoredFiles& files);
+  // Plan and CheckReadings, for a model that is loaded with all its rows.
+  absl::Status PlanFor(const Model& model, const ScoredFiles& files);
   // After Plan: refuses files whose sampled values the model has learnt in another spelling. If
   // there are such values to ask about, the model must have all its rows.
-  absl::Status CheckReadings(const Model& model, Batch& batch) const;
+  absl::Status CheckReadings(const Model& model) const;
   bool needs_all_rows() const { return !other_readings_.empty(); }
   // After Plan: keeps the text of each of the model's columns but the crosses.
   void KeepAllTexts();
@@ -56,19 +59,22 @@ class OrderedScan {
                                      ScannedRows& batch) const;
 
   absl::Status Run(const std::function<absl::Status(size_t split)>& scan_split);
-  // The first damaged records are logged.
-  absl::Status Read(size_t split, const Visit& visit);
+  // Further threads share a long split, such as an archive, once all earlier splits have ended.
+  // The texts last until this returns. The first damaged records are logged.
+  absl::Status Read(size_t split, const Work& work);
   // Returns once every earlier split has ended, with the first of their errors.
   absl::Status AwaitEarlierSplits(size_t split);
 
  private:
-  absl::Status PlanSplits(const pb::JobSpec& job, const ScoredFiles& files);
+  class SharedSplit;
+
   // Without a separator, a list that the file stores as one stays packed.
   void KeepText(const std::string& source, bool optional, const std::string& list_separator);
   absl::Status ReadQuietly(size_t split, const Visit& visit) const;
 
   const Labels labels_;
-  const std::string kept_;
+  const Names kept_;
+  size_t threads_ = kUsualThreads;
   pb::InputSpec spec_;
   int first_text_ = 0;  // Among its columns.
   int texts_ = 0;

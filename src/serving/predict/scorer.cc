@@ -119,7 +119,7 @@ absl::StatusOr<std::span<const float>> Scorer::Score(const Rows& rows) {
 absl::StatusOr<std::span<const float>> Scorer::Predict(const Rows& rows) {
   NJ_RETURN_IF_ERROR(Score(rows).status());
   predictions_.resize(scores_.size());
-  const int count = OutputCount(model_.job().input());
+  const auto count = static_cast<int>(outputs());
   for (int output = 0; output < count; ++output) {
     const pb::Output& listed = OutputOf(model_.job().input(), output);
     for (size_t row = 0; const float score : OfOutput(std::span(scores_), rows.size(), output)) {

@@ -10,7 +10,7 @@ namespace nightjar {
 // For one thread at a time. It keeps its memory from call to call.
 class Scorer {
  public:
-  // `model` must pass CheckPredicts, and outlive the scorer.
+  // `model` must pass CheckScores, and outlive the scorer.
   explicit Scorer(const Model& model);
   Scorer(const Scorer&) = delete;
   Scorer& operator=(const Scorer&) = delete;
@@ -19,7 +19,9 @@ class Scorer {
   const Model& model() const { return model_; }
   const Formula& formula() const { return *formula_; }
   ScoreType type() const { return type_; }
-  size_t outputs() const { return OutputCount(model_.job().input()); }
+  size_t outputs() const {  // One for each of ScoredLabels.
+    return std::max(OutputCount(model_.job().input()), 1 + model_.job().module().labels_size());
+  }
   // Scores are [output][row], and predictions [row][output]. They are valid until the next call.
   // Both refuse rows that do not have the model's columns.
   absl::StatusOr<std::span<const float>> Score(const Rows& rows);

@@ -23,7 +23,7 @@ void DropUnfinishedRow(Rows& rows) {
 }  // namespace
 
 ValueScorer::ValueScorer(const Model& model)
-    : spec_(model.job().input()), scorer_(model), encoders_(model.encoders()) {
+    : spec_(model.input()), scorer_(model), encoders_(model.encoders()) {
   for (size_t column = 0; column < encoders_.size(); ++column) {
     const pb::ColumnEncoding& encoding = encoders_[column].encoding();
     if (HasLearntSpelling(encoding)) spelt_columns_.push_back(column);
@@ -32,14 +32,14 @@ ValueScorer::ValueScorer(const Model& model)
 }
 
 absl::StatusOr<std::unique_ptr<ValueScorer>> ValueScorer::Create(const Model& model, Names names) {
-  NJ_RETURN_IF_ERROR(CheckPredicts(model.job()));
-  NJ_ASSIGN_OR_RETURN(Places places, FindPlaces(model.job().input(), std::move(names)));
+  NJ_RETURN_IF_ERROR(model.CheckScores());
+  NJ_ASSIGN_OR_RETURN(Places places, FindPlaces(model.input(), std::move(names)));
   return AtPlaces(model, std::move(places));
 }
 
 absl::StatusOr<std::unique_ptr<ValueScorer>> ValueScorer::AtPlaces(const Model& model,
                                                                    Places places) {
-  NJ_RETURN_IF_ERROR(CheckPredicts(model.job()));
+  NJ_RETURN_IF_ERROR(model.CheckScores());
   std::unique_ptr<ValueScorer> scorer(new ValueScorer(model));
   scorer->places_ = std::move(places);
   return scorer;
@@ -112,12 +112,13 @@ absl::Status ValueScorer::CheckSpelling(size_t column, std::string_view text) co
                                     Excerpt(*learnt));
 }
 
-absl::Status ValueScorer::CheckSpellings(ValueOf value_of, size_t row) const {
+absl::Status ValueScorer::CheckSpellings(ValueOf value_of, size_t row, bool skips_shared) const {
   absl::Status status;
   for (const size_t column : comma_columns_) {
     status.Update(encoders_[column].CheckPoints(Text(value_of, row, column)));
   }
   for (const size_t column : spelt_columns_) {
+    if (skips_shared && IsShared(column)) continue;
     const auto check = [&](std::string_view text) { status.Update(CheckSpelling(column, text)); };
     if (encoders_[column].type() == pb::ColumnEncoding::LIST) {
       encoders_[column].VisitItems(Text(value_of, row, column), check);
@@ -157,7 +158,7 @@ absl::Status ValueScorer::Encode(SparseRows sparse, size_t row) {
 bool ValueScorer::EncodeByColumn(ValueOf value_of, size_t first, size_t count) {
   const bool has_checks = !spelt_columns_.empty() || !comma_columns_.empty();
   for (size_t row = first; has_checks && row < first + count; ++row) {
-    if (!CheckSpellings(value_of, row).ok()) return false;
+    if (!CheckSpellings(value_of, row, /*skips_shared=*/row > first).ok()) return false;
   }
   rows_.clear();
   rows_.columns.resize(encoders_.size());
@@ -168,7 +169,7 @@ bool ValueScorer::EncodeByColumn(ValueOf value_of, size_t first, size_t count) {
       encoder.EncodeCross(rows_, features);
       continue;
     }
-    features.resize(count);
+    features.resize(IsShared(column) ? 1 : count);
     const PlainEncoder& plain = scorer_.model().plain_encoders()[column];
     const std::optional<uint32_t> place = places_[column];
     for (size_t row = first; Feature & feature : features) {
@@ -178,13 +179,35 @@ bool ValueScorer::EncodeByColumn(ValueOf value_of, size_t first, size_t count) {
       if (!encoded) return false;
       feature = *encoded;
     }
+    features.resize(count, features[0]);
   }
-  for (size_t row = 0; items_.has_lists() && row < count; ++row) {
-    const auto text = [&](size_t column) { return Text(value_of, first + row, column); };
-    if (!items_.Append(row, text, rows_).ok()) return false;
-  }
+  if (items_.has_lists() && !EncodeItems(value_of, first, count)) return false;
   rows_.labels.assign(count, 0);
   return true;
+}
+
+// A shared list is taken apart only for the first row, whose items the others copy.
+bool ValueScorer::EncodeItems(ValueOf value_of, size_t first, size_t count) {
+  std::vector<Feature>& items = rows_.features;
+  std::vector<std::vector<Feature>> shared_items(is_shared_.empty() ? 0 : encoders_.size());
+  for (size_t row = 0; row < count; ++row) {
+    const auto append = [&](size_t column) {
+      if (row > 0 && IsShared(column)) {
+        items.insert(items.end(), shared_items[column].begin(), shared_items[column].end());
+        return;
+      }
+      const auto before = std::ssize(items);
+      encoders_[column].AppendItems(Text(value_of, first + row, column), rows_);
+      if (IsShared(column)) shared_items[column].assign(items.begin() + before, items.end());
+    };
+    if (!items_.AppendEncoded(row, append, rows_).ok()) return false;
+  }
+  return true;
+}
+
+absl::StatusOr<std::span<const float>> ValueScorer::PredictEncoded() {
+  if (scorer_.model().job().has_module()) SplitOffNumbers(spec_, rows_);
+  return scorer_.Predict(rows_);
 }
 
 absl::StatusOr<Misfits> ValueScorer::PredictRows(auto source, std::span<float> predictions,
@@ -195,17 +218,18 @@ absl::StatusOr<Misfits> ValueScorer::PredictRows(auto source, std::span<float> p
   const auto keep = [&, step = outputs()](std::span<const float> some, size_t from, size_t to) {
     for (size_t i = 0; i < width; ++i) predictions[to * width + i] = some[from * step + i];
   };
+  const size_t at_once = scorer_.formula().RowsAtOnce();
   for (size_t row = 0; row < count;) {
     if constexpr (std::is_same_v<decltype(source), ValueOf>) {
-      if (EncodeByColumn(source, row, std::min(Formula::kUsualRows, count - row))) {
-        NJ_ASSIGN_OR_RETURN(const std::span<const float> some, scorer_.Predict(rows_));
+      if (EncodeByColumn(source, row, std::min(at_once, count - row))) {
+        NJ_ASSIGN_OR_RETURN(const std::span<const float> some, PredictEncoded());
         for (size_t i = 0; i < rows_.size(); ++i) keep(some, i, row++);
         continue;
       }
     }
     rows_.clear();
     sound_.clear();
-    for (; row < count && sound_.size() < Formula::kUsualRows; ++row) {
+    for (; row < count && sound_.size() < at_once; ++row) {
       const absl::Status status = Encode(source, row);
       if (status.ok()) {
         sound_.push_back(row);
@@ -216,15 +240,23 @@ absl::StatusOr<Misfits> ValueScorer::PredictRows(auto source, std::span<float> p
       ++misfits.rows;
       misfits.first.Update(status);
     }
-    NJ_ASSIGN_OR_RETURN(const std::span<const float> some, scorer_.Predict(rows_));
+    NJ_ASSIGN_OR_RETURN(const std::span<const float> some, PredictEncoded());
     for (size_t i = 0; i < sound_.size(); ++i) keep(some, i, sound_[i]);
   }
   return misfits;
 }
 
 absl::StatusOr<Misfits> ValueScorer::Predict(ValueOf value_of, std::span<float> predictions,
-                                             size_t width) {
-  return PredictRows(value_of, predictions, width);
+                                             size_t width, std::span<const uint8_t> is_shared) {
+  is_shared_.clear();
+  if (std::ranges::count(is_shared, 0) == std::ssize(is_shared)) {
+    return PredictRows(value_of, predictions, width);
+  }
+  is_shared_.assign(is_shared.begin(), is_shared.end());
+  const auto spread = [&](size_t row, size_t place) {
+    return value_of(is_shared[place] != 0 ? 0 : row, place);
+  };
+  return PredictRows(ValueOf(spread), predictions, width);
 }
 
 absl::StatusOr<Misfits> ValueScorer::Predict(SparseRows sparse, std::span<float> predictions,

@@ -45,13 +45,15 @@ class ValueScorer {
 
   // Finds the model's columns among `names`. `model` must outlive the scorer.
   static absl::StatusOr<std::unique_ptr<ValueScorer>> Create(const Model& model, Names names);
-  // The same with what FindPlaces gave.
+  // The same with what FindPlaces gave for the model's input().
   static absl::StatusOr<std::unique_ptr<ValueScorer>> AtPlaces(const Model& model, Places places);
 
   size_t outputs() const { return scorer_.outputs(); }
   // `predictions` gets the first `width` outputs of each row, one row after the other. These fail
-  // only if the model has the other form of input.
-  absl::StatusOr<Misfits> Predict(ValueOf value_of, std::span<float> predictions, size_t width = 1);
+  // only if the model has the other form of input. A place that `is_shared` marks has only row 0,
+  // whose value holds for all rows.
+  absl::StatusOr<Misfits> Predict(ValueOf value_of, std::span<float> predictions, size_t width = 1,
+                                  std::span<const uint8_t> is_shared = {});
   absl::StatusOr<Misfits> Predict(SparseRows sparse, std::span<float> predictions,
                                   size_t width = 1);
 
@@ -66,11 +68,16 @@ class ValueScorer {
   std::string_view Text(ValueOf value_of, size_t row, size_t column) const {
     return TextAt(value_of, row, places_[column]);
   }
-  absl::Status CheckSpellings(ValueOf value_of, size_t row) const;
+  bool IsShared(size_t column) const {
+    return !is_shared_.empty() && places_[column] && is_shared_[*places_[column]] != 0;
+  }
+  absl::Status CheckSpellings(ValueOf value_of, size_t row, bool skips_shared = false) const;
   absl::Status CheckSpelling(size_t column, std::string_view text) const;
   absl::Status Encode(ValueOf value_of, size_t row);
   absl::Status Encode(SparseRows sparse, size_t row);
   bool EncodeByColumn(ValueOf value_of, size_t first, size_t count);
+  bool EncodeItems(ValueOf value_of, size_t first, size_t count);
+  absl::StatusOr<std::span<const float>> PredictEncoded();
   absl::StatusOr<Misfits> PredictRows(auto source, std::span<float> predictions, size_t width);
 
   const pb::InputSpec& spec_;
@@ -80,6 +87,7 @@ class ValueScorer {
   std::vector<size_t> spelt_columns_;  // Those that pass HasLearntSpelling.
   std::vector<size_t> comma_columns_;  // Those that pass HasDecimalCommas.
   Places places_;
+  std::vector<uint8_t> is_shared_;  // By place, for the latest call. Empty if none is.
   RepeatDropper repeats_;
   Rows rows_;
   std::vector<size_t> sound_;  // For each of `rows_`, its place among the caller's.

@@ -141,6 +141,8 @@ class HttpService::Peer : public std::enable_shared_from_this<Peer> {
       reply = hub_.handler(request);
     } catch (const std::bad_alloc&) {
       reply = Overloaded("it has no memory for this request");
+    } catch (const std::exception& error) {
+      reply = ErrorReply(500, error.what());
     }
     if (message.method() == http::verb::post && reply.status == 200) {
       hub_.counts.NoteLatency(Time::clock::now() - began_);

@@ -35,7 +35,7 @@ struct ServiceLimits {
 class HttpService {
  public:
   // Called on several threads. For any method but POST it must be quick: such requests pass the
-  // queue, so that health checks are answered under overload.
+  // queue, so that health checks are answered under overload. An exception becomes status 500.
   using Handler = std::function<ServiceReply(const ServiceRequest&)>;
 
   // Port 0 takes a free one. `counts` must outlive the service.

@@ -274,6 +274,7 @@ class RequestReader {
 
   absl::Status Read(JsonMembers root) {
     request_.id.reset();
+    request_.rows = 1;
     request_.names.clear();
     request_.outputs.clear();
     std::optional<bool> all_binary;
@@ -288,6 +289,7 @@ class RequestReader {
     }));
     if (request_.names.empty()) return NoInputs();
     request_.inputs.resize(request_.names.size());
+    NJ_RETURN_IF_ERROR(CheckRepeatedSize());
     request_.binary_output = all_binary.value_or(false);
     if (binary_.empty()) return absl::OkStatus();
     return Malformed("{} bytes of binary data belong to no input", binary_.size());
@@ -348,13 +350,31 @@ class RequestReader {
       return {rows.status().code(),
               "the input " + Excerpt(name) + ": " + std::string(rows.status().message())};
     }
-    if (place > 0 && *rows != request_.rows) {
+    request_.inputs[place].rows = *rows;
+    if (request_.rows == 1) {
+      request_.rows = *rows;
+      place_of_rows_ = place;
+    } else if (*rows != 1 && *rows != request_.rows) {
       return Malformed("the input {} has {} rows, but {} has {}", Excerpt(name), *rows,
-                       Excerpt(request_.names[0]), request_.rows);
+                       Excerpt(request_.names[place_of_rows_]), request_.rows);
     }
-    request_.rows = *rows;
     values_ += std::max(*rows, request_.inputs[place].values());
     return values_ > kMostRequestValues ? TooManyValues() : absl::OkStatus();
+  }
+
+  absl::Status CheckRepeatedSize() const {
+    size_t values = values_;
+    size_t bytes = 0;
+    for (const InputTensor& input : request_.inputs) {
+      if (input.rows >= request_.rows) continue;
+      values += std::max<size_t>(input.values(), 1) * (request_.rows - 1);
+      for (const std::string_view text : input.texts) bytes += text.size() * request_.rows;
+    }
+    if (values <= kMostRequestValues && bytes <= kMostRepeatedBytes) return absl::OkStatus();
+    return absl::OutOfRangeError(fmt::format(
+        "repeated for all {} rows, the inputs of one row bring the request to over {} values, or "
+        "{} bytes",
+        request_.rows, kMostRequestValues, kMostRepeatedBytes));
   }
 
   // Returns the rows.
@@ -395,6 +415,7 @@ class RequestReader {
   InferRequest& request_;
   const char* name_token_ = nullptr;
   size_t values_ = 0;
+  size_t place_of_rows_ = 0;  // Of the input that has set the request's rows.
 };
 
 }  // namespace

@@ -13,16 +13,20 @@
 
 namespace nightjar {
 
-// Of a request. An empty list counts as one, so this bounds the rows too.
+// Of a request. An empty list counts as one, so this bounds the rows too. An input of one row
+// counts for every row, since each is scored with it.
 inline constexpr size_t kMostRequestValues = 2'000'000;
+// Of the texts in inputs of one row, counted likewise.
+inline constexpr size_t kMostRepeatedBytes = 64 << 20;
 
-// One input, which has a value or a list for each row.
+// One input, which has a value or a list for each of its rows.
 struct InputTensor {
   size_t values() const { return kind == ValueKind::kText ? texts.size() : words.size(); }
   bool has_lists() const { return !list_ends.empty(); }
   // The place of a row's first value, which is also the end of the row before.
   size_t StartOf(size_t row) const { return has_lists() && row > 0 ? list_ends[row - 1] : row; }
 
+  size_t rows = 0;  // The request's, or else 1: that row then holds for all.
   ValueKind kind = ValueKind::kText;
   std::vector<std::string_view> texts;         // For kText. A missing value is empty.
   std::vector<std::optional<uint64_t>> words;  // For other kinds, as SpellWord takes them.

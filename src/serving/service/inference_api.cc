@@ -205,7 +205,8 @@ ServiceReply InferenceApi::Describe(const Model& model) const {
   }
   for (const std::string& name : SourceColumns(spec)) inputs.push_back(tensor(name, "BYTES", 1));
   Json outputs = Json::array();
-  for (const std::string& name : NamesOfOutputs(spec)) outputs.push_back(tensor(name, "FP32", 1));
+  for (const std::string& name : ServedOutputs(model.job()))
+    outputs.push_back(tensor(name, "FP32", 1));
   const Json description{{"name", name_},
                          {"versions", model_.versions()},
                          {"platform", "nightjar"},

@@ -20,12 +20,21 @@ void LogIfUnshared(const Model& model) {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<ServedModel>> ServedModel::Open(const std::string& url) {
+Names ServedOutputs(const pb::JobSpec& job) {
+  Names names = ScoredLabels(job);
+  names[0] = NamesOfOutputs(job.input())[0];
+  return names;
+}
+
+absl::StatusOr<std::unique_ptr<ServedModel>> ServedModel::Open(const std::string& url,
+                                                               ModuleFormulaMaker module_formula) {
   NJ_ASSIGN_OR_RETURN(std::unique_ptr<LiveModel> live,
-                      LiveModel::Open(url, kFolderPoll.count(), LiveModel::Columns::kOfEachCall));
-  NJ_RETURN_IF_ERROR(CheckPredicts(live->current()->job()));
+                      LiveModel::Open(url, kFolderPoll.count(), LiveModel::Columns::kOfEachCall,
+                                      std::move(module_formula)));
+  NJ_RETURN_IF_ERROR(live->current()->CheckScores());
   LogIfUnshared(*live->current());
-  live->PollAtLowPriority();
+  // A module is made under Python's lock, for which requests would then wait the longer.
+  if (!live->current()->job().has_module()) live->PollAtLowPriority();
   return std::unique_ptr<ServedModel>(new ServedModel(std::move(live)));
 }
 
@@ -53,7 +62,7 @@ absl::StatusOr<ServedModel::Scores> ServedModel::Predict(const InferRequest& req
   NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> model,
                       version.empty() ? live_->VersionFor(request.names) : Find(version));
   const uint32_t used = model->version();
-  Names outputs = NamesOfOutputs(model->job().input());
+  Names outputs = ServedOutputs(model->job());
   NJ_ASSIGN_OR_RETURN(std::unique_ptr<TensorScorer> scorer,
                       Borrow(std::move(model), request.names));
   // A caller that names its version also needs the next one to suit its columns.

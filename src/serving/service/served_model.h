@@ -10,6 +10,9 @@
 
 namespace nightjar {
 
+// The first is "prediction", and the others are named after their labels.
+Names ServedOutputs(const pb::JobSpec& job);
+
 // Thread-safe. Threads of its own load and free versions, and log each change.
 class ServedModel {
  public:
@@ -19,7 +22,8 @@ class ServedModel {
     Names outputs;
   };
 
-  static absl::StatusOr<std::unique_ptr<ServedModel>> Open(const std::string& url);
+  static absl::StatusOr<std::unique_ptr<ServedModel>> Open(
+      const std::string& url, ModuleFormulaMaker module_formula = nullptr);
 
   // These two give NotFound unless `version` is empty or among versions(). Without a version, Find
   // gives the newest, and Predict uses the newest for which the request has all columns.

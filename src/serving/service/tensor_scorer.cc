@@ -56,7 +56,7 @@ absl::Status TensorScorer::FindColumns() {
     }
     return absl::OkStatus();
   }
-  const pb::InputSpec& spec = model_->job().input();
+  const pb::InputSpec& spec = model_->input();
   NJ_ASSIGN_OR_RETURN(const Places places, FindPlaces(spec, names_));
   warning_ = LackedFoldersWarning(spec, places);
   std::vector<bool> is_read(names_.size());
@@ -68,12 +68,13 @@ absl::Status TensorScorer::FindColumns() {
   }
   if (!columns_.empty()) return absl::OkStatus();
   return absl::InvalidArgumentError("no input is one of the model's columns, which are " +
-                                    ListNames(SourceColumns(spec)));
+                                    ListNames(SourceColumns(model_->job().input())));
 }
 
-absl::Status TensorScorer::Spell(const InputTensor& tensor, size_t rows, bool as_items,
+absl::Status TensorScorer::Spell(const InputTensor& tensor, bool as_items,
                                  const pb::ColumnEncoding& encoding, SpeltColumn& column) {
   if (as_items) NJ_RETURN_IF_ERROR(CheckTakesLists(encoding));
+  const size_t rows = tensor.rows;
   std::vector<size_t> ends(rows);
   SpellingBuffer buffer;  // NOLINT(*-member-init)
   for (size_t row = 0; row < rows; ++row) {
@@ -110,13 +111,14 @@ absl::StatusOr<Misfits> TensorScorer::PredictColumns(const InferRequest& request
     const bool as_items = tensor.has_lists() || has_single_items;
     const bool is_text = tensor.kind == ValueKind::kText && !as_items;
     if (!is_text) {
-      NJ_RETURN_IF_ERROR(Spell(tensor, request.rows, as_items, encoding, spelt.emplace_back()));
+      NJ_RETURN_IF_ERROR(Spell(tensor, as_items, encoding, spelt.emplace_back()));
     }
+    is_shared_[column.place] = tensor.rows != request.rows ? 1 : 0;
     texts_[column.place] = is_text ? tensor.texts : spelt.back().texts;
     NJ_RETURN_IF_ERROR(CheckIdsAreWhole(texts_[column.place], encoding));
   }
   return scorer_->Predict([&](size_t row, size_t place) { return texts_[place][row]; }, predictions,
-                          scorer_->outputs());
+                          scorer_->outputs(), is_shared_);
 }
 
 absl::StatusOr<Misfits> TensorScorer::PredictSparse(const InferRequest& request,
@@ -125,7 +127,8 @@ absl::StatusOr<Misfits> TensorScorer::PredictSparse(const InferRequest& request,
   const InputTensor& indices = request.inputs[columns_[0].place];
   const InputTensor& values = request.inputs[columns_[1].place];
   if ((indices.kind != kSigned && indices.kind != kUnsigned) ||
-      (values.kind != kFloat && values.kind != kDouble) || indices.list_ends != values.list_ends) {
+      (values.kind != kFloat && values.kind != kDouble) || indices.rows != values.rows ||
+      indices.list_ends != values.list_ends) {
     return absl::InvalidArgumentError(
         "a libsvm model takes integer indices, and FP32 or FP64 values of the same shape");
   }
@@ -133,7 +136,8 @@ absl::StatusOr<Misfits> TensorScorer::PredictSparse(const InferRequest& request,
   std::vector<uint64_t> kept_indices;
   std::vector<float> kept_values;
   for (size_t row = 0; row < request.rows; ++row) {
-    for (size_t at = values.StartOf(row); at < values.StartOf(row + 1); ++at) {
+    const size_t own = values.rows == 1 ? 0 : row;
+    for (size_t at = values.StartOf(own); at < values.StartOf(own + 1); ++at) {
       const std::optional<uint64_t> index = indices.words[at];
       const std::optional<uint64_t> value = values.words[at];
       if (!value || std::isnan(std::bit_cast<double>(*value))) continue;

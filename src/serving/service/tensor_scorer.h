@@ -38,11 +38,14 @@ class TensorScorer {
   };
 
   TensorScorer(std::shared_ptr<const Model> model, Names names)
-      : model_(std::move(model)), names_(std::move(names)), texts_(names_.size()) {}
+      : model_(std::move(model)),
+        names_(std::move(names)),
+        texts_(names_.size()),
+        is_shared_(names_.size()) {}
 
   bool is_sparse() const { return model_->job().input().format() == pb::InputSpec::LIBSVM; }
   absl::Status FindColumns();
-  static absl::Status Spell(const InputTensor& tensor, size_t rows, bool as_items,
+  static absl::Status Spell(const InputTensor& tensor, bool as_items,
                             const pb::ColumnEncoding& encoding, SpeltColumn& column);
   absl::StatusOr<Misfits> PredictColumns(const InferRequest& request, std::span<float> predictions);
   absl::StatusOr<Misfits> PredictSparse(const InferRequest& request, std::span<float> predictions);
@@ -52,7 +55,8 @@ class TensorScorer {
   std::string warning_;
   std::unique_ptr<ValueScorer> scorer_;
   std::vector<Column> columns_;  // For LIBSVM, the indices and then the values.
-  std::vector<std::span<const std::string_view>> texts_;  // For each input.
+  std::vector<std::span<const std::string_view>> texts_;  // These two for each input.
+  std::vector<uint8_t> is_shared_;
 };
 
 }  // namespace nightjar

@@ -171,9 +171,12 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
         return std::bit_cast<Feature>(ReadNumber(text, encoding_.comma()).value_or(NAN));
       }
       std::array<char, 24> buffer;  // NOLINT(*-member-init)
+      TextKeeper* const keeper = TextKeeper::current();
       if (IsPackedList(text) && !encoding_.list_separator().empty()) {
-        return FeatureOfKeptText(ShowValue(text, encoding_.list_separator()));
+        const std::string items = ShowValue(text, encoding_.list_separator());
+        return keeper != nullptr ? keeper->Keep(items) : FeatureOfKeptText(items);
       }
+      if (keeper != nullptr) return keeper->Keep(text);
       return FeatureOfKeptText(IsNullMarker(text) ? "" : AsWholeNumber(text, buffer));
     }
     default: {

@@ -142,14 +142,16 @@ void ModuleBatch::AddColumn(const Rows& rows, Table& table, size_t number) {
     const std::vector<Feature>& more = rows.columns[column.place];
     features.insert(features.end(), more.begin(), more.end());
   }
-  if (column.salt) {
-    for (Feature& feature : std::span(features).subspan(known)) {
-      feature = HashWord(*column.salt, feature);
-    }
+  if (!column.salt && !table.shared) return;
+  for (Feature& feature : std::span(features).subspan(known)) {
+    feature = KeyIn(table, column, feature);
   }
-  if (!table.shared) return;
+}
+
+Key ModuleBatch::KeyIn(const Table& table, const Column& column, Feature feature) {
+  if (column.salt) return HashWord(*column.salt, feature);
   // Equal values of a shared table differ only by their lists' tags.
-  for (Feature& feature : std::span(features).subspan(known)) feature = TagItem(0, feature);
+  return table.shared ? TagItem(0, feature) : feature;
 }
 
 bool ModuleBatch::IsConstant(MatrixId matrix) const {
@@ -288,15 +290,14 @@ std::vector<float> ModuleBatch::FindSlopes(RowRange rows) {
   return by_row;
 }
 
-std::vector<float> ModuleBatch::Predictions(RowRange rows) const {
-  std::vector<float> predictions;
-  for (size_t row = rows.first; row < rows.first + rows.count; ++row) {
-    for (size_t output = 0; const pb::Output& listed : job_.input().outputs()) {
-      predictions.push_back(
-          static_cast<float>(PredictionAt(listed, margins_[output++ * targets_.size() + row])));
+std::vector<std::pair<MatrixId, Key>> ModuleBatch::KeysOf(size_t place, Feature feature) const {
+  std::vector<std::pair<MatrixId, Key>> keys;
+  for (MatrixId matrix = 0; matrix < tables_.size(); ++matrix) {
+    for (const Column& column : tables_[matrix].columns) {
+      if (column.place == place) keys.emplace_back(matrix, KeyIn(tables_[matrix], column, feature));
     }
   }
-  return predictions;
+  return keys;
 }
 
 std::vector<int64_t> ModuleBatch::Lengths(uint32_t table, uint32_t column, RowRange rows) const {

@@ -50,14 +50,16 @@ class ModuleBatch final : public Batch {
   const std::vector<std::vector<double>>& numbers() const { return numbers_; }
   // Takes what the module has returned for some rows: one or more values for each.
   void SetOutputs(RowRange rows, std::span<const float> outputs);
-  // After that, in a job that lists its outputs: [row][output]. The slopes are those of the rows'
-  // weighted losses, by the module's outputs.
+  // After that, in a job that lists its outputs: the slopes of the rows' weighted losses, by the
+  // module's outputs, as [row][output].
   std::vector<float> FindSlopes(RowRange rows);
-  std::vector<float> Predictions(RowRange rows) const;
+  std::span<const float> margins() const { return margins_; }  // [output][row]
   std::span<float> values(MatrixId matrix) { return values_.at(matrix); }
   std::span<float> gradients(uint32_t table) { return tables_.at(table).gradients; }
 
   const std::vector<uint32_t>& Lists(uint32_t table) const { return tables_.at(table).lists; }
+  // The table and key of each embedding of a feature, from that place in Rows::columns.
+  std::vector<std::pair<MatrixId, Key>> KeysOf(size_t place, Feature feature) const;
   // How many values each row has in a column.
   std::vector<int64_t> Lengths(uint32_t table, uint32_t column, RowRange rows) const;
   // For a tensor of [row][column], in which a list has the sum of its items.
@@ -88,6 +90,7 @@ class ModuleBatch final : public Batch {
     PlainVector<float> gradients;
   };
 
+  static Key KeyIn(const Table& table, const Column& column, Feature feature);
   static void AddColumn(const Rows& rows, Table& table, size_t number);
   void SealTable(MatrixId matrix, std::vector<KeyedValues>& parts);
   bool IsConstant(MatrixId matrix) const;
