@@ -4,9 +4,14 @@
 // A word holds four values of the depth: of n words, word i has the values i, i + n, i + 2n and
 // i + 3n. The instructions want one factor without a sign, so a left factor's bytes are raised by
 // kByteOffset, and each sum starts at what takes that back.
+//
+// AVX2 needs a third of its multiplications to widen its sums. So it leaves them in 16 bits, one
+// for each half of the depth, and lets them wrap around. Only the result must fit, and it does
+// because no half of a place is longer than kLongestHalf. See journal/sums-in-halves.md.
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "learn/models/deep/dither.h"
 #include "learn/models/deep/multiply.h"
@@ -28,6 +33,61 @@ constexpr uint32_t kByteOffset = kLargestByte + 1;
 
 constexpr size_t WordsOfDepth(size_t depth) { return PadTo(8, depth) / 4; }
 
+// In a greater depth, the limit on a half's length would leave each value too few bits.
+constexpr size_t kMostWordsInHalves = 96;
+constexpr bool SumsInHalves(size_t words) { return NJ_HAS_AVX2 && words <= kMostWordsInHalves; }
+
+// Rounding moves each value by less than 1, and so a half by less than kLongestRounding.
+constexpr int kLongestHalf = 167;
+constexpr int kLongestRounding = 14;
+static_assert(2 * kMostWordsInHalves <= kLongestRounding * kLongestRounding);
+static_assert((kLongestHalf + kLongestRounding) * (kLongestHalf + kLongestRounding) <= INT16_MAX);
+
+// What sets the scale of a place. Each lane has a place of its own, until Join.
+struct PlaceSizes {
+  HWY_INLINE void Add(size_t half, Floats values) {
+    largest = Larger(largest, values);
+    if (NJ_HAS_AVX2) squares[half] = hn::MulAdd(values, values, squares[half]);
+  }
+
+  HWY_INLINE void Add(const PlaceSizes& more) {
+    largest = hn::Max(largest, more.largest);
+    for (size_t i = 0; i < 2; ++i) squares[i] = hn::Add(squares[i], more.squares[i]);
+  }
+
+  HWY_INLINE void Join() {
+    largest = hn::MaxOfLanes(kWords, largest);
+    if (!NJ_HAS_AVX2) return;
+    for (Floats& sum : squares) sum = hn::SumOfLanes(kFloats, sum);
+  }
+
+  // How many steps of its scale the place's largest value may take.
+  HWY_INLINE Floats Steps(size_t words) const {
+    const Floats most = hn::Set(kFloats, kLargestByte);
+    if (!SumsInHalves(words)) return most;
+    constexpr float kLostSquares = 1e-35F;  // More than those of all values whose squares vanish.
+    const Floats longer = hn::Add(hn::Max(squares[0], squares[1]), hn::Set(kFloats, kLostSquares));
+    const Floats share = hn::Div(hn::BitCast(kFloats, largest), hn::Sqrt(longer));
+    const Floats steps = hn::Floor(hn::Mul(share, hn::Set(kFloats, kLongestHalf)));
+    return hn::Min(steps, most);
+  }
+
+  // Returns what the values are multiplied by.
+  HWY_INLINE Floats FindScales(size_t words, Floats& scales) const {
+    const Floats sizes = hn::BitCast(kFloats, largest);
+    const Floats steps = Steps(words);
+    scales = hn::Div(sizes, hn::Max(steps, hn::Set(kFloats, 1)));
+    return hn::Div(steps, hn::Add(sizes, hn::Set(kFloats, kSmallestSize)));
+  }
+
+  Words largest;
+  Floats squares[2];  // By half of the depth.
+};
+
+HWY_INLINE PlaceSizes NoSizes() {
+  return {hn::Zero(kWords), {hn::Zero(kFloats), hn::Zero(kFloats)}};
+}
+
 // Rounds four vectors to the bytes of one.
 template <bool kSigned>
 HWY_INLINE Floats JoinBytes(const Floats (&values)[4]) {
@@ -47,21 +107,24 @@ HWY_INLINE void RoundRows(auto row_at, size_t rows, size_t columns, Grid& packed
   packed.Reshape(rows, words);
   for (size_t first = 0; first < rows; first += kTogether) {
     const float* from[kTogether];
-    Words largest[kTogether];
+    PlaceSizes sizes[kTogether];
     for (size_t i = 0; i < kTogether; ++i) {
       from[i] = row_at(std::min(first + i, rows - 1));
-      largest[i] = hn::Zero(kWords);
+      sizes[i] = NoSizes();
     }
-    for (size_t column = 0; column < columns; column += kLaneCount) {
-      for (size_t i = 0; i < kTogether; ++i) {
-        largest[i] = Larger(largest[i], LoadBefore(from[i], column, columns));
+#pragma GCC unroll 2
+    for (size_t half = 0; half < 2; ++half) {
+      const size_t end = std::min((half + 1) * 2 * words, columns);
+      for (size_t column = half * 2 * words; column < end; column += kLaneCount) {
+        for (size_t i = 0; i < kTogether; ++i) sizes[i].Add(half, LoadBefore(from[i], column, end));
       }
     }
     Floats inverses[kTogether];
     for (size_t i = 0; i < kTogether; ++i) {
-      const Floats size = hn::BitCast(kFloats, hn::MaxOfLanes(kWords, largest[i]));
-      if (first + i < rows) scales[first + i] = hn::GetLane(size) * (1.0F / kLargestByte);
-      inverses[i] = hn::Set(kFloats, kLargestByte / (hn::GetLane(size) + kSmallestSize));
+      sizes[i].Join();
+      Floats scale;
+      inverses[i] = sizes[i].FindScales(words, scale);
+      if (first + i < rows) scales[first + i] = hn::GetLane(scale);
     }
     for (size_t word = 0; word < words; word += kLaneCount) {
       for (size_t i = 0; i < kTogether; ++i) {
@@ -89,15 +152,18 @@ HWY_INLINE void RoundColumns(auto row_at, size_t rows, size_t columns, size_t di
   float* const packed = factor.packed.row(factor.depth / 4);
   const size_t step = factor.packed.step();
   const auto round = [&](size_t column, auto load) HWY_ATTR __attribute__((always_inline)) {
-    Words largest[2] = {hn::Zero(kWords), hn::Zero(kWords)};
-    for (size_t row = 0; row < 4 * words; row += 2) {
-      for (size_t i = 0; i < 2; ++i) largest[i] = Larger(largest[i], load(row + i));
+    PlaceSizes sizes = NoSizes();
+    PlaceSizes odd = NoSizes();  // Of every other row, so that fewer sums wait for each other.
+    for (size_t row = 0; row < 2 * words; row += 2) {
+      for (size_t half = 0; half < 2; ++half) {
+        sizes.Add(half, load(half * 2 * words + row));
+        odd.Add(half, load(half * 2 * words + row + 1));
+      }
     }
-    const Floats sizes = hn::BitCast(kFloats, hn::Max(largest[0], largest[1]));
-    const Floats inverses =
-        hn::Div(hn::Set(kFloats, kLargestByte), hn::Add(sizes, hn::Set(kFloats, kSmallestSize)));
-    hn::Store(hn::Mul(sizes, hn::Set(kFloats, 1.0F / kLargestByte)), kFloats,
-              &factor.scales[earlier + column]);
+    sizes.Add(odd);
+    Floats scales;
+    const Floats inverses = sizes.FindScales(words, scales);
+    hn::Store(scales, kFloats, &factor.scales[earlier + column]);
     for (size_t word = 0; word < words; ++word) {
       Floats values[4];
       for (size_t byte = 0; byte < 4; ++byte) {
@@ -129,13 +195,17 @@ void FindFirstSums(Factor& right) {
   right.first_sums.resize(right.stretches.size() * padded);
   const size_t end = right.depth / 4;
   const Words offsets = SetWords(kByteOffset * kEachByte);
+  const bool in_halves = SumsInHalves(right.stretches.back());
   for (size_t column = 0; column < right.places; column += kLaneCount) {
     Words sums = hn::Zero(kWords);
     for (size_t word = end - right.stretches.back(); word < end; word += 2) {
-      sums = AddByteProducts(sums, offsets, LoadWords(right.packed.row(word) + column), offsets,
-                             LoadWords(right.packed.row(word + 1) + column));
+      const Words y = LoadWords(right.packed.row(word) + column);
+      const Words next = LoadWords(right.packed.row(word + 1) + column);
+      sums = in_halves ? AddBytePairs(AddBytePairs(sums, offsets, y), offsets, next)
+                       : AddByteProducts(sums, offsets, y, offsets, next);
     }
-    hn::Store(hn::Neg(sums), kWords, &right.first_sums[right.first_sums.size() - padded + column]);
+    hn::Store(in_halves ? AddHalves(hn::Not(sums), SetWords(kEachHalf)) : hn::Neg(sums), kWords,
+              &right.first_sums[right.first_sums.size() - padded + column]);
   }
 }
 
@@ -155,7 +225,7 @@ struct ByteProduct {
   size_t out_step;
 };
 
-template <bool kTurned, size_t kRows, size_t kVectors>
+template <bool kTurned, bool kInHalves, size_t kRows, size_t kVectors>
 HWY_INLINE void MultiplyByteTile(const ByteProduct& p, size_t row, size_t column) {
   const size_t place_step = kTurned ? 1 : p.left_step;
   const size_t word_step = kTurned ? p.left_step : 1;
@@ -166,6 +236,7 @@ HWY_INLINE void MultiplyByteTile(const ByteProduct& p, size_t row, size_t column
   for (size_t i = 0; i < kRows * kVectors; ++i) {
     sums[i] = hn::Load(kWords, p.first_sums + column + i % kVectors * kLaneCount);
   }
+  constexpr size_t kWordsAtOnce = NJ_HAS_AVX2 && !kInHalves ? 2 : 1;
 #pragma GCC unroll 1
   for (size_t word = 0; word < p.words; word += kWordsAtOnce) {
     Words ys[kWordsAtOnce][kVectors];
@@ -181,8 +252,10 @@ HWY_INLINE void MultiplyByteTile(const ByteProduct& p, size_t row, size_t column
 #pragma GCC unroll 4
       for (size_t v = 0; v < kVectors; ++v) {
         Words& sum = sums[r * kVectors + v];
-        sum = kWordsAtOnce == 1 ? AddByteProducts(sum, x, ys[0][v])
-                                : AddByteProducts(sum, x, ys[0][v], next, ys[kWordsAtOnce - 1][v]);
+        sum = kInHalves ? AddBytePairs(sum, x, ys[0][v])
+              : kWordsAtOnce == 1
+                  ? AddByteProducts(sum, x, ys[0][v])
+                  : AddByteProducts(sum, x, ys[0][v], next, ys[kWordsAtOnce - 1][v]);
       }
     }
     left += kWordsAtOnce * word_step;
@@ -198,8 +271,9 @@ HWY_INLINE void MultiplyByteTile(const ByteProduct& p, size_t row, size_t column
     for (size_t i = 0; i < kRows * kVectors; ++i) {
       const size_t r = i / kVectors;
       const size_t at = i % kVectors * kLaneCount;
+      const Words sum = kInHalves ? SumOfHalves(sums[i]) : sums[i];
       const Floats some =
-          hn::Mul(hn::ConvertTo(kFloats, sums[i]), hn::Load(kFloats, right_scales + at));
+          hn::Mul(hn::ConvertTo(kFloats, sum), hn::Load(kFloats, right_scales + at));
       const Floats scale = hn::Set(kFloats, left_scales[r]);
       float* const to = out + r * out_step + at;
       Floats value =
@@ -220,7 +294,7 @@ HWY_INLINE void MultiplyByteTile(const ByteProduct& p, size_t row, size_t column
 
 // Does the columns from `column` on, for as long as they reach the last of kVectors. A tile goes
 // through all stretches while its sums are in cache.
-template <bool kTurned, size_t kRows, size_t kVectors>
+template <bool kTurned, bool kInHalves, size_t kRows, size_t kVectors>
 HWY_NOINLINE size_t MultiplyByteColumns(std::span<const ByteProduct> stretches, size_t rows,
                                         size_t columns, size_t column) {
   constexpr size_t kColumns = kVectors * kLaneCount;
@@ -228,21 +302,37 @@ HWY_NOINLINE size_t MultiplyByteColumns(std::span<const ByteProduct> stretches, 
     size_t row = 0;
     for (; row + kRows <= rows; row += kRows) {
       for (const ByteProduct& p : stretches)
-        MultiplyByteTile<kTurned, kRows, kVectors>(p, row, column);
+        MultiplyByteTile<kTurned, kInHalves, kRows, kVectors>(p, row, column);
     }
     for (; row < rows; row += 2) {  // The grids have room for an even number.
-      for (const ByteProduct& p : stretches) MultiplyByteTile<kTurned, 2, kVectors>(p, row, column);
+      for (const ByteProduct& p : stretches)
+        MultiplyByteTile<kTurned, kInHalves, 2, kVectors>(p, row, column);
     }
   }
   return column;
 }
 
-template <bool kTurned>
+template <bool kTurned, bool kInHalves>
 void MultiplyStretches(std::span<const ByteProduct> stretches, size_t rows, size_t columns) {
   constexpr bool kWide = kLaneCount == 16;  // AVX-512 has 32 registers, and the others 16.
-  const size_t column = MultiplyByteColumns < kTurned, kWide ? 6 : 4,
-               kWide ? 4 : 2 > (stretches, rows, columns, 0);
-  MultiplyByteColumns<kTurned, 8, 1>(stretches, rows, columns, column);
+  constexpr size_t kRows = kWide || kInHalves ? 6 : 4;
+  constexpr size_t kVectors = kWide ? 4 : 2;
+  const size_t column =
+      MultiplyByteColumns<kTurned, kInHalves, kRows, kVectors>(stretches, rows, columns, 0);
+  MultiplyByteColumns<kTurned, kInHalves, 8, 1>(stretches, rows, columns, column);
+}
+
+// Stretches of both kinds may follow each other in a pile.
+template <bool kTurned>
+void MultiplyAllStretches(std::span<const ByteProduct> stretches, size_t rows, size_t columns) {
+  while (!stretches.empty()) {
+    const bool in_halves = SumsInHalves(stretches[0].words);
+    size_t alike = 1;
+    while (alike < stretches.size() && SumsInHalves(stretches[alike].words) == in_halves) ++alike;
+    (in_halves ? MultiplyStretches<kTurned, NJ_HAS_AVX2>
+               : MultiplyStretches<kTurned, false>)(stretches.first(alike), rows, columns);
+    stretches = stretches.subspan(alike);
+  }
 }
 
 }  // namespace
@@ -298,8 +388,8 @@ void MultiplyBytesOnTarget(const Factor& left, const Factor& right, GridView sta
     start = out.First(left.places, right.places);
     done += words;
   }
-  (left.turned == Turned::kYes ? MultiplyStretches<true>
-                               : MultiplyStretches<false>)(stretches, left.places, right.places);
+  (left.turned == Turned::kYes ? MultiplyAllStretches<true>
+                               : MultiplyAllStretches<false>)(stretches, left.places, right.places);
 }
 
 }  // namespace nightjar::HWY_NAMESPACE

@@ -198,6 +198,41 @@ TEST_P(ByteMultiplierTest, PilesScaleEachPartByItself) {
   }
 }
 
+// Sums of 16 bits come nearest to their limit where both factors point the same way.
+TEST_P(ByteMultiplierTest, ParallelFactorsOfAnyDepthAndSizeDoNotOverflow) {
+  for (const size_t depth : {1, 9, 14, 16, 128, 200, 384, 385, 1000}) {
+    for (const float size : {1e-24F, 1e-16F, -1.0F, 1e12F}) {
+      WholeMatrix a(depth, 1, random_), b(depth, 1, random_);
+      for (size_t i = 0; i < depth; ++i) {
+        b.values[i] = i % 7 == 0 ? 1 : 0.9F;
+        a.values[i] = size * b.values[i];
+      }
+      const float exact =
+          std::inner_product(a.values.begin(), a.values.end(), b.values.begin(), 0.0F);
+      const auto expect_near = [&](const Factor& left, const Factor& right) {
+        bytes_.multiply(left, right, {}, out_);
+        // A factor whose squares vanish may count as zeros.
+        const float error = std::abs(exact) * (std::abs(size) < 1e-19F ? 1.001F : 0.05F);
+        EXPECT_NEAR(out_.row(0)[0], exact, error) << depth << ", " << size;
+      };
+      bytes_.pack_left({a.values.data(), 1, depth, depth}, left_, nullptr);
+      bytes_.pack_right({b.starts, 1}, Turned::kNo, right_);
+      expect_near(left_, right_);
+      bytes_.pack_right({std::span(b.starts).first(1), depth}, Turned::kYes, right_);
+      expect_near(left_, right_);
+
+      // The second part is short, so that one pile has sums of both kinds.
+      Factor left = EmptyPile(depth + 16, Turned::kYes), right = EmptyPile(depth + 16, Turned::kNo);
+      for (const auto& [first, count] : {std::pair<size_t, size_t>{1, depth - 1}, {0, 1}}) {
+        if (count == 0) continue;
+        bytes_.pack_left({&a.values[first], count, 1, 1}, unused_, &left);
+        bytes_.pack_left({&b.values[first], count, 1, 1}, unused_, &right);
+      }
+      expect_near(left, right);
+    }
+  }
+}
+
 TEST_P(ByteMultiplierTest, ANaNShowsInItsOwnRowOnly) {
   WholeMatrix a = Signs(2, 21, true);
   const WholeMatrix b = Signs(21, 3, false);

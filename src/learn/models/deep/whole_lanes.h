@@ -31,7 +31,6 @@ using Words = hn::Vec<decltype(kWords)>;
 inline constexpr size_t kLaneCount = hn::MaxLanes(kFloats);
 
 // AVX2 is quickest if it adds four products of bytes in 16 bits, which leaves each byte 7.
-inline constexpr size_t kWordsAtOnce = NJ_HAS_AVX2 ? 2 : 1;
 inline constexpr int kLargestByte = NJ_HAS_AVX2 ? 63 : 127;
 
 // Grids hold words as floats.
@@ -96,6 +95,16 @@ HWY_INLINE Words AddHalfProducts(Words sums, Words x, Words y) {
   return sums;
 }
 
+inline constexpr uint32_t kEachHalf = 0x00010001;
+
+HWY_INLINE Words SumOfHalves(Words halves) {
+#if NJ_HAS_AVX2
+  return {_mm256_madd_epi16(halves.raw, SetWords(kEachHalf).raw)};
+#else
+  return AddHalfProducts(hn::Zero(kWords), halves, SetWords(kEachHalf));
+#endif
+}
+
 // Adds to each sum the products of the four bytes of `x`, which have no sign, with those of `y`.
 HWY_INLINE Words AddByteProducts(Words sums, Words x, Words y) {
 #if NJ_HAS_VNNI
@@ -113,10 +122,22 @@ HWY_INLINE Words AddByteProducts(Words sums, Words x, Words y, Words next_x, Wor
 #if NJ_HAS_AVX2
   const __m256i halves = _mm256_add_epi16(_mm256_maddubs_epi16(x.raw, y.raw),
                                           _mm256_maddubs_epi16(next_x.raw, next_y.raw));
-  return AddHalfProducts(sums, Words{halves}, SetWords(0x00010001));
+  return AddHalfProducts(sums, Words{halves}, SetWords(kEachHalf));
 #else
   return AddByteProducts(AddByteProducts(sums, x, y), next_x, next_y);
 #endif
+}
+
+// Adds to each half of a sum the products of the two bytes in that half, and wraps around.
+HWY_INLINE Words AddBytePairs(Words halves, Words x, Words y) {
+#if NJ_HAS_AVX2
+  asm volatile("vpaddw %1, %0, %0" : "+x"(halves.raw) : "x"(_mm256_maddubs_epi16(x.raw, y.raw)));
+#else
+  const Words low = AddByteProducts(hn::Zero(kWords), hn::And(x, SetWords(0xffff)), y);
+  const Words high = AddByteProducts(hn::Zero(kWords), hn::And(x, SetWords(0xffff0000)), y);
+  halves = AddHalves(halves, hn::Or(hn::And(low, SetWords(0xffff)), hn::ShiftLeft<16>(high)));
+#endif
+  return halves;
 }
 
 }  // namespace nightjar::HWY_NAMESPACE
