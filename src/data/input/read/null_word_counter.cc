@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/vectorize.h"
 #include "data/input/encode/column_encoder.h"
 
 namespace nightjar {
@@ -27,15 +26,6 @@ WordFeatures TrainedFeaturesOfNullWords(const pb::InputSpec& spec, int column) {
   return features;
 }
 
-NJ_VECTORIZED bool HasAnyOf(std::span<const Feature> features, const WordFeatures words) {
-  uint64_t matches = 0;
-  for (const Feature feature : features) {
-#pragma GCC unroll 8
-    for (const Feature word : words) matches |= feature == word ? 1 : 0;
-  }
-  return matches != 0;
-}
-
 }  // namespace
 
 NullWordCounter::NullWordCounter(const pb::InputSpec& spec) {
@@ -43,7 +33,7 @@ NullWordCounter::NullWordCounter(const pb::InputSpec& spec) {
     const WordFeatures words = TrainedFeaturesOfNullWords(spec, column);
     if (words == WordFeatures()) continue;
     if (spec.encodings(column).type() != pb::ColumnEncoding::LIST) {
-      categories_.push_back({column, EmptyFeatureOf(spec, column), words});
+      categories_.push_back({column, EmptyFeatureOf(spec, column), words, FewFeatures(words)});
       continue;
     }
     for (const Feature item : words) {
@@ -59,7 +49,7 @@ void NullWordCounter::Count(const Rows& rows, size_t first, Tallies& tallies) co
   tallies.Add({kNullWordRows, kAllCountedRows, rows.size() - first});
   for (const Category& category : categories_) {
     const auto features = std::span(rows.columns[category.column]).subspan(first);
-    if (!HasAnyOf(features, category.words)) continue;
+    if (!category.searched.HasAnyOf(features)) continue;
     const auto count = [&](Feature feature) {
       return static_cast<uint64_t>(std::ranges::count(features, feature));
     };

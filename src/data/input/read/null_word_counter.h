@@ -9,6 +9,7 @@
 #include <bitset>
 
 #include "data/input/encode/null_words.h"
+#include "data/input/read/few_features.h"
 #include "job/job.pb.h"
 #include "job/tallies.h"
 #include "nightjar/rows.h"
@@ -35,6 +36,7 @@ class NullWordCounter {
     int column;
     Feature empty;
     std::array<Feature, kNullWords.size()> words;  // 0 for those that need no counting.
+    FewFeatures searched;                          // The same words.
   };
 
   std::vector<Category> categories_;
