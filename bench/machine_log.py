@@ -4,6 +4,7 @@
 Run it on every machine of a job. time_table.py reads the records.
 """
 
+import argparse
 import contextlib
 import json
 import time
@@ -15,7 +16,7 @@ ROLES = ("worker", "server", "master", "agent", "train")
 SECTOR_BYTES = 512
 KERNEL_THREAD = ""
 
-# A thread is named by its program, its process and its own id.
+# A thread's program, its name and its id.
 Thread = tuple[str, str, str]
 
 
@@ -55,7 +56,8 @@ def thread_seconds() -> dict[Thread, float]:
                 continue
             for thread in (process / "task").iterdir():
                 nanoseconds = int((thread / "schedstat").read_text().split()[0])
-                seconds[program, process.name, thread.name] = nanoseconds / 1e9
+                name = (thread / "comm").read_text().strip()
+                seconds[program, name, thread.name] = nanoseconds / 1e9
     return seconds
 
 
@@ -71,7 +73,17 @@ def programs(before: dict[Thread, float], after: dict[Thread, float]) -> dict[st
     }
 
 
+def server_threads(before: dict[Thread, float], after: dict[Thread, float]) -> dict[str, float]:
+    """The CPU seconds of the servers' threads, by name. A name loses its shard's number."""
+    spent: dict[str, float] = defaultdict(float)
+    for thread, seconds in after.items():
+        if thread[0] == "server":
+            spent[thread[1].split("-")[0]] += seconds - before.get(thread, 0)
+    return {name: round(seconds, 3) for name, seconds in spent.items() if seconds >= 0.001}
+
+
 def main() -> None:
+    argparse.ArgumentParser(description=__doc__).parse_args()
     began, totals, threads = time.time(), counters(), thread_seconds()
     while True:
         time.sleep(1 - time.time() % 1)
@@ -79,6 +91,7 @@ def main() -> None:
         second = {name: round(new_totals[name] - total, 3) for name, total in totals.items()}
         times = {"time": round(now, 2), "seconds": round(now - began, 3)}
         line = times | second | {"programs": programs(threads, new_threads)}
+        line |= {"server_threads": server_threads(threads, new_threads)}
         print(json.dumps(line, separators=(",", ":")), flush=True)
         began, totals, threads = now, new_totals, new_threads
 

@@ -58,9 +58,10 @@ def record(args: argparse.Namespace) -> None:
         status = ask_status(args.store)
         if status is None:
             continue
-        ended = has_ended(status)
-        if ended and not started:
-            continue  # The store still shows the job before.
+        succeeded = status["state"] == "succeeded"
+        # The store may still show an earlier job, or a failed one whose continuation will follow.
+        if has_ended(status) and not (started and succeeded):
+            continue
         started = True
         events = {json.dumps(event): event for event in status["timeline"]}
         sample = {key: value for key, value in status.items() if not isinstance(value, list)}
@@ -70,7 +71,7 @@ def record(args: argparse.Namespace) -> None:
         sample["replaced"] = [event for key, event in events.items() if key not in seen]
         seen.update(events)
         print(json.dumps(sample), flush=True)
-        if ended:
+        if succeeded:
             return
 
 
@@ -176,7 +177,7 @@ def report(args: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    recorder = commands.add_parser("record", help="print lines until the job ends")
+    recorder = commands.add_parser("record", help="print lines until the job has succeeded")
     recorder.add_argument("--store", required=True)
     recorder.set_defaults(run=record)
     waiter = commands.add_parser("await", help="print the status once this much is trained")

@@ -43,12 +43,13 @@ class Stretch:
 
     def __init__(self, record: list[Sample], begin: float, end: float) -> None:
         self.samples = [sample for sample in record if begin < sample["time"] <= end]
+        self.seconds = self.total("seconds")
 
     def total(self, *names: str) -> float:
         return sum(sample[name] for sample in self.samples for name in names)
 
     def rate(self, name: str) -> float:
-        return self.total(name) / self.total("seconds")
+        return self.total(name) / self.seconds
 
     def share_of_cores(self, *states: str) -> float:
         return self.total(*states) / self.total(*ALL_STATES)
@@ -59,8 +60,15 @@ class Stretch:
     def program_share(self, program: str) -> float:
         return self.program_seconds(program) / self.total(*ALL_STATES)
 
+    def server_threads(self) -> Counter[str]:
+        """The shares of one core that the servers' threads took, by their names."""
+        spent: Counter[str] = Counter()
+        for sample in self.samples:
+            spent.update({name: s / self.seconds for name, s in sample["server_threads"].items()})
+        return spent
+
     def thread_share(self, program: str) -> float:
-        return self.program_seconds(program, busiest_thread=True) / self.total("seconds")
+        return self.program_seconds(program, busiest_thread=True) / self.seconds
 
 
 class Night:
@@ -119,7 +127,9 @@ def print_steps(status: Sample) -> None:
 
 def measures(stretches: Iterable[Stretch]) -> dict[str, Callable[[Stretch], float]]:
     spent: Counter[str] = Counter()
+    threads: Counter[str] = Counter()
     for stretch in stretches:
+        threads.update(stretch.server_threads())
         for sample in stretch.samples:
             spent.update({name: times[0] for name, times in sample["programs"].items()})
     table: dict[str, Callable[[Stretch], float]] = {
@@ -137,8 +147,13 @@ def measures(stretches: Iterable[Stretch]) -> dict[str, Callable[[Stretch], floa
         table[f"`{program}`, % of cores"] = lambda s: 100 * s.program_share(program)
         table[f"`{program}`'s busiest thread, %"] = lambda s: 100 * s.thread_share(program)
 
+    def add_thread(name: str) -> None:
+        table[f"The server's `{name}`, % of a core"] = lambda s: 100 * s.server_threads()[name]
+
     for program, _ in spent.most_common(3):
         add(program)
+    for name, _ in threads.most_common(4):
+        add_thread(name)
     return table
 
 
@@ -162,7 +177,7 @@ def print_activities(first: Sample, last: Sample) -> None:
 
 def print_costs(stretches: Iterable[Stretch], rows: int) -> None:
     machines = list(stretches)
-    cores = sum(s.total(*ALL_STATES) / s.total("seconds") for s in machines)
+    cores = sum(s.total(*ALL_STATES) / s.seconds for s in machines)
     busy = sum(s.total(*BUSY_STATES) for s in machines)
     moved, written = (
         sum(s.total(*names) for s in machines) for names in (("sent", "received"), ("written",))
