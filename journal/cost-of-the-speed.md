@@ -44,7 +44,7 @@ The first eight lines are jobs of `bench/whole_jobs.py` on 16 cores, some with m
 Most ranges overlap, but the new build took more CPU time in 20 of the first 24 pairs. So those models are probably 2 to 3% slower, unless running second costs that. The cause was not looked for.
 
 **Ten epochs of `mf` sometimes end badly.** Eight more runs of the new build, two at a time, gave RMSEs of 0.5150, **0.5520**, 0.5180, 0.5151, 0.5153, **0.5277**, **0.5206** and 0.5158, and a model was written each time. So four of eleven were 1 to 7% too high.
-**The fault is not new.** In ten more runs of each in turn, a77cfe63 gave 0.5518 and 0.5281, and 4c39f64b gave 0.5391. All others were from 0.5150 to 0.5177. The rows are `generate ratings --rows 20000000 --test-rows 1000000 --files 16 --seed 8106`, and the job is `train --format ratings --epochs 10`.
+**The fault is not new.** In ten more runs of each in turn, a77cfe63 gave 0.5518 and 0.5281, and 4c39f64b gave 0.5391. All others were from 0.5150 to 0.5177. The rows are `generate ratings --rows 20000000 --test-rows 1000000 --files 16 --seed 8106`, and the job is `train --format ratings --epochs 10`. [The cause](bugs/mf-windows-drift-from-clocks.md) was found later.
 
 ## Three outputs
 

@@ -50,6 +50,7 @@ pb::JobShape ShapeOf(const pb::JobSpec& job) {
   shape.set_staleness(job.staleness());
   *shape.mutable_matrices() = job.matrices();
   shape.set_window_rows(job.window_rows());
+  shape.set_window_is_a_clock(job.window_is_a_clock());
   shape.set_seed(job.seed());
   shape.set_rows_in_flight(job.rows_in_flight());
   shape.set_standing_turns(job.standing_turns());

@@ -184,6 +184,7 @@ void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capa
   job.set_step_rows(
       options.step_rows.value_or(lockstep.value_or(DefaultStepRows(job, input, capacity, wanted))));
   job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
+  job.set_window_is_a_clock(lockstep.has_value());
   // The bias averages over the rows in flight. With fewer, a tiny night would throw a model's off.
   const uint64_t in_flight = std::max(wanted, kWindowsInTrip * kLeastStepRows);
   if (HasOwnLoop(job.model()) || lockstep || RowsInFlight(job) <= in_flight) return;

@@ -230,6 +230,8 @@ TEST(CompleteJob, OnlyAFewTasksOfAFactorizationWorkInLockstep) {
   EXPECT_EQ(few.staleness(), 0);
   EXPECT_EQ(few.rows_in_flight(), 0);
   EXPECT_EQ(few.window_rows(), 60'000);
+  EXPECT_TRUE(few.window_is_a_clock());
+  EXPECT_FALSE(Factorize({.workers = 24}, 2'000'000).window_is_a_clock());
   EXPECT_EQ(Factorize({.workers = 24}, 2'000'000).staleness(), 3);
   EXPECT_EQ(Factorize({.workers = 4}, 2'000'000'000).staleness(), 3);
   EXPECT_LT(Factorize({.workers = 4, .staleness = 3}, 2'000'000).window_rows(), 10'000);

@@ -4,6 +4,7 @@
 
 #include "core/protocol/packed_rows.h"
 #include "core/protocol/worker_range.h"
+#include "core/table/matrix_spec.h"
 
 namespace nightjar {
 namespace {
@@ -75,7 +76,7 @@ class Player {
   bool Play(uint32_t kind, ByteView bytes) {
     switch (kind) {
       case ChangeHeader::kStep:
-        return PlayStep(bytes) && PlayPushes(step_.sections, step_.header.summary.rows);
+        return PlayStep(bytes) && PlayPushes(step_.sections, WindowRowsOfStep());
       case ChangeHeader::kFence:
         return ledger_ == nullptr || PlayFence(bytes);
       case ChangeHeader::kJoin:
@@ -129,8 +130,10 @@ class Player {
       return false;
     }
     for (Section& section : sums_) section.distinct = true;
-    return PlayPushes(sums_, step_.header.summary.rows);
+    return PlayPushes(sums_, WindowRowsOfStep());
   }
+
+  uint32_t WindowRowsOfStep() const { return RowsInWindow(job_, step_.header.summary.rows); }
 
   bool PlayPushes(std::span<Section> sections, uint32_t rows) {
     if (weights_ == nullptr) return true;

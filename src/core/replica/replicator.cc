@@ -5,6 +5,7 @@
 #include "base/time_spent.h"
 #include "core/replica/changes.h"
 #include "core/replica/term_history.h"
+#include "core/table/matrix_spec.h"
 
 namespace nightjar {
 namespace {
@@ -108,7 +109,7 @@ void Replicator::AddStep(const Step& step, std::optional<Time> read_at) {
     const bool summed = 8 * CountKeys(unmerged_.sections) < CountKeys(step.sections);
     for (const Progress& backup : backups_) backup.link->SetStepsAreSummed(summed);
   }
-  *window_rows_ += step.header.summary.rows;
+  *window_rows_ += RowsInWindow(context_.job(), step.header.summary.rows);
   const bool closes_window = *window_rows_ >= context_.job().window_rows();
   Weights& weights = WeightsToNumber();
   if (closes_window && row_merger_.has_gradients()) AddChange(open_, row_merger_, weights);

@@ -51,7 +51,29 @@ TEST_F(ServerTest, ATaskBelowTheMeanIsNamedBeforeAnyReadWaitsForIt) {
   EXPECT_THAT(master_.silent_tasks[0], testing::IsEmpty());
 }
 
-TEST_F(ServerTest, MergedPushesCountOnceAndInTheirWindowsAcrossFailovers) {
+// Its task pushes to one weight under AdaGrad.
+class WindowTest : public ServerTest {
+ protected:
+  static Bytes StepWithGradient(StepNumber number, uint32_t rows, float gradient) {
+    Bytes step;
+    step.Put(StepHeader{0, 1, number, 0, {.rows = rows}});
+    step.Put(SectionHeader{number, 1, 1, Encoding::kBfloat16});
+    step.Put(uint64_t{0});
+    step.Put(uint64_t{ToBfloat16(gradient)});
+    return step;
+  }
+
+  std::optional<float> ReadTrainedWeight(Puppet& worker) {
+    Bytes read;
+    read.Put(ReadHeader{1});
+    read.Put(SectionHeader{0, 1, 1, Encoding::kFloat32});
+    read.Put(uint64_t{0});
+    Request(worker, {}, read);
+    return ByteReader(worker.replies.back().values).Take<float>();
+  }
+};
+
+TEST_F(WindowTest, MergedPushesCountOnceAndInTheirWindowsAcrossFailovers) {
   const std::unique_ptr<Weights> unmerged = *Weights::Create(job_, 0);
   for (ServerId primary = 0; primary < 3; ++primary) {
     Place(primary, {0, 1, 2});
@@ -59,21 +81,32 @@ TEST_F(ServerTest, MergedPushesCountOnceAndInTheirWindowsAcrossFailovers) {
     for (StepNumber number = 7 * primary; number < 7 * primary + 7; ++number) {
       const auto gradient = static_cast<float>(number);
       TestStep(job_).Add<float>(1, {0}, {gradient}).ApplyTo(*unmerged, 1);
-      Bytes step;
-      step.Put(StepHeader{0, 1, number, 0, {.rows = 1}});
-      step.Put(SectionHeader{number, 1, 1, Encoding::kBfloat16});
-      step.Put(uint64_t{0});
-      step.Put(uint64_t{ToBfloat16(gradient)});
+      const Bytes step = StepWithGradient(number, /*rows=*/1, gradient);
       for (int repeat = 0; repeat < 2; ++repeat) Send(worker, step, {});
     }
     Settle();
-    Bytes read;
-    read.Put(ReadHeader{1});
-    read.Put(SectionHeader{0, 1, 1, Encoding::kFloat32});
-    read.Put(uint64_t{0});
-    Request(worker, {}, read);
-    EXPECT_EQ(ByteReader(worker.replies.back().values).Take<float>(),
-              ReadRows<float>(job_, *unmerged, 1, {0})[0]);
+    EXPECT_EQ(ReadTrainedWeight(worker), ReadRows<float>(job_, *unmerged, 1, {0})[0]);
+  }
+}
+
+TEST_F(WindowTest, InLockstepShortStepsFillAWindowAsWholeOnesDo) {
+  job_.set_window_is_a_clock(true);
+  job_.set_step_rows(2);
+  for (ServerId id = 0; id < 3; ++id) {  // A server reads the job when it starts.
+    processes_[id]->Kill();
+    Start(id);
+  }
+  const std::unique_ptr<Weights> of_whole_steps = *Weights::Create(job_, 0);
+  for (ServerId primary = 0; primary < 3; ++primary) {
+    Place(primary, {0, 1, 2});
+    Puppet& worker = Join(0);
+    for (StepNumber number = 7 * primary; number < 7 * primary + 7; ++number) {
+      const auto gradient = static_cast<float>(number);
+      TestStep(job_).Add<float>(1, {0}, {gradient}).ApplyTo(*of_whole_steps, 2);
+      Send(worker, StepWithGradient(number, /*rows=*/number % 2, gradient), {});
+    }
+    Settle();
+    EXPECT_EQ(ReadTrainedWeight(worker), ReadRows<float>(job_, *of_whole_steps, 1, {0})[0]);
   }
 }
 

@@ -63,6 +63,14 @@ bool IsPacked(const pb::MatrixSpec& matrix);
 // Whether Weights::Number looks its keys up, and adds rows for them.
 bool NumbersItsRows(const pb::MatrixSpec& matrix);
 
+// How much of a window a step of this many rows fills. In lockstep a window must hold the steps of
+// exactly one clock, so each counts as whole, however short it is. Otherwise a swing in one clock
+// and the swing back in the next would cancel in AdaGrad's sum, and go on undamped. See
+// journal/bugs/mf-windows-drift-from-clocks.md.
+inline uint32_t RowsInWindow(const pb::JobShape& job, uint32_t step_rows) {
+  return job.window_is_a_clock() ? job.step_rows() : step_rows;
+}
+
 // How many steps' gradients make one whole update of a dense table. Steps are counted, since a
 // custom worker's may have any number of rows, or none.
 uint64_t StepsInDenseWindow(const pb::JobShape& job);
