@@ -90,8 +90,14 @@ def main() -> None:
         now, new_totals, new_threads = time.time(), counters(), thread_seconds()
         second = {name: round(new_totals[name] - total, 3) for name, total in totals.items()}
         times = {"time": round(now, 2), "seconds": round(now - began, 3)}
-        line = times | second | {"programs": programs(threads, new_threads)}
-        line |= {"server_threads": server_threads(threads, new_threads)}
+        line = (
+            times
+            | second
+            | {
+                "programs": programs(threads, new_threads),
+                "server_threads": server_threads(threads, new_threads),
+            }
+        )
         print(json.dumps(line, separators=(",", ":")), flush=True)
         began, totals, threads = now, new_totals, new_threads
 
