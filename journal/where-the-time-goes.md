@@ -180,3 +180,10 @@ A second reader checked the calm night's tables against its records, and they ma
 - It prints 7.22 µs a row for all that kept the cores busy. The 5.6 µs above leave out the hosts' own programs (0.94), the recorder and the kernel's threads.
 
 `machine_log.py` takes no options, and records until it is stopped even if it is given `--help`.
+
+## Questions for a night whose leads follow steal
+
+The calm night's records show that the pace setter still led its shard for 205 of 234 s. So we had misread it as a backup, and leads now move within seconds (c91eb11a). Only a hundred machines have that much real steal:
+
+1. What does that gain, and which thread of the slowest machine is full then?
+2. Is the loss of 0.11847 really worse than the earlier 0.118185? The planted model's loss is 0.11781 on our 4 million held-out rows, and 0.11754 on 2 million. That gap is the same as ours. On the eighth's seed the two sets agree, which would explain why it shows nothing. The earlier nights did not record how many rows they held out, so this night is scored on the 2 million.
