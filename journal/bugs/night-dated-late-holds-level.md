@@ -10,4 +10,15 @@
 
 **Fix.** The next night [leaves a hole where the misdated one belongs](../local-nights.md#a-night-that-leaves-a-hole), and the table moves it there. The script scores 0.99, as its control does.
 
-**Tests.** `tests/bugs/days/night-dated-late-holds-level.py` allows an error of 0.12. `hourly_levels_test.cc` has the orders of jobs that must and must not be moved.
+**A night that leaves no hole,** such as a series' first, still held the level: the ninth day scored 0.75. A second reader would not call that a limit where the night's folder has its true date, since a program can see that the two disagree.
+
+| Option | Verdict |
+| --- | --- |
+| Believe the path, and move the rows. | A guess: the folder may be named for a project's start, or for its month. |
+| Move the night once the next one contradicts it. | A guess too. A folder with a wrong year, followed by a backfill, looks the same. |
+| Refuse any difference of three days. | It would refuse folders that are named for the export's day, and a history that is named for its first. |
+| Refuse only rows that lie *after* their paths' dates and the series' last day, beyond a gap. | Chosen, as the check `dates`. |
+
+Rows from before their path's date are ordinary, and time zones with late rows reach two dates past it. A series that goes on day by day in a folder of its month is never asked again after its first night. A sample of a long history has gaps between its places, so the gap must be longer than the rest of the span. The refusal names both facts that the user can state: `--day` and `--accept dates`.
+
+**Tests.** `first-night-dated-late-holds-level.py` follows the refusal's advice, and `gate/dates_test.cc` has the layouts that must pass. `tests/bugs/days/night-dated-late-holds-level.py` allows an error of 0.12. `hourly_levels_test.cc` has the orders of jobs that must and must not be moved.

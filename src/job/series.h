@@ -14,4 +14,9 @@ pb::JobSpec AsPublished(pb::JobSpec job, uint64_t rows_trained);
 // For a model from before 0.3.0, which tells only the `rows` of its last job.
 void GuessSeries(uint64_t rows, pb::JobSpec& model);
 
+// Two versions with the same revision have the same weights. `forget` changes those of a job.
+inline std::string RevisionOf(const pb::JobSpec& model) {
+  return model.id() + "-" + std::to_string(model.series().forgotten_at());
+}
+
 }  // namespace nightjar

@@ -366,6 +366,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   const pb::Series& earlier = previous ? previous->series() : pb::Series::default_instance();
   job.mutable_series()->set_rows(earlier.rows());
   job.mutable_series()->set_squared_rows(earlier.squared_rows());
+  job.mutable_series()->set_forgotten_at(earlier.forgotten_at());
   const ModelKind& kind = KindOf(options.model);
   job.set_epochs(
       options.epochs.value_or(kind.DefaultEpochs(input.estimated_rows, job.series().rows())));

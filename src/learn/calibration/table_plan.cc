@@ -8,6 +8,7 @@
 #include <set>
 
 #include "data/input/encode/column_encoder.h"
+#include "data/input/schema/event_time.h"
 #include "learn/calibration/cells.h"
 #include "learn/calibration/probe.h"
 
@@ -65,25 +66,20 @@ class TablePlanner {
 
   // The job ends on its last date that has more than a few stray rows.
   void PlanDays() {
-    std::map<int, size_t> counts;
-    size_t most = 0;
-    for (const uint32_t day : sample_.days) {
-      if (day > 0) most = std::max(most, ++counts[static_cast<int>(day)]);
-    }
-    std::erase_if(counts, [&](const auto& count) { return 10 * count.second < most; });
+    std::vector<int> days = DaysWithManyRows(sample_);
     // Dates in the future that do not join the job's others are a wrong clock's, however many.
-    const auto jump = std::ranges::adjacent_find(counts, [&](const auto& one, const auto& next) {
-      return one.first <= tomorrow_ && next.first > tomorrow_ && next.first > one.first + 1;
+    const auto jump = std::ranges::adjacent_find(days, [&](int one, int next) {
+      return one <= tomorrow_ && next > tomorrow_ && next > one + 1;
     });
-    if (jump != counts.end()) counts.erase(std::next(jump), counts.end());
-    if (counts.empty() && input_.day() > 0) counts[static_cast<int>(input_.day())] = 1;
+    if (jump != days.end()) days.erase(std::next(jump), days.end());
+    if (days.empty() && input_.day() > 0) days.push_back(static_cast<int>(input_.day()));
     auto& cells = *table_.mutable_cells();
-    plan_.set_is_undated(counts.empty());
-    if (counts.empty()) {
+    plan_.set_is_undated(days.empty());
+    if (days.empty()) {
       plan_.set_day(cells.empty() ? 0 : cells.rbegin()->day() + 1);
     } else {
-      plan_.set_day(counts.rbegin()->first);
-      PlaceEarlierJobs(counts.begin()->first);
+      plan_.set_day(days.back());
+      PlaceEarlierJobs(days.front());
     }
     for (const size_t row : all_rows_) {
       const int day = row < sample_.days.size() ? static_cast<int>(sample_.days[row]) : 0;

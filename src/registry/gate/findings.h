@@ -19,6 +19,7 @@ enum class Check {
   kOneClass,
   kVolume,
   kHours,
+  kDates,
   kRepeats,
   kColdStart,
   kClickRate,
@@ -43,11 +44,13 @@ enum class Check {
   kOverlap,  // With the files that the parent has trained on.
 };
 inline constexpr std::array kCheckNames = {
-    "one-class",    "volume",      "hours",       "repeats",   "cold-start",
-    "click-rate",   "lost-clicks", "ratings",     "columns",   "empty",
-    "unseen",       "slices",      "leak",        "no-signal", "held-out-overlap",
-    "held-out",     "constant",    "calibration", "worse",     "max-loss",
-    "empty-folder", "uncompared",  "copies",      "overlap"};
+    "one-class", "volume",       "hours",       "dates",
+    "repeats",   "cold-start",   "click-rate",  "lost-clicks",
+    "ratings",   "columns",      "empty",       "unseen",
+    "slices",    "leak",         "no-signal",   "held-out-overlap",
+    "held-out",  "constant",     "calibration", "worse",
+    "max-loss",  "empty-folder", "uncompared",  "copies",
+    "overlap"};
 inline constexpr char kEveryCheck[] = "all";
 
 // Fails unless `accepted` is CHECK or CHECK:COLUMN. The message follows the option's name.

@@ -1,5 +1,6 @@
 #include "registry/gate/gate.h"
 
+#include <absl/time/clock.h>
 #include <google/protobuf/util/json_util.h>
 #include <spdlog/spdlog.h>
 
@@ -10,6 +11,7 @@
 #include "job/label_totals.h"
 #include "job/module.h"
 #include "job/outputs.h"
+#include "registry/gate/dates.h"
 #include "registry/gate/further_labels.h"
 #include "registry/gate/giveaways.h"
 #include "registry/gate/hours.h"
@@ -324,6 +326,7 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
   findings.LiftColumns(plan, job.input(), parent ? parent->job().input() : pb::InputSpec());
   CheckSample(train, plan, findings);
   CheckFurtherLabels(plan, findings);
+  CheckDates(train, job, absl::ToUnixSeconds(absl::Now()) / 86'400, findings);
   if (!plan.parent().has_sample()) CheckGiveaways(job.input(), spread.rows, findings);
   if (parent && plan.parent_binds()) {
     CheckColumnsRemain(parent->index.job().input(), job.input(), plan.parent().sample(), findings);

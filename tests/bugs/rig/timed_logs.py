@@ -37,13 +37,18 @@ class TimedSeries:
         write_csv(path, own | self.columns(hours))
         return hours, sigmoid(margins)
 
-    def train(self, first, end, arrange=np.sort):
-        path = f"logs/{self.name}/{as_dates(np.array(first))}/{first % 24}.csv"
+    def prepare(self, first, end, arrange=np.sort, path=None):
+        """Writes the log of those hours, and returns the command that trains it."""
+        path = path or f"logs/{self.name}/{as_dates(np.array(first))}/{first % 24}.csv"
         self.write(path, first, end, self.daily_rows * (end - first) // 24, arrange)
         options = (
             "--format csv --label click --accept click-rate,volume,hours,unseen --model".split()
         )
-        must("train", *options, self.model, "--init", self.name, "--out", self.name, "--data", path)
+        places = ("--init", self.name, "--out", self.name, "--data", path)
+        return "train", *options, self.model, *places
+
+    def train(self, first, end, arrange=np.sort, path=None):
+        must(*self.prepare(first, end, arrange, path))
 
     def calibration(self, first, end, step):
         """Predicted over true clicks of new rows, for each `step` hours."""

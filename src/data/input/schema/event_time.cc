@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include "data/input/encode/column_names.h"
@@ -64,6 +65,19 @@ absl::Status CheckEventTime(std::optional<uint32_t> column, const pb::InputSpec&
 }
 
 }  // namespace
+
+std::vector<int> DaysWithManyRows(const Rows& sample) {
+  std::map<int, size_t> counts;
+  size_t most = 0;
+  for (const uint32_t day : sample.days) {
+    if (day > 0) most = std::max(most, ++counts[static_cast<int>(day)]);
+  }
+  std::vector<int> days;
+  for (const auto& [day, count] : counts) {
+    if (10 * count >= most) days.push_back(day);
+  }
+  return days;
+}
 
 absl::Status ChooseEventTime(const TextSample& sample, std::span<const BlobInfo> files,
                              const pb::InputSpec* previous, pb::InputSpec& spec) {

@@ -16,4 +16,7 @@ namespace nightjar {
 absl::Status ChooseEventTime(const TextSample& sample, std::span<const BlobInfo> files,
                              const pb::InputSpec* previous, pb::InputSpec& spec);
 
+// The dates that have more than a few stray rows of the sample, in order.
+std::vector<int> DaysWithManyRows(const Rows& sample);
+
 }  // namespace nightjar
