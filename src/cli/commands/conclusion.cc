@@ -43,7 +43,7 @@ absl::Status ConcludeSuccess(const JobRequest& request, const pb::JobSpec& job,
   if (job.no_publish() && result.is_in_model())
     NJ_RETURN_IF_ERROR(LeaveModelUnchanged(request.job));
   if (request.json) {
-    std::cout << result.version.text;
+    if (request.is_last_job) std::cout << result.version.text;
   } else {
     AnnounceSkippedLines(job, outcome);
     AnnounceResult(job, result, request.replayed);
@@ -90,7 +90,7 @@ Conclusion Conclude(const JobRequest& request, const pb::JobSpec& job,
 
 absl::Status ConcludeWithoutTraining(const JobRequest& request) {
   NJ_RETURN_IF_ERROR(LeaveModelUnchanged(request.job));
-  if (!request.json) return absl::OkStatus();
+  if (!request.json || !request.is_last_job) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(request.job.out));
   std::cout << current.text;
   return absl::OkStatus();

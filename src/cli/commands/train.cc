@@ -5,10 +5,12 @@
 
 #include <csignal>
 #include <iostream>
+#include <thread>
 
 #include "cli/commands/commands.h"
 #include "cli/commands/conclusion.h"
 #include "cli/commands/progress.h"
+#include "cli/commands/train_new_files.h"
 #include "cli/roles/local_cluster.h"
 #include "cli/roles/spawn.h"
 #include "cli/submit/cluster_view.h"
@@ -200,6 +202,20 @@ absl::Status RunInFolder(const JobRequest& request, const StateFolder& folder, T
   return conclusion.status.ok() ? NoteReported(store, submission.job) : conclusion.status;
 }
 
+// Under --only-new, a command that cron starts during the last one's job waits for its turn. That
+// one may remove the folder, so each try makes it again.
+absl::StatusOr<Descriptor> LockStateFolder(const JobRequest& request, const StateFolder& folder) {
+  for (bool has_waited = false;; has_waited = true) {
+    absl::StatusOr<Descriptor> lock = LockFile(folder.train_lock(), 0s);
+    const bool may_pass = absl::IsAlreadyExists(lock.status()) ||
+                          (has_waited && !lock.ok() && !exists(folder.root()));
+    if (!may_pass || !request.job.only_new) return lock;
+    if (!has_waited) std::cerr << "Waiting, since " << lock.status().message() << ".\n";
+    std::this_thread::sleep_for(std::chrono::milliseconds(kLookIntervalMs));
+    NJ_RETURN_IF_ERROR(MakeFolders(folder.root()));
+  }
+}
+
 absl::Status TrainLocally(const JobRequest& request, TrainGuard& guard) {
   const std::string& out = request.job.out;
   const std::string beside_out = IsRemoteUrl(out) ? "nightjar.state" : out + ".state";
@@ -213,7 +229,7 @@ absl::Status TrainLocally(const JobRequest& request, TrainGuard& guard) {
     return absl::FailedPreconditionError(
         absl::StrCat("cannot write beside --out: ", made.message()));
   }
-  NJ_ASSIGN_OR_RETURN(const Descriptor lock, LockFile(folder.train_lock(), 0s));
+  NJ_ASSIGN_OR_RETURN(const Descriptor lock, LockStateFolder(request, folder));
   // What a killed `train` left may still be dying.
   NJ_RETURN_IF_ERROR(LockFile(folder.agent_lock(), 10s).status());
 
@@ -230,8 +246,12 @@ absl::Status TrainLocally(const JobRequest& request, TrainGuard& guard) {
 }  // namespace
 
 absl::Status Train(const JobRequest& request, TrainGuard& guard) {
-  absl::Status result =
-      request.store.empty() ? TrainLocally(request, guard) : TrainOnAgents(request, guard);
+  const auto train = [&](const JobRequest& job) {
+    absl::Status result = job.store.empty() ? TrainLocally(job, guard) : TrainOnAgents(job, guard);
+    if (!job.is_last_job) guard.OnJobEnded();
+    return result;
+  };
+  absl::Status result = request.job.only_new ? TrainNewFiles(request, train) : train(request);
   if (request.json) std::cout << RefusalReport(result).value_or("");
   return result;
 }

@@ -18,6 +18,7 @@ class TrainGuard {
   // Until this call a signal ends the process at once. Afterwards there is a job to leave in good
   // order, so the command gets a few seconds in which to notice `interrupted`.
   void OnJobStarted() { has_job_ = true; }
+  void OnJobEnded() { has_job_ = false; }  // If the command goes on to another.
   static bool interrupted();
 
   // A later command for the same job may replace the deadline.

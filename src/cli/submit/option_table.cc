@@ -107,6 +107,10 @@ absl::Status SetNoPublish(const std::string& text, JobRequest& request) {
   return Assign(request.job.no_publish, ParseFlag(text));
 }
 
+absl::Status SetOnlyNew(const std::string& text, JobRequest& request) {
+  return Assign(request.job.only_new, ParseFlag(text));
+}
+
 absl::Status SetNoDelta(const std::string& text, JobRequest& request) {
   return Assign(request.job.whole_version, ParseFlag(text));
 }
@@ -265,6 +269,8 @@ std::vector<OptionInfo> MakeTable() {
       {"Model", "init", "MODEL",
        "Warm start from this model; may be --out, even on the first night", kPath,
        Text([](JobRequest& r) { return &r.job.init; })},
+      {"Model", "only-new", "", "Train only the finished files of --data that --init has not had",
+       kFlag, SetOnlyNew},
       {"Model", "keep", "N", "Earlier versions to keep in --out (as before; at first 7)", kValue,
        Whole(&O::keep, 0, 1000)},
       {"Model", "no-delta", "", "Write the whole model, and not only what a warm start has changed",
@@ -431,6 +437,7 @@ absl::Status Require(bool holds, const char* message) {
 absl::Status CheckInput(const JobOptions& job, bool has_format) {
   const bool custom = HasCustomWorker(job.model);
   NJ_RETURN_IF_ERROR(Require(custom || !job.data.empty(), "--data is required"));
+  NJ_RETURN_IF_ERROR(Require(!job.only_new || !job.data.empty(), "--only-new needs --data"));
   NJ_RETURN_IF_ERROR(Require(has_format || job.data.empty(),
                              "--format is required, as the first file of --data is not Parquet: "
                              "criteo, csv, libsvm or ratings"));
@@ -578,7 +585,7 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
                 absl::StrCat("'", file.custom_key, "' in a [[matrix]] is only for `run`").c_str()));
   }
   if (!given("format")) {
-    NJ_ASSIGN_OR_RETURN(const bool parquet, IsParquetInput(request.job.data));
+    NJ_ASSIGN_OR_RETURN(const bool parquet, IsParquetInput(request.job.data, request.job.only_new));
     if (parquet) NJ_RETURN_IF_ERROR(SetFormat("parquet", request));
   }
   NJ_RETURN_IF_ERROR(CheckInput(request.job, given("format") || request.job.parquet));

@@ -43,7 +43,8 @@ struct JobRequest {
   bool fresh = false;
   bool keep_code = false;
   bool json = false;
-  bool replayed = false;  // `replay` runs it, and publishes the candidate itself.
+  bool is_last_job = true;  // Of its command. Under `json`, only that one prints its report.
+  bool replayed = false;    // `replay` runs it, and publishes the candidate itself.
   std::map<std::string, std::string> given;  // The options that make this job the job it is.
   std::map<std::string, std::vector<std::string>> values;  // The same, each value by itself.
 };

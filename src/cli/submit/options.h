@@ -20,8 +20,9 @@ struct JobOptions : ModelChoices {
   std::vector<std::string> data;  // Absolute paths or URLs, like `eval`, `out` and `init`.
   std::vector<std::string> eval;
   std::vector<std::string> may_be_empty;  // Patterns of folders in those.
-  pb::InputSpec input;                    // Everything but its `columns`.
-  bool parquet = false;  // The format is then CSV, whose columns and options it shares.
+  bool only_new = false;  // See new_files.h. By the time of Submit, `data` lists the chosen files.
+  pb::InputSpec input;    // Everything but its `columns`.
+  bool parquet = false;   // The format is then CSV, whose columns and options it shares.
   pb::JobSpec::Model model = pb::JobSpec::LR;  // MF when the format is `ratings`, unless given.
   std::string out;
   std::string init;

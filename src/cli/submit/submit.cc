@@ -97,6 +97,8 @@ class Submitter {
     if (difference.empty()) {
       NJ_ASSIGN_OR_RETURN(const bool is_same, HasSameInput(request_.job, stored_));
       if (is_same) return ExamineRepeat();
+      // The files of an unfinished job are chosen again, unless they have changed or were trained.
+      if (request_.job.only_new) return ExamineNew();
       difference = "other input files";
     }
     NJ_ASSIGN_OR_RETURN(std::optional<Submission> held, ExamineNew());
@@ -417,6 +419,7 @@ class Submitter {
       RemoveRestartFiles(job);
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
     }
+    plan.mutable_gate()->set_only_new(request_.job.only_new);
     absl::Status admitted =
         AdmitJob(kKnownModels, input_->train, input_->eval, request_.job.accept, job, plan);
     if (admitted.ok()) admitted = night_->Admit(input_->eval, *plan.mutable_gate());

@@ -64,7 +64,7 @@ bool CanBeReplayed(const JobOptions& options) {
 // For `replay`, which trains each night as a candidate.
 void RecordArguments(const JobRequest& request, pb::TrainedNight& night) {
   for (const auto& [name, values] : request.values) {
-    if (IsAboutPublishing(name) || name == "data" || name == "keep") continue;
+    if (IsAboutPublishing(name) || name == "data" || name == "only-new" || name == "keep") continue;
     for (const std::string& value : values) {
       if (name == "accept" && value == "overlap") continue;
       night.add_arguments(absl::StrCat("--", name, "=", name == "eval" ? PublicUrl(value) : value));

@@ -205,7 +205,7 @@ void CheckLeaks(const pb::SampleProfile& parent, const pb::SampleProfile& sample
 
 // Several clocks mostly miss the same hours, so one objection is enough.
 void CheckHours(const pb::GatePlan& plan, Findings& findings) {
-  if (plan.judged_by_hours()) return;
+  if (plan.judged_by_hours() || plan.only_new()) return;
   const Nights nights = WholeNights(plan.parent().nights());
   for (const pb::HourCount& count : plan.hours()) {
     const auto reason = MissingHours(nights, count);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr int kMostHoursOfAJob = 3;
 constexpr int kMostHoursOfACatchUp = 12;
+constexpr int kLeastHoursOfANight = 20;
 constexpr int kHourlyJobsRemembered = 24;
 constexpr double kShareOfLateRows = 0.05;  // An hour with fewer rows is not one of the job's.
 constexpr double kSameHoursFactor = 3;
@@ -79,6 +80,10 @@ void FindJobHours(const pb::JobSpec& job, std::span<const BlobInfo> files, pb::G
     }
   }
   if (hours == 0) return;
+  if (plan.only_new()) {
+    if (std::popcount(hours) < kLeastHoursOfANight) plan.set_job_hours(hours);
+    return;
+  }
   const bool has_hourly_jobs = std::ranges::any_of(plan.parent().nights(), IsHourly);
   if (std::popcount(hours) > kMostHoursOfAJob) {
     // A job that catches up on missed hours is judged as a night, and so needs an accept. If it
@@ -109,6 +114,7 @@ Nights WholeNights(const Nights& jobs) {
 }
 
 std::optional<std::string> OddVolumeOfSpan(const pb::GatePlan& plan, uint64_t rows, double doubt) {
+  if (plan.only_new()) return std::nullopt;
   if (!plan.judged_by_hours()) return OddVolume(NightsOrAllJobs(plan), rows, doubt);
   const auto usual =
       UsualSizeAbove(plan, static_cast<double>(rows) * doubt, std::mem_fn(&pb::Night::rows));
@@ -118,6 +124,7 @@ std::optional<std::string> OddVolumeOfSpan(const pb::GatePlan& plan, uint64_t ro
 }
 
 std::optional<std::string> OddTrialsOfSpan(const pb::GatePlan& plan, const pb::Night& tonight) {
+  if (plan.only_new()) return std::nullopt;
   if (!plan.judged_by_hours()) return OddTrials(NightsOrAllJobs(plan), tonight);
   const auto usual =
       UsualSizeAbove(plan, static_cast<double>(tonight.trials()), std::mem_fn(&pb::Night::trials));

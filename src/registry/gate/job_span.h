@@ -3,6 +3,8 @@
 //
 // One hour's rows are also what a night leaves whose export died early. So a job counts as hourly
 // only if --data names its hour, or if the series has already had an hourly job.
+//
+// Under --only-new no job is too small, since a later one trains the files that it lacks.
 #pragma once
 
 #include "job/job.pb.h"

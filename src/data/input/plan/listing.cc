@@ -349,6 +349,15 @@ absl::StatusOr<Files> ListUnjudged(const Names& paths) {
   return WithoutEmptyFiles(std::move(all.files));
 }
 
+absl::StatusOr<BlobListing> ListGrowingInput(const Names& paths) {
+  constexpr int kTries = 5;  // A listing fails if a writer renames a file just then.
+  for (int tries = 1;; ++tries) {
+    std::vector<ListedRoot> roots;
+    absl::StatusOr<BlobListing> all = ListPaths(paths, roots);
+    if (!absl::IsNotFound(all.status()) || tries == kTries) return all;
+  }
+}
+
 absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empty,
                                 Names* empty_folders) {
   std::vector<ListedRoot> roots;
@@ -374,7 +383,12 @@ bool IsInFolder(const std::string& url, const std::string& pattern) {
   });
 }
 
-absl::StatusOr<bool> IsParquetInput(const std::vector<std::string>& paths) {
+absl::StatusOr<bool> IsParquetInput(const std::vector<std::string>& paths, bool grows) {
+  if (grows && !paths.empty()) {
+    NJ_ASSIGN_OR_RETURN(BlobListing all, ListGrowingInput(paths));
+    const Files files = WithoutEmptyFiles(std::move(all.files));
+    return files.empty() || files[0].url.ends_with(".parquet") || RequireParquet(files[0]).ok();
+  }
   for (const std::string& path : paths) {
     if (path.ends_with(".parquet") || path.ends_with(".parquet/")) return true;
     NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, ListInput({path}, Repeats::kAllowed));

@@ -22,11 +22,15 @@ absl::StatusOr<std::vector<BlobInfo>> ListInput(const std::vector<std::string>& 
 // was admitted under an earlier release's rules.
 absl::StatusOr<std::vector<BlobInfo>> ListUnjudged(const std::vector<std::string>& paths);
 
+// Likewise for folders that are being written, with their empty files and hidden names.
+absl::StatusOr<BlobListing> ListGrowingInput(const std::vector<std::string>& paths);
+
 // Whether the glob `pattern` names `url` or a folder above it, at any depth: region=north names
 // /logs/dt=2027-01-31/region=north/hour=05/.
 bool IsInFolder(const std::string& url, const std::string& pattern);
 
 // Judges by the first path: by its name, or else by its first file.
-absl::StatusOr<bool> IsParquetInput(const std::vector<std::string>& paths);
+// A folder that `grows` may have unfinished files, or none yet, and then passes for Parquet.
+absl::StatusOr<bool> IsParquetInput(const std::vector<std::string>& paths, bool grows = false);
 
 }  // namespace nightjar

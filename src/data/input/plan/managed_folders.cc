@@ -96,19 +96,29 @@ absl::Status RefuseMarkersBelow(const BlobListing& input) {
   return absl::OkStatus();
 }
 
-// Databricks marks each write with _started_ID and then _committed_ID. Its files have tid-ID.
-absl::Status RefuseUncommitted(const BlobListing& input) {
+// Databricks marks each write with _started_ID and then _committed_ID. Returns the IDs that have
+// only the first.
+std::vector<std::string> UncommittedWrites(const BlobListing& input) {
   constexpr std::string_view kStarted = "_started_";
   const std::set<std::string_view> hidden(input.hidden.begin(), input.hidden.end());
+  std::vector<std::string> ids;
   for (const std::string_view url : hidden) {
     const auto [folder, name] = SplitLastName(url);
     if (!name.starts_with(kStarted)) continue;
     const std::string id(name.substr(kStarted.size()));
-    if (hidden.contains(std::string(folder) + "_committed_" + id)) continue;
-    const auto file =
-        std::ranges::find_if(input.files, [tid = "-tid-" + id + "-"](const BlobInfo& each) {
-          return each.url.find(tid) != std::string::npos;
-        });
+    if (!hidden.contains(std::string(folder) + "_committed_" + id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+bool IsOfWrite(const std::string& url, const std::string& id) {
+  return url.find("-tid-" + id + "-") != std::string::npos;
+}
+
+absl::Status RefuseUncommitted(const BlobListing& input) {
+  for (const std::string& id : UncommittedWrites(input)) {
+    const auto file = std::ranges::find_if(
+        input.files, [&](const BlobInfo& each) { return IsOfWrite(each.url, id); });
     if (file == input.files.end()) continue;
     return absl::InvalidArgumentError(absl::StrCat(file->url,
                                                    " is unfinished: its folder has no _committed_",
@@ -191,6 +201,24 @@ absl::Status RefuseMarkersAbove(std::span<const ListedRoot> roots) {
 }
 
 }  // namespace
+
+WritersMarks::WritersMarks(const BlobListing& input) : uncommitted_(UncommittedWrites(input)) {
+  for (const std::string& url : input.hidden) {
+    if (url.ends_with("/_temporary")) temporary_.insert(FolderAbove(url));
+  }
+  for (const std::string& url : input.hidden) {
+    if (url.ends_with("/_SUCCESS")) temporary_.erase(FolderAbove(url));
+  }
+}
+
+bool WritersMarks::SayUnfinished(const std::string& url) const {
+  const auto has_it = [&](std::string_view folder) { return url.starts_with(folder); };
+  const auto names_it = [&](const PathMarker& marker) {
+    return marker.table == nullptr && fnmatch(marker.pattern, url.c_str(), 0) == 0;
+  };
+  return std::ranges::any_of(temporary_, has_it) || std::ranges::any_of(kPathMarkers, names_it) ||
+         std::ranges::any_of(uncommitted_, std::bind_front(IsOfWrite, url));
+}
 
 absl::Status RefuseManagedFolders(const BlobListing& input, std::span<const ListedRoot> roots) {
   NJ_RETURN_IF_ERROR(RefuseMarkersBelow(input));

@@ -1,0 +1,231 @@
+"""One unchanging command with --only-new follows a folder that grows."""
+
+import json
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+from harness import NIGHTJAR, wait_until
+from storage_servers import put_s3, start_nginx, start_s3
+
+ROWS = 3000
+SITES = np.random.default_rng(0).normal(0, 0.7, 40)
+
+
+def hour_of_logs(hour, rows=ROWS, click_share=1.0):
+    """`hour` counts from a Monday's midnight. The click rate has a daily cycle."""
+    rng = np.random.default_rng([hour, rows])
+    site, user = rng.integers(0, 40, rows), rng.integers(0, 10**5, rows)
+    odds = np.exp(-1.5 + SITES[site] - 0.2 * np.cos(hour * np.pi / 12))
+    clicks = rng.random(rows) < click_share * odds / (1 + odds)
+    lines = [f"{int(c)},s{s},u{u}\n" for c, s, u in zip(clicks, site, user, strict=True)]
+    return "click,site,user\n" + "".join(lines)
+
+
+def name_of(hour, file="part-0.csv"):
+    return f"date=2024-09-{9 + hour // 24:02}/hour={hour % 24:02}/{file}"
+
+
+class Follower:
+    def __init__(self, lab, *options):
+        self.lab, self.options, self.data = lab, options, "logs"
+        self.logs = lab.folder / "logs"
+        self.logs.mkdir(exist_ok=True)
+
+    def write(self, hour, file="part-0.csv", **how):
+        """The file is a minute old, so that no command waits to see whether it grows."""
+        path = self.logs / name_of(hour, file)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(hour_of_logs(hour, **how))
+        os.utime(path, (time.time() - 60,) * 2)
+        return path
+
+    def command(self, *more, night=None):
+        """With `night`, an ordinary job on that folder."""
+        data = [f"{self.data}/{night}"] if night else [self.data, "--only-new"]
+        places = ["--data", *data, "--init", "model", "--out", "model"]
+        small = ["--workers", 1, "--servers", 2]
+        return ["train", "--format=csv", "--label=click", *places, *small, *self.options, *more]
+
+    def run(self, *more, code=0):
+        done = self.lab.run(*self.command(*more), check=False)
+        assert done.returncode == code, done.stderr
+        return done
+
+    def report(self):
+        return json.loads((self.lab.folder / "model/report.json").read_text())
+
+    def rows(self):
+        return int(self.report()["model"]["job"]["series"]["rows"])
+
+
+@pytest.fixture
+def cron(lab):
+    """After a night of 24 hours, which was trained without --only-new."""
+    lab.brake.release()
+    cron = Follower(lab)
+    for hour in range(24):
+        cron.write(hour)
+    lab.run(*cron.command(night="date=2024-09-09"))
+    return cron
+
+
+def test_hours_late_files_and_an_outage_need_no_accept(cron):
+    assert "No new files" in cron.run().stderr and cron.report()["version"] == 1
+    rows = 24 * ROWS
+    for hours in ([24], [25], range(26, 36), [36]):
+        for hour in hours:
+            cron.write(hour)
+            rows += ROWS
+        assert json.loads(cron.run("--json").stdout)["rows_trained"] == len(hours) * ROWS
+    cron.write(3, "late.csv", rows=40)
+    cron.run()
+    assert cron.rows() == rows + 40 and not cron.report()["gate"].get("accepted")
+
+    for old in cron.logs.glob("date=2024-09-09/*/*.csv"):
+        old.unlink()
+    assert json.loads(cron.run("--json").stdout)["version"] == 6
+
+    # The short jobs have not lowered the bar for a night.
+    for hour in range(48, 54):
+        cron.write(hour)
+    short = cron.lab.run(*cron.command(night="date=2024-09-11"), check=False)
+    assert short.returncode == 2 and "hours 6-23 are missing" in short.stderr
+
+
+def test_unfinished_files_wait(cron):
+    cron.write(24)
+    cron.write(25, "part-0.csv.tmp")
+    (cron.write(26).parent / "_temporary").mkdir()
+    footless = cron.write(27, "part-0.parquet")
+    footless.write_bytes(b"PAR1" + bytes(99))
+    with cron.write(28).open("a"):
+        said = cron.run().stderr
+    assert said.count("is left for a later run") == 4 and "open for writing" in said
+    assert cron.rows() == 25 * ROWS
+
+    footless.unlink()
+    (cron.logs / name_of(25, "part-0.csv.tmp")).rename(cron.logs / name_of(25))
+    (cron.logs / name_of(26, "_temporary")).rmdir()
+    for hour in (25, 26):
+        (cron.logs / name_of(hour, "_SUCCESS")).touch()
+    assert "has no _SUCCESS" in cron.run().stderr and cron.rows() == 27 * ROWS
+    (cron.logs / name_of(28, "_SUCCESS")).touch()
+    cron.run()
+    assert cron.rows() == 28 * ROWS
+
+
+def test_a_changed_file_is_refused_until_it_is_replayed(cron):
+    path = cron.write(24)
+    cron.run()
+    os.utime(path, (1e9, 1e9))
+    assert "No new files" in cron.run().stderr
+
+    cron.write(24, rows=ROWS + 5)
+    cron.write(25)
+    said = cron.run(code=2).stderr
+    assert f"have changed since: {path}." in said and cron.report()["version"] == 2
+    cron.lab.run("replay", "model", 1)
+    cron.run()
+    assert cron.rows() == 26 * ROWS + 5
+
+
+def test_a_rollback_makes_files_new_again(cron):
+    cron.write(24)
+    cron.run()
+    cron.lab.run("rollback", "model")
+    cron.write(25)
+    cron.run()
+    assert cron.rows() == 26 * ROWS and cron.report()["parent"]["version"] == 1
+
+
+@pytest.mark.parametrize("is_mended", [True, False])
+def test_a_refused_hour_holds_up_no_others_and_never_hides_among_them(cron, is_mended):
+    cron.write(24, click_share=0.3)
+    code = cron.lab.run(*cron.command(), check=False).returncode
+    assert code in (2, 3)
+    for hour in range(25, 35):
+        cron.write(hour)
+    refusals = json.loads(cron.run("--json", code=code).stdout)["refusals"]
+    assert "click-rate" in [refusal["check"] for refusal in refusals]
+    assert cron.rows() == 34 * ROWS
+
+    if is_mended:
+        cron.write(24)
+    cron.run(*([] if is_mended else ["--accept", "all"]))
+    assert cron.rows() == 35 * ROWS and not (cron.lab.folder / "model/_refused").exists()
+
+
+def start_slow_job(cron):
+    cron.options = ("--step-rows", 1, "--staleness", 0)
+    cron.write(24)
+    job = cron.lab.train(*cron.command()[1:], out="model", state=None)
+    return job, job.wait_for_rows(10)["job"]["id"]
+
+
+def test_an_interrupted_job_resumes_although_its_folder_has_grown(brake, lab, cron):
+    brake.apply()
+    job, interrupted = start_slow_job(cron)
+    os.kill(job.process.pid, signal.SIGINT)
+    assert job.process.wait() == 130
+    brake.release()
+    cron.write(25, rows=500)
+    report = json.loads(cron.run("--json").stdout)
+    assert report["parent"]["job"] == interrupted and report["rows_trained"] == 500
+    assert cron.rows() == 25 * ROWS + 500
+
+
+def test_a_second_run_waits_for_the_first_and_trains_the_rest(brake, lab, cron):
+    brake.apply()
+    first, _ = start_slow_job(cron)
+    cron.write(25, rows=500)
+    second = lab.start(NIGHTJAR, *cron.command())
+    wait_until(lambda: "Waiting" in second.output, "the second run to wait")
+    brake.release()
+    assert first.process.wait() == 0 and second.wait() == 0, second.output
+    assert cron.rows() == 25 * ROWS + 500
+
+
+def test_on_agents_a_second_run_follows_the_first_and_trains_the_rest(brake, lab, etcd, cron):
+    for name in "ab":
+        lab.agent(etcd.url, name)
+    cron.options = ("--step-rows", 1, "--staleness", 0, "--agents", 2)
+    cron.write(24, rows=500)
+    brake.apply()
+    first = lab.train(*cron.command()[1:], out="model", store=etcd.url)
+    first.wait_for_rows(10)
+    cron.write(25, rows=100)
+    second = lab.start(NIGHTJAR, *cron.command("--store", etcd.url))
+    wait_until(lambda: "New files" in second.output, "the second run to choose")
+    brake.release()
+    assert first.process.wait() == 0 and second.wait() == 0, second.output
+    assert cron.rows() == 24 * ROWS + 600
+
+
+@pytest.mark.parametrize("storage", ["web", "s3"])
+def test_remote_folders(lab, storage):
+    cron = Follower(lab)
+    cron.data = (start_nginx(lab, lab.folder) if storage == "web" else start_s3(lab)) + "/logs"
+
+    def write(hour, file="part-0.csv", **how):
+        path = cron.write(hour, file, **how)
+        if storage == "s3":
+            put_s3(lab, f"{cron.data}/{name_of(hour, file)}".replace("=", "%3D"), path.read_bytes())
+
+    write(0)
+    lab.run(*cron.command(night="date=2024-09-09"))  # A web server's index spells this date%3D.
+    assert "No new files" in cron.run().stderr
+    write(1)
+    write(2, "part-0.csv.tmp")
+    cron.run()
+    assert cron.rows() == 2 * ROWS
+    write(0, rows=ROWS + 1)
+    assert "have changed since" in cron.run(code=2).stderr
+
+
+def test_an_empty_folder_is_no_error_but_another_init_is(lab):
+    cron = Follower(lab)
+    assert "No new files" in cron.run().stderr and not (lab.folder / "model").exists()
+    assert "the same folder" in cron.run("--init", "other", code=2).stderr
