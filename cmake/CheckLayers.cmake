@@ -56,6 +56,6 @@ check_layers(
   "serving/predict"
   "serving/export serving/library serving/service"
   "cli/submit"
-  "cli/roles"
+  "cli/forget cli/roles"
   "cli/commands"
 )

@@ -3,6 +3,7 @@ nightjar_module(cli
   CLI11::CLI11
   nightjar_roles
   nightjar_export
+  nightjar_forget
   nightjar_generate
   nightjar_train
   nightjar_predict

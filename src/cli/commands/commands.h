@@ -55,6 +55,7 @@ void AddModelCommands(CLI::App& app);
 void AddServeCommand(CLI::App& app);
 void AddExportCommand(CLI::App& app);
 void AddVersionCommands(CLI::App& app);
+void AddForgetCommand(CLI::App& app);
 void AddReplayCommand(CLI::App& app);
 void AddServerCommand(CLI::App& app);
 void AddWorkerCommand(CLI::App& app);

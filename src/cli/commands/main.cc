@@ -91,6 +91,7 @@ int Main(int argc, char** argv) {
   AddExportCommand(app);
   AddInspectCommand(app);
   AddVersionCommands(app);
+  AddForgetCommand(app);
   AddReplayCommand(app);
   AddGenerateCommand(app);
 

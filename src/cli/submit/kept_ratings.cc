@@ -81,6 +81,9 @@ absl::StatusOr<KeptRatings> ReadRatingsOfNight(const pb::TrainedNight& night,
     absl::StatusOr<KeptRatings> copy = ReadCopy(JoinUrl(FolderOfCopies(model), night.job()));
     if (copy.ok() || IsTransient(copy.status())) return copy;
   }
+  if (job.series().forgotten_at() != 0) {
+    return absl::NotFoundError("a night has no copy, and its files may hold forgotten ratings");
+  }
   NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, FindFilesOfNight(night));
   return ReadRatings(files, job);
 }
@@ -104,5 +107,28 @@ absl::Status KeepRatings(const pb::InputHistory& history, std::span<const BlobIn
 }
 
 absl::Status RemoveKeptRatings(const pb::JobSpec& job) { return RemoveCopiesBut({}, job); }
+
+absl::Status ForgetKeptRatings(const std::string& model,
+                               const absl::flat_hash_set<Feature>& features) {
+  const std::string folder = FolderOfCopies(model);
+  NJ_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(folder));
+  for (const std::string& name : names) {
+    const std::string url = JoinUrl(folder, name);
+    absl::StatusOr<KeptRatings> copy = ReadCopy(url);
+    if (IsHiddenName(name) || absl::IsDataLoss(copy.status()) || absl::IsNotFound(copy.status())) {
+      NJ_RETURN_IF_ERROR(RemoveBlob(url));  // A draft or a damaged copy may hold them too.
+      continue;
+    }
+    NJ_RETURN_IF_ERROR(copy.status());
+    bool has_changed = false;
+    for (KeptRating& kept : *copy) {
+      if (!features.contains(kept.user) && !features.contains(kept.item)) continue;
+      kept = {};
+      has_changed = true;
+    }
+    if (has_changed) NJ_RETURN_IF_ERROR(WriteCopy(*copy, url));
+  }
+  return absl::OkStatus();
+}
 
 }  // namespace nightjar

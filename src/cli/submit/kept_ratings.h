@@ -3,6 +3,8 @@
 // version of the model needs that folder. See journal/refit-of-ratings.md.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <span>
 #include <vector>
 
@@ -15,6 +17,9 @@ namespace nightjar {
 
 // A copy is a sealed array of these.
 struct KeptRating {
+  // Such a rating is all zeros. It keeps its place, so that the copies still add up to the series.
+  bool is_forgotten() const { return user == 0 && item == 0; }
+
   Feature user;
   Feature item;
   float rating;
@@ -22,7 +27,8 @@ struct KeptRating {
 };
 using KeptRatings = std::vector<KeptRating>;
 
-// From the night's copy, or else from its files. NotFound if those are gone or have changed.
+// From the night's copy, or else from its files. NotFound if those are gone or have changed, or if
+// they may hold ratings that the series has forgotten.
 absl::StatusOr<KeptRatings> ReadRatingsOfNight(const pb::TrainedNight& night,
                                                const pb::JobSpec& job);
 
@@ -32,5 +38,9 @@ absl::Status KeepRatings(const pb::InputHistory& history, std::span<const BlobIn
                          const pb::JobSpec& job);
 
 absl::Status RemoveKeptRatings(const pb::JobSpec& job);
+
+// Erases from the copies in `model` the ratings of these users or items.
+absl::Status ForgetKeptRatings(const std::string& model,
+                               const absl::flat_hash_set<Feature>& features);
 
 }  // namespace nightjar

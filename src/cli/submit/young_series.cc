@@ -44,9 +44,14 @@ absl::StatusOr<std::vector<Rows>> ReadEarlierRatings(const pb::InputHistory& his
   const uint64_t at_once = std::clamp<uint64_t>(expected / 128, 1, 1024);
   std::vector<Rows> ratings;
   uint64_t rows = 0;
+  uint64_t forgotten = 0;
   for (const pb::TrainedNight& night : history.nights()) {
     NJ_ASSIGN_OR_RETURN(const KeptRatings of_night, ReadRatingsOfNight(night, job));
     for (const KeptRating& kept : of_night) {
+      if (kept.is_forgotten()) {
+        ++forgotten;
+        continue;
+      }
       if (rows++ % at_once == 0) ratings.push_back({.columns = {{}, {}}});
       ratings.back().columns[0].push_back(kept.user);
       ratings.back().columns[1].push_back(kept.item);
@@ -54,7 +59,7 @@ absl::StatusOr<std::vector<Rows>> ReadEarlierRatings(const pb::InputHistory& his
       ratings.back().weights.push_back(kept.weight);
     }
   }
-  if (rows == expected) return ratings;
+  if (rows > 0 && rows + forgotten == expected) return ratings;
   return absl::NotFoundError(absl::StrCat("as tonight's options read them, the recorded files do ",
                                           "not hold the series' ", expected, " ratings"));
 }

@@ -167,6 +167,18 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
   return slices;
 }
 
+std::string WithoutSlices(const std::string& tallies, const absl::flat_hash_set<uint32_t>& values) {
+  std::string rest;
+  for (size_t at = 0; at + sizeof(StoredSlice) <= tallies.size(); at += sizeof(StoredSlice)) {
+    StoredSlice stored{};
+    std::memcpy(&stored, &tallies[at], sizeof stored);
+    if (stored.value < kStretches || !values.contains(stored.value)) {  // Or it is no feature's.
+      rest.append(tallies, at, sizeof stored);
+    }
+  }
+  return rest;
+}
+
 NightSlices UnpackSlices(const pb::Slices& slices) {
   NightSlices night;
   const std::string& bytes = slices.tallies();

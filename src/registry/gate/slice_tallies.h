@@ -1,6 +1,8 @@
 // Counts the labels of each frequent value in a sample, and keeps them for the following nights.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "job/gate.pb.h"
@@ -40,5 +42,8 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
                        const pb::SampleProfile& profile);
 
 NightSlices UnpackSlices(const pb::Slices& slices);
+
+// Slices.tallies without the values whose features have these low bits.
+std::string WithoutSlices(const std::string& tallies, const absl::flat_hash_set<uint32_t>& values);
 
 }  // namespace nightjar

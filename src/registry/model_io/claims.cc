@@ -47,6 +47,11 @@ bool IsSparedByClaim(const ModelFolder& folder, const std::string& job_id) {
 }
 
 bool IsOvertaken(const ModelFolder& folder, const pb::JobSpec& job) {
+  // A job that began during a `forget` is the newer of the two, but has the old weights.
+  const Manifest* parent = folder.FindJob(job.init_job());
+  if (parent != nullptr && parent->job().series().forgotten_at() > job.series().forgotten_at()) {
+    return true;
+  }
   if (folder.history().generation < job.generation()) return false;
   const Manifest* own = folder.FindJob(job.id());
   if (own != nullptr && !folder.StateOf(*own)) return true;  // Its version has been dropped.

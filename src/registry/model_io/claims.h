@@ -14,7 +14,8 @@ absl::Status ClaimCandidate(const pb::JobSpec& job);
 // Whether cleaning must spare the files of this job, which has a claim and no version yet.
 bool IsSparedByClaim(const ModelFolder& folder, const std::string& job_id);
 
-// Whether a newer job has published, so that this job's files may go at any moment.
+// Whether a newer job has published, so that this job's files may go at any moment. Also if its
+// parent has forgotten values since it began.
 bool IsOvertaken(const ModelFolder& folder, const pb::JobSpec& job);
 
 }  // namespace nightjar

@@ -211,6 +211,32 @@ void RemoveUnkeptFiles(const ModelFolder& folder) {
   }
 }
 
+absl::Status RemoveAllButVersions(const ModelFolder& folder, uint64_t generation) {
+  const std::vector<PartFile> parts = FilesOfAllVersions(folder);
+  absl::flat_hash_set<std::string> kept;
+  for (const PartFile& file : parts) kept.insert(NameOf(file.url));
+  for (const auto& [number, version] : folder.versions()) {
+    kept.insert(InputHistoryName(version.job()));
+  }
+  const IsDead is_dead = [&](const FolderFile& file, const std::string& name) {
+    return file.generation <= generation && !kept.contains(name);
+  };
+  for (const std::string_view inner : {kPartsFolder, kVersionsFolder}) {
+    const std::string url = JoinUrl(folder.url(), inner);
+    const std::vector<PartFile> known = inner == kPartsFolder ? parts : std::vector<PartFile>();
+    RemoveFrom(url, known, is_dead);
+    for (const std::string& home : HomesOf(url, known)) {
+      NJ_ASSIGN_OR_RETURN(const std::vector<std::string> left, ListNames(home));
+      for (const std::string& name : left) {
+        if (MayRemove(name, is_dead)) NJ_RETURN_IF_ERROR(RemoveBlob(JoinUrl(url, name)));
+      }
+    }
+  }
+  AbortUploadsOf(folder.url(), is_dead);
+  for (const std::string& url : folder.OldCopies(1)) NJ_RETURN_IF_ERROR(RemoveBlob(url));
+  return absl::OkStatus();
+}
+
 void RemoveOldRefusals(const ModelFolder& folder, uint32_t keep) {
   uint32_t refusals = 0;
   uint32_t steps = 0;

@@ -17,6 +17,10 @@ std::set<std::string> HeldJobs(const ModelFolder& folder, uint64_t generation);
 // is, since no later history can take any of it back.
 void RemoveUnkeptFiles(const ModelFolder& folder);
 
+// For `forget`, and so it reports a failure. Removes the older copies of report.json, and each file
+// up to that generation that no version names, whatever claim its job has.
+absl::Status RemoveAllButVersions(const ModelFolder& folder, uint64_t generation);
+
 // Removes all but the newest `keep` of the refused versions, and likewise of replays' steps.
 void RemoveOldRefusals(const ModelFolder& folder, uint32_t keep);
 

@@ -306,6 +306,21 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
   return Dump(json);
 }
 
+Manifest RevisedManifest(Manifest version, const pb::ModelIndex& index,
+                         absl::FunctionRef<void(Json&)> edit) {
+  Json json = ParseShallow(version.text);
+  Json revised = IndexToJson(index);
+  json["model"]["job"]["series"] = revised["job"]["series"];
+  json["model"]["parts"] = revised["parts"];
+  if (!index.bases().empty()) json["model"]["bases"] = revised["bases"];
+  if (json.contains("ids")) json["ids"] = IdsWithRows(index);
+  edit(json);
+  // A report without a checksum is known by that as an old release's.
+  if (json.contains("checksum")) json["checksum"] = ReportChecksum(Json::parse(Dump(json)));
+  version.text = Dump(json);
+  return version;
+}
+
 std::string Reformat(const Manifest& manifest) {
   Json json = ParseShallow(manifest.text);
   json["version"] = manifest.number;

@@ -2,14 +2,17 @@
 // file publishes both.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/time/time.h>
 
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
 #include "job/job.pb.h"
+#include "job/series.h"
 #include "registry/model_io/metrics.h"
 
 namespace nightjar {
@@ -87,6 +90,11 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
 // manifest.text, brought up to date with its number, refusals, promotion and history.
 std::string Reformat(const Manifest& manifest);
 
+// The version with the parts, bases and series of `index`, and with what `edit` does to its text.
+// Only that text is for further use.
+Manifest RevisedManifest(Manifest version, const pb::ModelIndex& index,
+                         absl::FunctionRef<void(nlohmann::ordered_json&)> edit);
+
 // `text` is untrusted; errors name `url`.
 absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view text);
 
@@ -111,8 +119,8 @@ std::string PublicUrl(const std::string& url);
 // Adds to a DataLoss error how to get back to an earlier version.
 absl::Status SuggestRollback(const absl::Status& status, const std::string& folder);
 
-// Calls `read` on the model's manifest. If that fails because a job has published meanwhile and
-// removed the parts, calls it again on the new one.
+// Calls `read` on the model's manifest. If that fails because a job or `forget` has meanwhile
+// replaced the parts, calls it again on the new one.
 template <typename Read>
 absl::Status ReadCurrentModel(const std::string& model, Read read) {
   NJ_ASSIGN_OR_RETURN(Manifest manifest, ReadManifest(model));
@@ -120,7 +128,8 @@ absl::Status ReadCurrentModel(const std::string& model, Read read) {
     const absl::Status status = read(manifest);
     if (status.ok()) return status;
     NJ_ASSIGN_OR_RETURN(Manifest newer, ReadManifest(model));
-    if (newer.job().id() == manifest.job().id()) return SuggestRollback(status, model);
+    if (RevisionOf(newer.job()) == RevisionOf(manifest.job()))
+      return SuggestRollback(status, model);
     manifest = std::move(newer);
   }
 }

@@ -356,11 +356,10 @@ void ModelFolder::ForgetUnkeptUnreadable() {
   });
 }
 
-std::vector<std::string> ModelFolder::OldCopies() const {
-  constexpr uint64_t kKeptCopies = 3;  // A loss of power may take the newest with report.json.
+std::vector<std::string> ModelFolder::OldCopies(uint64_t kept) const {
   std::vector<std::string> urls;
   for (const uint64_t copy : copies_) {
-    if (copy + kKeptCopies <= history_.sequence) urls.push_back(CopyUrl(url_, copy));
+    if (copy + kept <= history_.sequence) urls.push_back(CopyUrl(url_, copy));
   }
   return urls;
 }

@@ -65,8 +65,9 @@ class ModelFolder {
   const std::map<uint32_t, absl::Status>& unreadable() const { return unreadable_; }
   // The jobs' files in versions/, by name.
   const std::map<std::string, FolderFile>& job_files() const { return job_files_; }
-  // The URLs of the copies of report.json that enough newer ones have followed.
-  std::vector<std::string> OldCopies() const;
+  // The URLs of the copies of report.json that `kept` newer ones have followed. A loss of power may
+  // take the newest with report.json.
+  std::vector<std::string> OldCopies(uint64_t kept = 3) const;
 
   // Null if there is none.
   const Manifest* Find(uint32_t number) const;

@@ -50,7 +50,10 @@ absl::Status CopyParent(const pb::JobSpec& job) {
 
 absl::StatusOr<Manifest> ReadParentManifest(const pb::JobSpec& job) {
   absl::StatusOr<Manifest> parent = ReadVersionOfJob(job.init(), job.init_job());
-  if (!absl::IsNotFound(parent.status())) return parent;
+  // A replica that started from a revision by `forget` would differ from its peers.
+  const bool is_revised =
+      parent.ok() && parent->job().series().forgotten_at() != job.series().forgotten_at();
+  if (!is_revised && !absl::IsNotFound(parent.status())) return parent;
   NJ_ASSIGN_OR_RETURN(const std::string text, ReadBlob(UrlOfCopiedManifest(job)));
   return ParseManifest(UrlOfCopiedManifest(job), text);
 }

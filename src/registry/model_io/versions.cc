@@ -37,19 +37,6 @@ void CopyReport(const ModelFolder& folder) {
 // What a step returns after a swap of its own, to go on from a fresh reading of the folder.
 absl::Status ReadAgain() { return absl::AbortedError("it keeps changing"); }
 
-// Calls `step` on the folder as it now is, until no other writer comes between.
-absl::Status Update(const std::string& url,
-                    absl::FunctionRef<absl::Status(const ModelFolder&)> step) {
-  constexpr int kMostReadings = 30;
-  absl::Status status;
-  for (int reading = 0; reading < kMostReadings; ++reading) {
-    NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(url));
-    status = step(folder);
-    if (!absl::IsAborted(status)) return status;
-  }
-  return absl::UnavailableError(absl::StrCat("cannot update ", url, ": ", status.message()));
-}
-
 // The current version or, if report.json is lost, the one that most likely was.
 const Manifest* LastPublished(const ModelFolder& folder) {
   if (folder.current() != nullptr || folder.history().earlier.empty()) return folder.current();
@@ -265,7 +252,9 @@ class Publisher {
   Publisher(const pb::JobSpec& job, std::optional<Manifest> fresh, SwapGuard guard = {})
       : job_(upgrade::ConvertJob(job)), fresh_(std::move(fresh)), guard_(std::move(guard)) {}
 
-  absl::Status Run() { return Update(job_.out(), std::bind_front(&Publisher::Advance, this)); }
+  absl::Status Run() {
+    return UpdateFolder(job_.out(), std::bind_front(&Publisher::Advance, this));
+  }
   // Whether what Run returned is the job's outcome, and not this try's.
   bool settled() const { return settled_; }
 
@@ -300,7 +289,13 @@ class Publisher {
     }
     if (overtaken) {
       RemoveFilesOfJob(folder, job_);
-      return Settle(absl::FailedPreconditionError(job_.out() + " holds the model of a newer job"));
+      const Manifest* current = folder.current();
+      const bool by_job = current == nullptr || current->job().generation() >= job_.generation() ||
+                          current->job().series().forgotten_at() <= job_.series().forgotten_at();
+      return Settle(absl::FailedPreconditionError(
+          job_.out() + (by_job ? " holds the model of a newer job"
+                               : " has forgotten some values since this job began; the same "
+                                 "command starts the job again")));
     }
     if (!fresh_) return absl::OkStatus();
     if (own == nullptr) return WriteFresh(folder, folder.NextNumber());
@@ -553,7 +548,7 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
   bool verified = false;
   const std::string swap = NewSwapName();
   VersionChange change;
-  NJ_RETURN_IF_ERROR(Update(url, [&](const ModelFolder& folder) -> absl::Status {
+  NJ_RETURN_IF_ERROR(UpdateFolder(url, [&](const ModelFolder& folder) -> absl::Status {
     if (std::ranges::count(folder.history().swaps, swap) > 0) {
       NJ_RETURN_IF_ERROR(CopyChoice(folder, change.to, promoting));
       if (promoting) RemoveUnkeptFiles(folder);
@@ -603,6 +598,25 @@ absl::Status OutcomeWithoutParent(const pb::JobSpec& job) {
 
 }  // namespace
 
+absl::Status UpdateFolder(const std::string& url,
+                          absl::FunctionRef<absl::Status(const ModelFolder&)> step) {
+  constexpr int kMostReadings = 30;
+  absl::Status status;
+  for (int reading = 0; reading < kMostReadings; ++reading) {
+    NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(url));
+    status = step(folder);
+    if (!absl::IsAborted(status)) return status;
+  }
+  return absl::UnavailableError(absl::StrCat("cannot update ", url, ": ", status.message()));
+}
+
+absl::Status SwapInRevisedCurrent(const ModelFolder& folder, const Manifest& revision,
+                                  uint64_t generation) {
+  History history = HistoryWith(folder, revision);
+  history.generation = std::max(history.generation, generation);
+  return folder.SwapCurrent(revision, history, NewSwapName());
+}
+
 absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
                           const Report& report, uint32_t run) {
   const auto has_delta = [](const pb::ModelPart& first) {
@@ -639,7 +653,7 @@ absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPar
 absl::Status WithdrawPublication(const pb::JobSpec& job, uint32_t run) {
   bool marked = false;
   bool interrupted = false;
-  return Update(job.out(), [&](const ModelFolder& folder) -> absl::Status {
+  return UpdateFolder(job.out(), [&](const ModelFolder& folder) -> absl::Status {
     NJ_RETURN_IF_ERROR(UndoLostMove(folder));
     NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), folder.url()));
     const Manifest* own = folder.FindJob(job.id());
@@ -702,12 +716,12 @@ absl::StatusOr<Manifest> ReadVersionOfJob(const std::string& url, const std::str
 
 absl::Status RestoreLostReport(const std::string& url) {
   if (!IsWebUrl(url)) return absl::OkStatus();
-  return Update(url, [](const ModelFolder& folder) { return UndoLostMove(folder); });
+  return UpdateFolder(url, [](const ModelFolder& folder) { return UndoLostMove(folder); });
 }
 
 absl::Status ConfirmCurrent(const std::string& url, uint32_t keep) {
   bool swapped = false;
-  return Update(url, [&](const ModelFolder& folder) -> absl::Status {
+  return UpdateFolder(url, [&](const ModelFolder& folder) -> absl::Status {
     NJ_RETURN_IF_ERROR(UndoLostMove(folder));
     const Manifest* current = folder.current();
     if (current == nullptr) return absl::OkStatus();

@@ -6,6 +6,15 @@
 
 namespace nightjar {
 
+// Calls `step` on the folder as it now is, and again while that returns Aborted, as it does when
+// another writer comes between.
+absl::Status UpdateFolder(const std::string& url,
+                          absl::FunctionRef<absl::Status(const ModelFolder&)> step);
+
+// Replaces the text of the current version, and overtakes every job up to `generation`.
+absl::Status SwapInRevisedCurrent(const ModelFolder& folder, const Manifest& revision,
+                                  uint64_t generation);
+
 // Makes a version of the job's model, given one part for each shard. Unless it is withheld,
 // it becomes current, and the versions beyond job.keep are removed. Its files are verified first.
 // Any master of the job may call it, at any time, any number of times: the first version stands.

@@ -121,15 +121,6 @@ absl::StatusOr<std::vector<WrittenFile>> WriteFiles(const ShardRows& shard,
   return files;
 }
 
-void NoteFilesOfPart(const PartFile& weights, const PartFile& state, pb::ModelPart& part) {
-  part.set_bytes(weights.bytes);
-  part.set_checksum(weights.checksum);
-  part.set_state_bytes(state.bytes);
-  part.set_state_checksum(state.checksum);
-  if (weights.layout) *part.mutable_layout() = *weights.layout;
-  if (state.layout) *part.mutable_state_layout() = *state.layout;
-}
-
 absl::StatusOr<PartFile> WriteMergedFile(const std::string& folder, const pb::ModelIndex& index,
                                          const pb::ModelPart& part, PartKind kind) {
   NJ_ASSIGN_OR_RETURN(const std::unique_ptr<PartWriter> writer,
@@ -145,6 +136,15 @@ absl::StatusOr<PartFile> WriteMergedFile(const std::string& folder, const pb::Mo
 }
 
 }  // namespace
+
+void NoteFilesOfPart(const PartFile& weights, const PartFile& state, pb::ModelPart& part) {
+  part.set_bytes(weights.bytes);
+  part.set_checksum(weights.checksum);
+  part.set_state_bytes(state.bytes);
+  part.set_state_checksum(state.checksum);
+  if (weights.layout) *part.mutable_layout() = *weights.layout;
+  if (state.layout) *part.mutable_state_layout() = *state.layout;
+}
 
 absl::Status WriteParts(const ShardRows& shard, std::span<const DeltaPlan> plans,
                         std::span<pb::ModelPart> parts) {

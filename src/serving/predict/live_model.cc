@@ -53,12 +53,13 @@ bool NeedsMoreColumns(const pb::InputSpec& next, const pb::InputSpec& old) {
 }
 
 // Whether `old` is worth keeping for calls that lack a column. A version that was rolled back must
-// score nothing more.
+// score nothing more, and nor must one that holds values which have since been forgotten.
 bool CanStandIn(const Model& old, const Model& next, const Manifest& folder) {
   const bool rolled_back =
       next.version() <= old.version() ||
       (folder.history && std::ranges::count(folder.history->set_aside, old.version()) > 0);
-  return !rolled_back && NeedsMoreColumns(next.job().input(), old.job().input());
+  const bool is_revised = next.job().series().forgotten_at() > old.job().series().forgotten_at();
+  return !rolled_back && !is_revised && NeedsMoreColumns(next.job().input(), old.job().input());
 }
 
 absl::StatusOr<MatrixId> FindMatrix(const pb::JobSpec& job, const std::string& name) {
@@ -236,10 +237,10 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
   const auto look = [&] { return ReadManifest(url_); };
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadUnlessForkWaits(/*is_long=*/false, look));
   const std::shared_ptr<const Model> old = current_;  // Only a refresh changes it.
-  const bool is_same = manifest.job().id() == old->job().id();
+  const bool is_same = RevisionOf(manifest.job()) == RevisionOf(old->job());
   // A version that has lost a mapped file is loaded again.
   if (is_same && old->Read([] {}).ok()) return false;
-  if (!is_same && FolderOf(url_) != url_) {
+  if (manifest.job().id() != old->job().id() && FolderOf(url_) != url_) {
     return absl::FailedPreconditionError(
         "the pinned version's file now holds another model, so the one that was loaded stays in "
         "use");
@@ -248,7 +249,8 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
     NJ_RETURN_IF_ERROR(CheckCanServe(manifest.job()));
     std::unique_lock lock(mutex_);
     // Calls keep their versions through the load, which may also fail.
-    const bool is_spare = spare_ != nullptr && spare_->job().id() == manifest.job().id();
+    const bool is_spare =
+        spare_ != nullptr && RevisionOf(spare_->job()) == RevisionOf(manifest.job());
     std::shared_ptr<const Model> model;
     if (is_spare) {
       model = spare_;
@@ -258,7 +260,7 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
     lock.unlock();
     if (!is_spare) {
       model.reset();  // To make room.
-      NJ_ASSIGN_OR_RETURN(model, Load(manifest.job().id(), polling));
+      NJ_ASSIGN_OR_RETURN(model, Load(RevisionOf(manifest.job()), polling));
     }
     return MoveTo(model, manifest);
   }();

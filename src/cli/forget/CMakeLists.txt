@@ -1,0 +1,1 @@
+nightjar_module(forget nightjar_submit)

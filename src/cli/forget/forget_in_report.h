@@ -1,0 +1,14 @@
+// Takes values out of a version's report, which holds features beside the model's parts: in the
+// averages and day levels, the level table and its probe, and the gate's record of frequent values.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "cli/forget/forgotten_values.h"
+
+namespace nightjar {
+
+// It edits the JSON itself, so that the report of an earlier release keeps its own form.
+void ForgetInReport(const ForgottenValues& forgotten, nlohmann::ordered_json& report);
+
+}  // namespace nightjar

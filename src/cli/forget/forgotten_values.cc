@@ -1,0 +1,164 @@
+#include "cli/forget/forgotten_values.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include "data/input/encode/column_encoder.h"
+#include "data/input/encode/column_names.h"
+#include "learn/models/fm/fields.h"
+#include "learn/models/mf/rating.h"
+#include "registry/model_io/features.h"
+#include "registry/model_io/warm_start.h"
+
+namespace nightjar {
+namespace {
+
+using pb::ColumnEncoding;
+
+struct ModelColumn {
+  std::string name;
+  ColumnEncoding encoding;
+};
+
+// A column that the last night lacked still has its weights.
+std::vector<ModelColumn> ColumnsOf(const pb::InputSpec& input) {
+  std::vector<ModelColumn> columns;
+  for (int i = 0; i < input.encodings_size(); ++i) {
+    columns.push_back({input.columns(i), input.encodings(i)});
+  }
+  for (const pb::AbsentColumn& column : input.absent()) {
+    columns.push_back({column.name(), column.encoding()});
+  }
+  return columns;
+}
+
+bool Reads(const ModelColumn& column, const std::string& name) {
+  return column.encoding.type() != ColumnEncoding::CROSS &&
+         (FoldName(column.name) == FoldName(name) ||
+          FoldName(column.encoding.source()) == FoldName(name));
+}
+
+bool HasKeysOfValues(const ModelColumn& column) {
+  const ColumnEncoding::Type type = column.encoding.type();
+  return type == ColumnEncoding::CATEGORY || type == ColumnEncoding::FLAG ||
+         type == ColumnEncoding::LIST;
+}
+
+absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& name) {
+  const auto refuse = [&](const auto&... why) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("version ", version.number, why...,
+                     ". Train a new model on logs without those values, and delete this one"));
+  };
+  const pb::JobSpec& job = version.job();
+  if (job.model() == pb::JobSpec::CUSTOM) {
+    return refuse(" is a custom worker's, and only that program knows its keys");
+  }
+  if (job.input().format() == pb::InputSpec::LIBSVM) {
+    return refuse(" was trained on libsvm, which has no columns");
+  }
+  const std::vector<ModelColumn> columns = ColumnsOf(job.input());
+  for (const ModelColumn& column : columns) {
+    if (!Reads(column, name) || !HasKeysOfValues(column)) continue;
+    for (const ModelColumn& cross : columns) {
+      if (std::ranges::count(cross.encoding.crossed(), column.name) == 0) continue;
+      return refuse(" has the cross ", cross.name,
+                    ", whose keys do not tell which value they came from");
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status NoSuchColumn(const Manifest& version, const std::string& name) {
+  std::vector<std::string> names;
+  for (const ModelColumn& column : ColumnsOf(version.job().input())) {
+    if (Reads(column, name)) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "the model reads '", name, "' as a number or a time, so it has no weights of one value"));
+    }
+    if (HasKeysOfValues(column)) names.push_back(column.name);
+  }
+  return absl::InvalidArgumentError(
+      absl::StrCat("the model has no column '", name,
+                   "'. Its categories and lists are: ", absl::StrJoin(names, ", ")));
+}
+
+// The empty value is every row's that has none, so it is no one's to forget.
+void AddFeatures(ModelColumn column, const std::vector<std::string>& values,
+                 absl::flat_hash_set<Feature>& features) {
+  column.encoding.clear_passing();  // An earlier night may have learnt its values.
+  const ColumnEncoder encoder(column.name, column.encoding);
+  const std::optional<Feature> empty = encoder.Encode("");
+  for (const std::string& value : values) {
+    const std::optional<Feature> feature =
+        encoder.type() == ColumnEncoding::LIST ? encoder.EncodeItem(value) : encoder.Encode(value);
+    if (feature && feature != empty) features.insert(*feature);
+  }
+}
+
+// Follows docs/reference/model-format.md, FeatureLister and ModuleBatch.
+void AddKeys(const pb::JobSpec& job, const ModelColumn& column,
+             const absl::flat_hash_set<Feature>& features, ForgottenValues& forgotten) {
+  const auto add = [&](MatrixId id, Feature feature) {
+    const uint64_t rows = job.matrices(static_cast<int>(id)).rows();
+    forgotten.keys[{id, rows}].insert(KeyOfFeature(feature, rows));
+    forgotten.has_hashed_keys |= rows != 0;
+  };
+  const std::string& table = column.encoding.table();
+  forgotten.has_shared_keys |= !table.empty();
+  if (job.has_module()) {
+    for (int id = 0; id < job.module().tables_size(); ++id) {
+      const pb::ModuleTable& own = job.module().tables(id);
+      if (std::ranges::count(own.columns(), FoldName(column.name), FoldName) == 0) continue;
+      const bool is_salted = own.parts_columns() && !table.empty();
+      for (const Feature feature : features) {
+        add(id, own.shared() ? TagItem(0, feature)
+                : is_salted  ? HashWord(ColumnSeed(column.name), feature)
+                             : feature);
+      }
+    }
+    return;
+  }
+  const auto matrices = MatrixOfEachColumn(job);
+  const auto listed = matrices.find(column.name);
+  const bool is_spread =
+      column.encoding.type() == ColumnEncoding::LIST && !column.encoding.tags_items();
+  const EntryMatrices of_entries(job);
+  for (const Feature feature : features) {
+    if (job.model() == pb::JobSpec::DEEP) {
+      add(kEmbeddingMatrix, table.empty() ? feature : TagItem(ColumnSeed(table), feature));
+    } else if (job.model() == pb::JobSpec::MF) {
+      add(column.name == job.input().columns(0) ? kUserMatrix : kItemMatrix, feature);
+    } else if (is_spread || listed != matrices.end()) {
+      add(is_spread ? of_entries.Of(feature) : listed->second, feature);
+    }
+    if (job.model() == pb::JobSpec::FM) add(FactorMatrix(job.matrices_size()), feature);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<ForgottenValues> ForgottenValues::Find(std::span<const Manifest* const> versions,
+                                                      const std::string& column,
+                                                      const std::vector<std::string>& values) {
+  ForgottenValues forgotten{.texts = {values.begin(), values.end()}};
+  std::vector<std::pair<const Manifest*, ModelColumn>> holders;
+  std::set<std::string> encoded;
+  for (const Manifest* version : versions) {
+    NJ_RETURN_IF_ERROR(CheckKeysCanBeListed(*version, column));
+    for (const ModelColumn& own : ColumnsOf(version->job().input())) {
+      if (!Reads(own, column) || !HasKeysOfValues(own)) continue;
+      holders.emplace_back(version, own);
+      if (encoded.insert(own.name + own.encoding.SerializeAsString()).second) {
+        AddFeatures(own, values, forgotten.features);
+      }
+    }
+  }
+  if (holders.empty()) return NoSuchColumn(*versions.front(), column);
+  for (const auto& [version, own] : holders) {
+    AddKeys(version->job(), own, forgotten.features, forgotten);
+  }
+  return forgotten;
+}
+
+}  // namespace nightjar
