@@ -256,7 +256,7 @@ def test_a_crash_at_any_write_leaves_whole_versions(lab):
     www = lab.folder / "www"
     nginx = start_nginx(lab, www)
     for night in range(2):
-        train(lab, night, out=nginx + "/start", model="deep", hidden=4, keep=1)
+        train(lab, night, out=nginx + "/start", model="deep", layers=4)
     kept = scores(lab, "www/start", [KEPT])
     (lab.folder / "values").write_text(GONE)
     writes, crash_at, command = 0, 0, None

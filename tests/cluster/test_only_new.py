@@ -162,7 +162,9 @@ def start_slow_job(cron):
     cron.options = ("--step-rows", 1, "--staleness", 0)
     cron.write(24)
     job = cron.lab.train(*cron.command()[1:], out="model", state=None)
-    return job, job.wait_for_rows(10)["job"]["id"]
+    # Until the job has begun, `status` tells of the night before.
+    job.wait_for(lambda status: status["state"] == "running", "the job to run")
+    return job, job.wait_for_rows(10)["job"]
 
 
 def test_an_interrupted_job_resumes_although_its_folder_has_grown(brake, lab, cron):
@@ -225,7 +227,14 @@ def test_remote_folders(lab, storage):
     assert "have changed since" in cron.run(code=2).stderr
 
 
-def test_an_empty_folder_is_no_error_but_another_init_is(lab):
+def test_an_empty_folder_is_no_error(lab):
     cron = Follower(lab)
     assert "No new files" in cron.run().stderr and not (lab.folder / "model").exists()
-    assert "the same folder" in cron.run("--init", "other", code=2).stderr
+
+
+def test_another_folder_gets_the_base_and_what_that_lacks(cron):
+    for hours in (1, 2):
+        cron.write(23 + hours)
+        report = json.loads(cron.run("--out", "live", "--json").stdout)
+        assert (report["version"], report["rows_trained"]) == (hours, hours * ROWS)
+    assert json.loads(cron.run("--out", "live", "--json").stdout)["version"] == 2

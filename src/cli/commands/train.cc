@@ -23,6 +23,7 @@
 #include "io/blob/blob.h"
 #include "io/os/open_file_limit.h"
 #include "job/shape.h"
+#include "learn/models/model_kind.h"
 #include "registry/gate/refusal.h"
 #include "registry/model_io/versions.h"
 

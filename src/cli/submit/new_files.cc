@@ -164,8 +164,9 @@ absl::StatusOr<absl::flat_hash_set<uint64_t>> FilesOfUnfinishedJob(const std::st
 absl::Status DivideIntoJobs(const JobOptions& options, const Files& files, NewFiles& jobs) {
   absl::flat_hash_set<uint64_t> begun;
   absl::flat_hash_set<std::string> refused;
-  // A second candidate would not build on the first.
-  if (!options.no_publish && !files.empty()) {
+  // Otherwise a second job would not build on the first.
+  const bool adds_to_out = options.first_night || options.init == options.out;
+  if (adds_to_out && !options.no_publish && !files.empty()) {
     NJ_ASSIGN_OR_RETURN(begun, FilesOfUnfinishedJob(options.out));
     NJ_ASSIGN_OR_RETURN(refused, ReadRefusedFiles(options.out));
   }
@@ -195,9 +196,6 @@ bool NewFiles::HasAll(const FileUrls& files) const {
 absl::StatusOr<NewFiles> FindNewFiles(const JobOptions& given) {
   JobOptions options = given;
   NJ_RETURN_IF_ERROR(StartFirstNightFromNothing(options));
-  if (options.init != options.out && !options.first_night) {
-    return absl::InvalidArgumentError("--only-new needs --init and --out to name the same folder");
-  }
   NJ_ASSIGN_OR_RETURN(const BlobListing listing, ListGrowingInput(options.data));
   Files files = listing.files;
   std::erase_if(files, [](const BlobInfo& file) { return file.size == 0; });

@@ -437,7 +437,8 @@ absl::Status Require(bool holds, const char* message) {
 absl::Status CheckInput(const JobOptions& job, bool has_format) {
   const bool custom = HasCustomWorker(job.model);
   NJ_RETURN_IF_ERROR(Require(custom || !job.data.empty(), "--data is required"));
-  NJ_RETURN_IF_ERROR(Require(!job.only_new || !job.data.empty(), "--only-new needs --data"));
+  NJ_RETURN_IF_ERROR(Require(!job.only_new || !(job.data.empty() || job.init.empty()),
+                             "--only-new needs --data and --init"));
   NJ_RETURN_IF_ERROR(Require(has_format || job.data.empty(),
                              "--format is required, as the first file of --data is not Parquet: "
                              "criteo, csv, libsvm or ratings"));

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/time/clock.h>
 
+#include "io/blob/blob.h"
 #include "io/os/process.h"
 #include "registry/model_io/claims.h"
 #include "registry/model_io/cleaning.h"

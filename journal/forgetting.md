@@ -1,0 +1,35 @@
+# Forgetting values
+
+**The problem.** After a user's rows were removed from the logs and the nights were replayed, the user's row was still in the model, since it came from a night before the replay. Every kept version held it too.
+
+## New versions, or the same ones
+
+| Option | Verdict |
+| --- | --- |
+| A list of forgotten keys, which scorers obey | It keeps the rows, and adds a list of exactly those who asked to be forgotten. |
+| Publish one new version, and drop all others | No rollback is left. |
+| Write each version whole, without the rows | 24 hourly deltas would become 24 whole models. |
+| Rewrite each part by itself, under the same version and job | Chosen. Deltas stay deltas, a shared base is rewritten once, and a part without the keys is only read. |
+
+A job's id no longer names its weights, so `Series.forgotten_at` tells revisions apart. Scorers compare it. So does a replica that reads its parent again: it would otherwise start from other weights than its peers.
+
+## Without a lock
+
+Cleaning rests on one rule: a file of an old job that no kept version names is never needed again, however stale the cleaner's view. Our first plan gave the new parts their old job's name, which breaks that rule: a paused cleaner would delete them after the swap. So `forget` acts as the newest job, with a candidate's claim, and names its parts accordingly.
+
+Its swap of `report.json` raises the folder's generation. That overtakes every job under way by the existing rule, and makes their save points dead files. A job that begins *during* the command is newer still, and has the old weights. It is stopped at publication, because its parent's `forgotten_at` is later than its own.
+
+We planned a second rise of the generation, to remove such a job's files at once. It could delete the parts of a second `forget` that was about to swap them in, so it was dropped.
+
+If a job publishes first, `forget` starts over. A model that takes longer to rewrite than the gap between its jobs needs those paused.
+
+## Where values hide
+
+| Place | Treatment |
+| --- | --- |
+| Counts of ids without a row | An entry stands for a range of hashes, so each entry whose range has a forgotten id goes. |
+| A base's matrices that no delta builds on | Dropped. A hashed matrix may have grown since, and its old size is recorded nowhere. |
+| The level table's probe | A row's other columns may tell whose it is, so the whole row is replaced by a copy of another. Dropping rows would shrink the probe for good. |
+| `zeros` | An empty list changes the score of every unseen value, so a last entry is replaced by a random one. |
+| Kept ratings | They become zeros, so that the copies still add up to the series' rows. A refit no longer falls back on old logs, which may not have been scrubbed. |
+| Crosses | Refused. A key is a hash of two values, and the other one is unknown. |

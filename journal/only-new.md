@@ -1,0 +1,35 @@
+# Following a growing folder
+
+**The problem.** A model lists the files that it has had, and yet `train --data logs` exited 2 once the folder had grown. A team needed a script that named each hour, and `--accept volume,hours` after an outage.
+
+## Where the files are chosen
+
+| Option | Verdict |
+| --- | --- |
+| Inside the submitter, as a filter of its listing | Resuming, `replay`, the refit of ratings and the checks of repeats all list `--data` again, and each would need the filter. |
+| Before submitting: the chosen files become the job's `--data` | Chosen. Everything after that is an ordinary job, and `replay` gets exactly the files that the job had. |
+
+The choice can go stale while a command waits for another's job. The ordinary checks then refuse the overlap, and the command chooses again. So no lock is needed beyond the ones that jobs have.
+
+An interrupted job must get the same files again, or it could not resume. Its list of inputs is already in the model's folder, so the choice needs no access to the cluster's store.
+
+## A refused hour
+
+| Option | What happens to an hour that lost 70% of its clicks |
+| --- | --- |
+| Its files stay new, like any others | Ten hours later it is an eleventh of the job, whose click rate is 6% low. The gate allows 30%, so it is published with nobody's consent. |
+| Nothing is trained until someone acts | The model grows stale over a weekend. |
+| Later files are trained first, and the refused ones are tried again by themselves | Chosen. The model stays fresh, and each run still exits 2 or 3. |
+
+A refusal before training leaves no version, so the files are noted in `MODEL/_refused`. The retry comes last, so that `promote` finds a refused version whose parent is current.
+
+## Unfinished files
+
+No one sign is enough. The writers' own marks were already refusals, and now mean "later". A Parquet file shows by its footer. For text that is written in place, Linux tells through a lease whether a program has it open, but NFS denies leases for other reasons, so only local file systems are asked. We rejected leaving out all young files: a run just after its writer would then train nothing. The command waits two seconds and looks again instead.
+
+`_SUCCESS` counts only among the last 24 folders. If it counted everywhere, a writer that stopped leaving it would stop all training with exit code 0.
+
+## What we had not expected
+
+- **A place is a hash of 32 bits.** With 100,000 known files and as many new ones in a year, about two new files a year would have been refused as changed. A match now also needs one of that night's paths to lead to the file.
+- **A web server spells a folder otherwise.** A night on `logs/date=2024-09-09` has files under that spelling, and the index of `logs` has `date%3D2024-09-09`. The base's files would all have been new. Files are now also looked up under each night's own spelling.
