@@ -30,6 +30,30 @@ A second reader followed [the guide's page](../docs/several-outputs.md) on logs 
 - **Many absurd amounts on a first night.** With 999999999 in 0.8% of the conversions, values came out at 2.1. With 1.7%, the range follows the placeholder, and they came out at 276,000. The first of these was refused as a later night. A first night cannot tell them from a real tail by size alone, though it could notice that they are all equal.
 - **Cut amounts are not counted.** Nothing says how many lay beyond the range. With five orders of one advertiser at 100 times their usual value, `eval` gave a calibration of 0.985 where the uncut amounts give 0.971.
 
-A first night now refuses an amount that repeats far beyond the others. Its thresholds were reasoned, not tuned on real logs. Cut training amounts get a warning and no refusal, since one absurd amount can hold nearly all of the sum and must not stop a night. Smaller placeholders, and cut held-out amounts, are [known issues](../docs/known-issues.md).
+Cut training amounts get a warning and no refusal, since one absurd amount can hold nearly all of the sum and must not stop a night.
+
+### Held-out amounts
+
+| Option | Verdict |
+| --- | --- |
+| A warning from the held-out sample | Not built. Five large orders are what a sample misses. |
+| All scores on the uncut amounts | Not built. One absurd held-out amount would then fail the gate's check of the deviance, and stop a sound night. |
+| **The mean and the calibration in full, the deviance cut, and a count beside them** | Chosen. Rows carry each amount's excess over its range, so the sums are exact. |
+
+A first label of amounts is now parsed twice for that. A job of clicks is not affected.
+
+### What stands apart
+
+The first rule refused an amount that repeats at over 100 times the 99th percentile of the smaller ones. So 9999 passed in 0.8% of orders whose 99th percentile is 205, and made their mean 3.4 times too high.
+
+| Option | Verdict |
+| --- | --- |
+| A list of usual placeholders, such as all nines | Not built. It is a guess, and 99.99 is a usual price. |
+| One lower threshold | Not built. At 2 it refuses a yearly plan of 99.99 beside a monthly one of 9.99, and at 20 it passes 999. |
+| **A threshold of 2 where the neighbours do not repeat, and of 20 where they do** | Chosen. Five equal amounts in a tail that is otherwise continuous are no chance. The factor of 2 lets a cap pass, which lies right at the end of the others. |
+
+The check now runs on every night, since a placeholder inside the range that moves the mean by under 30% passed the gate. The series keeps the amounts that the user has accepted. The thresholds were reasoned, and not tuned on real logs.
+
+What remains is two worlds with one log. In one, a shop sells a product at 99 among orders of 5 to 200. In the other, it writes 99 where the amount is unknown. The rows, their labels and their order can be the same bytes in both, so no program can tell them apart, and to refuse both would refuse every shop with a popular product. The same holds for a price list whose dearest entry is under 20 times the next.
 
 The C library and PyTorch modules were not tried here.

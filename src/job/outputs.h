@@ -65,6 +65,10 @@ std::span<Score> OfOutput(std::span<Score> scores, size_t rows, int output) {
 inline std::span<const float> RatesOf(const Rows& rows, int output) {
   return output == 0 ? rows.labels : rows.further_labels[output - 1];
 }
+inline float ExcessOf(const Rows& rows, size_t output, size_t row) {
+  const bool is_known = output < rows.excesses.size() && !rows.excesses[output].empty();
+  return is_known ? rows.excesses[output][row] : 0;
+}
 
 inline const pb::ColumnAverages& AveragesOf(const pb::ColumnAverages& all, int output) {
   if (output == 0) return all;

@@ -353,9 +353,9 @@ def test_an_only_label_of_amounts_is_predicted_by_its_mean_despite_an_absurd_one
     assert np.corrcoef(predicted, means[10_000:])[0, 1] > 0.6
 
 
-def payments(lab, name, odd=None, every=1, spread=1):
+def payments(lab, name, odd=None, every=1, spread=1, seed=1):
     """Writes log-normal amounts, with `odd` in place of one in `every`. Returns the amounts."""
-    amounts = np.random.default_rng(1).lognormal(3, spread, 5000).round(2)
+    amounts = np.random.default_rng(seed).lognormal(3, spread, 5000).round(2)
     if odd is not None:
         amounts[::every] = odd
     write(lab, name, [{"topic": f"t{n % 7}", "paid": paid} for n, paid in enumerate(amounts)])
@@ -372,9 +372,10 @@ def start_on_payments(lab, loss="poisson", **options):
         ("gamma", 999999999, 125),
         ("poisson", 999999999, 60),
         ("squared", -999999999, 125),
-        pytest.param(
-            "poisson", 9999, 125, marks=pytest.mark.xfail(strict=True, reason="a known issue")
-        ),
+        ("poisson", 9999, 125),
+        ("gamma", 999, 125),
+        ("squared", -999, 125),
+        ("gamma", 9999, 2),
     ],
 )
 def test_a_first_night_with_a_placeholder_is_refused(lab, loss, placeholder, every):
@@ -390,7 +391,7 @@ def test_repeated_large_amounts_may_be_accepted_and_their_cut_is_told(lab):
     assert job.process.wait() != 0 and "give --accept calibration" in job.process.output
     job = start_on_payments(lab, accept="calibration,constant")
     job.finish()
-    assert "Training and scores cut such amounts" in job.process.output
+    assert "Training cuts such amounts" in job.process.output
 
 
 def test_a_heavy_tail_is_no_placeholder(lab):
@@ -398,15 +399,52 @@ def test_a_heavy_tail_is_no_placeholder(lab):
     start_on_payments(lab, accept="constant", workers=1).finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_eval_shows_that_held_out_amounts_were_cut(lab):
+def test_a_price_list_and_a_cap_are_no_placeholders(lab):
+    random = np.random.default_rng(1)
+    prices = random.choice([4.99, 9.99, 99.99], 5000, p=[0.5, 0.4, 0.1])
+    capped = random.lognormal(3, 1, 5000).round(2).clip(max=100)
+    rows = zip(random.integers(7, size=5000), prices, capped, strict=True)
+    write(lab, "night.csv", [{"topic": topic, "price": a, "capped": b} for topic, a, b in rows])
+    labels = ["price:loss=gamma", "capped:loss=gamma"]
+    start(lab, "night.csv", labels, features="topic", accept="constant").finish()
+
+
+def test_a_later_nights_placeholder_is_refused_until_it_has_been_accepted_once(lab):
+    def night(number, placeholder, accept="constant,click-rate,worse"):
+        payments(lab, f"{number}.csv", placeholder, 125, seed=number)
+        options = {"features": "topic", "init": "model", "accept": accept}
+        return start(lab, f"{number}.csv", ["paid:loss=poisson"], **options)
+
+    night(1, None).finish()
+    job = night(2, 999)
+    assert job.process.wait() != 0 and "'paid' is 999 in" in job.process.output
+    night(2, 999, accept="all").finish()
+    night(3, 999).finish()
+
+
+@pytest.mark.parametrize("first", [[], ["click"]], ids=["only", "further"])
+def test_held_out_scores_count_amounts_beyond_the_range_in_full(lab, first):
+    def with_clicks(name):
+        rows = rows_of(lab.folder / name)
+        return write(lab, name, [row | {"click": int(n % 9 == 0)} for n, row in enumerate(rows)])
+
     payments(lab, "night.csv")
-    start_on_payments(lab, accept="all").finish()
     amounts = payments(lab, "held.csv", 20_000, 1000)
-    done = lab.run("eval", "model", "--data", "held.csv", "--json")
-    uncut = predict(lab, "held.csv").sum() / amounts.sum()
-    shown = json.loads(done.stdout)["calibration"]
-    assert "'paid' lies outside" in done.stderr or shown == pytest.approx(uncut, rel=0.05)
+    options = {"features": "topic", "accept": "all", "eval": with_clicks("held.csv")}
+    job = start(lab, with_clicks("night.csv"), [*first, "paid:loss=poisson"], **options)
+    reported = job.finish()["eval"]["outputs"][-1]
+    assert "5 beyond the model's range" in job.process.output
+    predicted = predict(lab, "held.csv").reshape(len(amounts), -1)[:, -1]
+    done = json.loads(
+        lab.run("eval", "model", "--data", "held.csv", "--json", "--by", "topic").stdout
+    )
+    for scores in (reported, done["outputs"][-1]):
+        assert scores["calibration"] == pytest.approx(predicted.sum() / amounts.sum(), rel=1e-4)
+        assert scores["mean"] == pytest.approx(amounts.mean(), rel=1e-4)
+        assert scores["rows_beyond_range"] == 5
+        assert scores["calibration_within_range"] > 1.2 * scores["calibration"]
+    of_topic = done["groups"][0]["outputs"][-1]
+    assert of_topic["mean"] == pytest.approx(amounts[::7].mean(), rel=1e-4)
 
 
 @pytest.mark.parametrize(

@@ -33,7 +33,11 @@ Metrics MetricsIn(const nlohmann::json& eval) {
                   .rmse = metric("rmse"),
                   .label = eval.value("label", "")};
   if (const std::optional<double> deviance = metric("deviance")) {
-    metrics.amounts = {.deviance = *deviance, .calibration = metrics.calibration};
+    metrics.amounts = {
+        .deviance = *deviance,
+        .calibration = metrics.calibration,
+        .rows_beyond_range = static_cast<uint64_t>(metric("rows_beyond_range").value_or(0)),
+        .calibration_within_range = metric("calibration_within_range")};
   }
   for (size_t output = 1; eval.contains("outputs") && output < eval["outputs"].size(); ++output) {
     metrics.further.push_back(MetricsIn(eval["outputs"][output]));

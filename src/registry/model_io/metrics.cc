@@ -26,6 +26,8 @@ enum Total {
   // Only the sums of an amount have these. The second is that of predicting its scale's mean.
   kDeviance = kTotals,
   kUsualDeviance,
+  kRowsBeyondRange,
+  kExcess,
   kAmountTotals
 };
 
@@ -62,6 +64,9 @@ void AddDeviances(const Rows& rows, std::span<const float> margins, pb::EvalSums
     const double amount = AmountAt(output, rows.labels[i]);
     totals[kDeviance] += weight * Deviance(output, amount, PredictionAt(output, margins[i]));
     totals[kUsualDeviance] += weight * Deviance(output, amount, output.scale().mean());
+    const float excess = ExcessOf(rows, 0, i);
+    totals[kRowsBeyondRange] += excess != 0 ? 1 : 0;
+    totals[kExcess] += weight * excess;
   }
 }
 
@@ -69,10 +74,29 @@ void AddDeviances(const Rows& rows, std::span<const float> margins, pb::EvalSums
 AmountMetrics SummarizeAmounts(const pb::EvalSums& sums) {
   const auto mean_of = [&](Total total) { return sums.totals(total) / sums.totals(kWeight); };
   const pb::Output& output = sums.output();
-  const double mean = AmountAt(output, mean_of(kLabels));
-  return {mean_of(kDeviance),
-          mean_of(kUsualDeviance) - Deviance(output, mean, output.scale().mean()), mean,
-          mean > 0 ? std::optional(AmountAt(output, mean_of(kPredicted)) / mean) : std::nullopt};
+  const auto calibration = [&](double mean) {
+    return mean > 0 ? std::optional(AmountAt(output, mean_of(kPredicted)) / mean) : std::nullopt;
+  };
+  const double cut_mean = AmountAt(output, mean_of(kLabels));
+  const double mean = cut_mean + mean_of(kExcess);
+  return {.deviance = mean_of(kDeviance),
+          .constant_deviance =
+              mean_of(kUsualDeviance) - Deviance(output, cut_mean, output.scale().mean()),
+          .mean = mean,
+          .calibration = calibration(mean),
+          .rows_beyond_range = static_cast<uint64_t>(sums.totals(kRowsBeyondRange)),
+          .calibration_within_range = calibration(cut_mean)};
+}
+
+std::string DescribeCut(const AmountMetrics& amounts) {
+  if (amounts.rows_beyond_range == 0) return "";
+  std::string text =
+      absl::StrFormat("; %d beyond the model's range, which the deviance counts at its end",
+                      amounts.rows_beyond_range);
+  if (const std::optional<double> within = amounts.calibration_within_range) {
+    absl::StrAppendFormat(&text, " (the calibration would then be %.3f)", *within);
+  }
+  return text;
 }
 
 std::string DescribeScores(const Metrics& metrics) {
@@ -86,7 +110,8 @@ std::string DescribeScores(const Metrics& metrics) {
   }
   const auto calibration = metrics.amounts ? metrics.amounts->calibration : metrics.calibration;
   if (calibration) absl::StrAppendFormat(&text, ", calibration %.3f", *calibration);
-  return absl::StrFormat("%s on %d rows", text, metrics.rows);
+  return absl::StrFormat("%s on %d rows%s", text, metrics.rows,
+                         metrics.amounts ? DescribeCut(*metrics.amounts) : "");
 }
 
 void AddScoresToJson(const Metrics& metrics, nlohmann::ordered_json& json) {
@@ -96,6 +121,9 @@ void AddScoresToJson(const Metrics& metrics, nlohmann::ordered_json& json) {
       json["normalized_deviance"] = amounts->deviance / amounts->constant_deviance;
     if (amounts->calibration) json["calibration"] = *amounts->calibration;
     json["mean"] = amounts->mean;
+    json["rows_beyond_range"] = amounts->rows_beyond_range;
+    if (amounts->calibration_within_range)
+      json["calibration_within_range"] = *amounts->calibration_within_range;
   } else {
     if (metrics.logloss) json["logloss"] = *metrics.logloss;
     if (metrics.logloss && metrics.constant_loss.value_or(0) > 0) {
@@ -144,11 +172,13 @@ void AddOutputScores(const pb::InputSpec& input, ScoreType type, const Rows& row
   if (IsAmount(sums.output())) AddDeviances(rows, scores, sums);
   for (int output = 1; output < input.outputs_size(); ++output) {
     Rows taught;
+    std::vector<float>& excesses = taught.excesses.emplace_back();
     std::vector<float> margins;
     for (size_t row = 0; row < rows.size(); ++row) {
       const float rate = RatesOf(rows, output)[row];
       if (std::isnan(rate)) continue;
       taught.labels.push_back(rate);
+      excesses.push_back(ExcessOf(rows, output, row));
       if (!rows.weights.empty()) taught.weights.push_back(rows.weights[row]);
       margins.push_back(OfOutput(scores, rows.size(), output)[row]);
     }

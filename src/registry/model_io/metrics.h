@@ -26,12 +26,15 @@ double Entropy(double rate);
 // What users are shown for a score: a probability, or the rating itself.
 float PredictionOf(ScoreType type, float score);
 
-// The scores of an amount, on its own scale.
+// The scores of an amount, on its own scale. The two deviances count an amount beyond the output's
+// range as that range's end, or one absurd amount would hide all others.
 struct AmountMetrics {
   double deviance = 0;
-  double constant_deviance = 0;  // That of predicting `mean` for every row.
+  double constant_deviance = 0;  // That of the best prediction that is the same for every row.
   double mean = 0;
   std::optional<double> calibration;  // The predicted total over the real one, if that is positive.
+  uint64_t rows_beyond_range = 0;
+  std::optional<double> calibration_within_range;  // Were those amounts at the range's end.
 };
 
 // A metric is absent if it does not suit the model or the data, such as AUC with only one label.

@@ -14,25 +14,45 @@ bool HasRawNumber(const pb::InputSpec& spec, int column) {
          std::ranges::count(spec.numbered_categories(), spec.columns(column)) > 0;
 }
 
+// The parsers cut a first label's amount to its range, so it is read once more as it stands.
+int FirstRawLabel(const pb::InputSpec& spec) { return IsAmount(OutputOf(spec, 0)) ? 0 : 1; }
+
+void FindExcesses(const pb::Output& output, std::span<const double> amounts,
+                  std::vector<float>& excesses) {
+  const double lowest = output.scale().lowest();
+  const double highest = output.scale().highest();
+  excesses.resize(amounts.size());
+  std::ranges::transform(amounts, excesses.begin(), [&](double amount) {
+    return static_cast<float>(amount > highest  ? amount - highest
+                              : amount < lowest ? amount - lowest
+                                                : 0);
+  });
+}
+
 void SplitOffFurtherLabels(const pb::InputSpec& spec, Rows& rows) {
-  const size_t count = spec.outputs_size() - 1;
-  const std::span labels = std::span(rows.numbers).last(count);
-  rows.further_labels.resize(count);
-  for (size_t i = 0; i < count; ++i) {
-    const pb::Output& output = spec.outputs(static_cast<int>(i + 1));
+  const int first = FirstRawLabel(spec);
+  const std::span raw = std::span(rows.numbers).last(spec.outputs_size() - first);
+  rows.further_labels.resize(spec.outputs_size() - 1);
+  for (int place = 1; place < spec.outputs_size(); ++place) {
+    const pb::Output& output = spec.outputs(place);
     const int given = PlaceOfOutput(spec, output.given()).value_or(-1);
-    std::vector<float>& rates = rows.further_labels[i];
+    std::vector<float>& rates = rows.further_labels[place - 1];
     rates.resize(rows.size());
     for (size_t row = 0; row < rows.size(); ++row) {
       const double condition = given < 0    ? 1
                                : given == 0 ? rows.labels[row]
-                                            : labels[given - 1][row];
-      double& label = labels[i][row];
+                                            : raw[given - first][row];
+      double& label = raw[place - first][row];
       if (!(condition > 0)) label = NAN;  // It is then no later output's condition either.
       rates[row] = std::isnan(label) ? NAN : static_cast<float>(RateOf(output, label));
     }
   }
-  rows.numbers.resize(rows.numbers.size() - count);
+  rows.excesses.resize(spec.outputs_size());
+  for (int place = first; place < spec.outputs_size(); ++place) {
+    if (!IsAmount(spec.outputs(place))) continue;
+    FindExcesses(spec.outputs(place), raw[place - first], rows.excesses[place]);
+  }
+  rows.numbers.resize(rows.numbers.size() - raw.size());
 }
 
 }  // namespace
@@ -70,7 +90,7 @@ pb::InputSpec WithLabelsOf(const pb::ModuleSpec& module, pb::InputSpec spec) {
 }
 
 pb::InputSpec WithFurtherLabels(pb::InputSpec spec) {
-  for (int output = 1; output < spec.outputs_size(); ++output) {
+  for (int output = FirstRawLabel(spec); output < spec.outputs_size(); ++output) {
     const int column = AddTextColumn(spec.outputs(output).label(), /*optional=*/false, spec);
     spec.mutable_encodings(column)->set_raw_number(true);
     spec.mutable_encodings(column)->set_label_loss(spec.outputs(output).loss());
@@ -89,8 +109,7 @@ void SplitOffNumbers(const pb::InputSpec& spec, Rows& rows) {
                            [](Feature bits) { return std::bit_cast<double>(bits); });
   }
   rows.columns.erase(raw, raw + count);
-  if (spec.outputs_size() > 1 &&
-      std::ranges::any_of(spec.encodings(), &pb::ColumnEncoding::has_label_loss)) {
+  if (std::ranges::any_of(spec.encodings(), &pb::ColumnEncoding::has_label_loss)) {
     SplitOffFurtherLabels(spec, rows);
   }
 }

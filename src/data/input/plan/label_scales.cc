@@ -6,6 +6,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "data/input/encode/column_names.h"
 #include "data/input/encode/kept_text.h"
@@ -154,10 +155,24 @@ double SumWithinScale(const pb::Output& output, const LabelSample& sample) {
   return sum;
 }
 
-// A log may write 999999999 for an unknown amount. A real tail is as large at times, but does not
-// repeat itself. So an amount is refused if it repeats, lies 100 times as far out as 99% of the
-// nearer ones, and holds over 5% of the sum even when cut.
-absl::Status CheckNoPlaceholder(const pb::Output& output, const LabelSample& sample) {
+// Whether the amounts next below a repeated one mostly differ, unlike those of a price list.
+// `nearer` is sorted by distance.
+bool RepeatsAlone(size_t copies, std::span<const double> nearer) {
+  constexpr size_t kCopiesBeyondChance = 5;
+  if (copies < kCopiesBeyondChance) return false;
+  const std::span next = nearer.last(std::min(copies, nearer.size()));
+  return 2 * std::set(next.begin(), next.end()).size() > next.size();
+}
+
+struct RepeatedAmount {
+  double amount;
+  size_t copies;
+};
+
+// A log may write 9999 for an unknown amount. A real tail is as large at times, but does not repeat
+// itself. So these are the amounts that repeat, hold over 5% of the sum even when cut, and stand
+// apart: twice as far out as 99% of the nearer ones, or 20 times among prices that all repeat.
+std::vector<RepeatedAmount> FindPlaceholders(const pb::Output& output, const LabelSample& sample) {
   const double origin = OriginOf(output);
   const auto distance = [&](double label) { return std::abs(label - origin); };
   std::vector<double> labels = sample.labels;
@@ -166,21 +181,36 @@ absl::Status CheckNoPlaceholder(const pb::Output& output, const LabelSample& sam
   });
   std::ranges::sort(labels, {}, distance);
   const double sum = SumWithinScale(output, sample);
+  std::vector<RepeatedAmount> found;
   for (size_t first = 0, end = 0; first < labels.size(); first = end) {
     const double label = labels[first];
     while (end < labels.size() && labels[end] == label) ++end;
     const size_t copies = end - first;
-    if (copies < 2 || 2 * first < labels.size()) continue;
     const double cut = std::clamp(label, output.scale().lowest(), output.scale().highest());
-    if (distance(label) > 100 * distance(labels[first * 99 / 100]) &&
-        static_cast<double>(copies) * distance(cut) > 0.05 * sum) {
+    const bool has_others = 10 * first >= labels.size();
+    if (copies < 2 || !has_others || static_cast<double>(copies) * distance(cut) <= 0.05 * sum) {
+      continue;
+    }
+    const double gap = RepeatsAlone(copies, std::span(labels).first(first)) ? 2 : 20;
+    if (distance(label) > gap * distance(labels[first * 99 / 100]))
+      found.push_back({label, copies});
+  }
+  return found;
+}
+
+// Only the user can tell a placeholder from a dear product. The series remembers the answer.
+absl::Status CheckNoPlaceholder(const LabelSample& sample, bool accepts, pb::Output& output) {
+  for (const auto [amount, copies] : FindPlaceholders(output, sample)) {
+    if (std::ranges::count(output.scale().real_amounts(), amount) > 0) continue;
+    if (!accepts) {
       return RefuseSampled(
           output,
           absl::StrFormat("is %.15g in %d of %d sampled rows, far beyond its other amounts. "
                           "If that is a placeholder, leave such labels empty. If it is "
-                          "real, give --accept calibration",
-                          label, copies, sample.labels.size()));
+                          "real, give --accept calibration for this one night",
+                          amount, copies, sample.labels.size()));
     }
+    output.mutable_scale()->add_real_amounts(amount);
   }
   return absl::OkStatus();
 }
@@ -198,9 +228,8 @@ void WarnOfCutAmounts(const pb::Output& output, const LabelSample& sample) {
   const double sum = lost + SumWithinScale(output, sample);
   if (lost <= 0.01 * sum) return;
   spdlog::warn(
-      "the label {} lies outside {:.3g} to {:.3g} in {} of {} sampled rows. Training and scores "
-      "cut "
-      "such amounts to that range, which leaves out {:.0f}% of the sample's sum",
+      "the label {} lies outside {:.3g} to {:.3g} in {} of {} sampled rows. Training cuts such "
+      "amounts to that range, which leaves out {:.0f}% of the sample's sum",
       Excerpt(output.label()), scale.lowest(), scale.highest(), beyond, sample.labels.size(),
       100 * lost / sum);
 }
@@ -247,10 +276,10 @@ absl::Status MeasureOutputs(InputSurvey& train, bool accepts_placeholders) {
       NJ_RETURN_IF_ERROR(CheckWithinScale(output, sample));
     } else {
       NJ_RETURN_IF_ERROR(ChooseScale(sample, static_cast<double>(train.estimated_rows), output));
-      if (IsAmount(output) && !accepts_placeholders)
-        NJ_RETURN_IF_ERROR(CheckNoPlaceholder(output, sample));
     }
-    if (IsAmount(output)) WarnOfCutAmounts(output, sample);
+    if (!IsAmount(output)) continue;
+    NJ_RETURN_IF_ERROR(CheckNoPlaceholder(sample, accepts_placeholders, output));
+    WarnOfCutAmounts(output, sample);
   }
   return absl::OkStatus();
 }
