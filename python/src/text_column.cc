@@ -8,6 +8,7 @@
 
 #include "data/input/encode/learnt_spelling.h"
 #include "data/input/encode/values.h"
+#include "data/input/encode/vector_columns.h"
 #include "learn/client/throwing.h"
 #include "serving/predict/given_values.h"
 
@@ -58,7 +59,8 @@ void TextColumn::AddDuration(double seconds) {
 void TextColumn::AddList(const TextColumn& items, size_t begin, size_t end) {
   ThrowIfError(CheckTakesLists(*encoding_));
   std::string list;
-  for (size_t item = begin; item < end; ++item) AppendPackedItem(WithoutPadding(items[item]), list);
+  for (size_t item = begin; item < end; ++item)
+    AppendPackedItem(WithoutPadding(items[item]), list, EmptyItemOf(*encoding_));
   AddText(list);
 }
 

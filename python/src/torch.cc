@@ -135,6 +135,8 @@ void BindModuleBatch(py::module_& module) {
       .def_property_readonly("labels", [](B& b) { return LendCurrent(b, b.targets().labels); })
       .def_property_readonly("weights", [](B& b) { return LendCurrent(b, b.targets().weights); })
       .def("numbers", [](B& b, size_t index) { return LendCurrent(b, b.numbers().at(index)); })
+      .def("vectors", [](B& b, size_t index, size_t first,
+                         size_t count) { return Lend(b.Vectors(index, RangeIn(b, first, count))); })
       .def("further_labels",
            [](B& b, size_t index) {
              return LendCurrent(b, b.numbers().at(b.job().module().numbers_size() + index));

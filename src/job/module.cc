@@ -14,6 +14,11 @@ std::map<std::string, std::string> PartsInWords(const pb::ModuleSpec& module) {
   const auto list = [](const auto& names) { return "[" + absl::StrJoin(names, ", ") + "]"; };
   std::map<std::string, std::string> parts{{"the list of raw numbers", list(module.numbers())},
                                            {"the list of further labels", list(module.labels())}};
+  std::vector<std::string> vectors;
+  for (const pb::ModuleVector& vector : module.vectors()) {
+    vectors.push_back(absl::StrCat(vector.column(), " of width ", vector.width()));
+  }
+  parts["the list of vectors"] = list(vectors);
   for (const pb::ModuleTable& table : module.tables()) {
     parts["'" + table.name() + "'"] =
         absl::StrCat(table.shared() ? "a shared" : "a", " table of width ", table.width(), " for ",

@@ -1,9 +1,10 @@
 """`plain_onnx.py TABLES NETWORK [OUTPUT...] < FILE` scores CSV rows with an exported deep model.
 
-It follows the manual, and knows categories, numbers, lists and times, in their plain spellings, and
-shared tables.
+It follows the manual, and knows categories, numbers, lists, vectors and times, in their plain
+spellings, and shared tables.
 """
 
+import ast
 import bisect
 import csv
 import json
@@ -50,12 +51,20 @@ def keys_of(name, encoding, value):
         return number(seed, len(items)), keys
     if encoding["type"] == "NUMBER" and value:
         return number(seed, float(value), encoding["cuts"], encoding["octave_bits"]), ()
+    if encoding["type"] == "VECTOR" and value:
+        return mix(seed ^ 1), ()
     if encoding["type"] in ("HOUR", "WEEKDAY"):
         time = datetime.fromisoformat(value)
         place = time.hour if encoding["type"] == "HOUR" else time.isoweekday() % 7
         return mix(seed ^ (1 + place)), ()
     shared = table and encoding["type"] == "CATEGORY"
     return tag(table, text(table, value)) if shared else text(seed, value), ()
+
+
+def vector_of(encoding, value):
+    if not value:
+        return np.full(len(encoding["vector"]["means"]), np.nan)
+    return np.array(ast.literal_eval(value), float)  # None becomes NaN.
 
 
 job = json.loads(Path(sys.argv[1], "model.json").read_text())["model"]["job"]
@@ -73,10 +82,17 @@ for i, record in enumerate(records):
         keys[i, j] = key
         rows[i, j] = row_of.get(key, 0) + sum(row_of.get(k, 0) / len(items) ** 0.5 for k in items)
 
+inputs = {"rows": rows, "keys": keys.view(np.int64)}
+if vectors := [encoding for _, encoding in columns if encoding["type"] == "VECTOR"]:
+    numbers = [
+        np.hstack([vector_of(v, record[v["source"]]) for v in vectors]) for record in records
+    ]
+    inputs["vectors"] = np.array(numbers, np.float32)
+
 options = onnxruntime.SessionOptions()
 options.intra_op_num_threads = 1
 session = onnxruntime.InferenceSession(sys.argv[2], options)
 assert session.get_modelmeta().custom_metadata_map["nightjar.job"] == job["id"]
-outputs = session.run(sys.argv[3:] or ["prediction"], {"rows": rows, "keys": keys.view(np.int64)})
+outputs = session.run(sys.argv[3:] or ["prediction"], inputs)
 for predictions in zip(*outputs, strict=True):
     print(*predictions)

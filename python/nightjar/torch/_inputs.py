@@ -22,7 +22,7 @@ class _Unleaf(torch.autograd.Function):
 
 
 class Batch:
-    """What `forward` gets: some rows, to be passed to an Embedding, EmbeddingBag or Numbers.
+    """What `forward` gets: some rows, to be passed to an Embedding, Numbers or the like.
 
     `base_odds` is the log odds of a click in the first night's rows. A module that adds it to its
     output starts at the right level.
@@ -76,7 +76,7 @@ class Input(nn.Module):
             raise TypeError(f"{type(self).__name__} takes the names of columns, not {columns!r}")
         if len(set(self.columns)) < len(self.columns):
             raise ValueError(f"a column is named twice in {self.columns}")
-        self.place: int | None = None  # Among the job's tables or numbers.
+        self.place: int | None = None  # Among the job's tables, numbers or vectors.
 
     def extra_repr(self) -> str:
         return ", ".join(self.columns)
@@ -104,6 +104,22 @@ class Numbers(Input):
         columns = [torch.from_numpy(batch._step.numbers(first + p)[batch._rows]) for p in places]
         numbers = torch.stack(columns, 1).to(dtype)
         return numbers if column is None else numbers[:, 0]
+
+
+class Vector(Input):
+    """The raw values of a column that holds lists of `width` floats."""
+
+    def __init__(self, column: str, width: int) -> None:
+        super().__init__([column])
+        if not isinstance(width, int) or width < 1:
+            raise ValueError("width must be a whole number of at least 1")
+        self.width = width
+
+    def forward(self, batch: Batch) -> Tensor:
+        """(rows, width). NaN where a row lacks the vector, or one of its numbers."""
+        place, _ = self._find(batch, None)
+        numbers = batch._step.vectors(place, *batch._range)
+        return torch.from_numpy(numbers.copy()).view(len(batch), self.width)
 
 
 class Table(Input):

@@ -15,7 +15,7 @@ from torch import Tensor, nn
 
 from nightjar import _core
 from nightjar.torch import _params, _upgrade
-from nightjar.torch._inputs import Batch, Input, Numbers, Table
+from nightjar.torch._inputs import Batch, Input, Numbers, Table, Vector
 from nightjar.torch._statistics import RunningAverage
 from nightjar.torch._stored import Constant, Stored
 from nightjar.torch._tensors import find_tensors, plain_name
@@ -82,6 +82,7 @@ class Model:
         self._names = {part: plain_name(name) for name, part in self.module.named_modules()}
         tables: list[dict[str, Any]] = []
         numbers: list[str] = []
+        vectors: list[dict[str, Any]] = []
         for part, name in sorted(self._names.items(), key=lambda entry: entry[1]):
             if isinstance(part, Table):
                 part.place = len(tables)
@@ -94,11 +95,15 @@ class Model:
             elif isinstance(part, Numbers):
                 part.place = len(numbers)
                 numbers += part.columns
+            elif isinstance(part, Vector):
+                part.place = len(vectors)
+                vectors.append({"column": part.columns[0], "width": part.width})
         # A ModuleSpec: see src/job/module.proto.
         self.description: dict[str, Any] = {
             "tables": tables,
             "tensors": [stored.describe() for stored in self.tensors],
             "numbers": numbers,
+            "vectors": vectors,
             "labels": self.labels,
             "params": recipe.params,
             "typed_params": True,
@@ -194,6 +199,7 @@ class Model:
                 hooks.enter_context(part.register_forward_hook(watch))
             self.module(batch)
         advice = ". Numbers gives NaN for an empty field" if self.description["numbers"] else ""
+        advice += ". Vector gives NaN for an empty field" if self.description["vectors"] else ""
         return [*culprits, "the module's output has a NaN or an infinity"][0] + advice
 
     def _in_words(self, part: nn.Module) -> str:

@@ -1,6 +1,6 @@
 """A few made-up rows, which a model is published with, and which a scorer must score alike.
 
-They hold nobody's data. Their embeddings come from a formula, which is part of the model format.
+They hold nobody's data. Their embeddings and vectors come from a formula of the model format.
 Their numbers and the lengths of their lists are quantiles, of each column by itself.
 """
 
@@ -50,11 +50,16 @@ class MadeUpStep:
         self.base_odds = 0.0
         self.lists = lists
         self._widths = [table.width for table in model.tables]
+        self._vector_widths = [vector["width"] for vector in model.description["vectors"]]
         self._columns = numbers
         self._lengths = lengths
 
     def numbers(self, index: int) -> NDArray[np.float64]:
         return np.array(self._columns[index])
+
+    def vectors(self, index: int, *_: int) -> NDArray[np.float32]:
+        places = np.arange(ROWS * self._vector_widths[index]) + 521 * (index + 1)
+        return (0.5 * noise(places)).astype(np.float32)
 
     def lengths(self, table: int, column: int, *_: int) -> NDArray[np.int64]:
         return np.array(self._lengths.get((table, column), np.ones(ROWS, np.int64)))

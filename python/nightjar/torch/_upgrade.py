@@ -61,7 +61,8 @@ def identity(description: dict[str, Any]) -> dict[str, Any]:
         return {key: fields[key] for key in keys.split()}
 
     of_table = "name columns width shared init_scale min_count"
-    return only("tables tensors numbers labels params program", description) | {
+    of_module = "tables tensors numbers labels params program"
+    return only(of_module + (" vectors" if description["vectors"] else ""), description) | {
         "tables": [only(of_table, each) for each in description["tables"]],
         "tensors": [only("name role type rows width", each) for each in description["tensors"]],
     }

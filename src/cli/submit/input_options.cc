@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "cli/submit/hashed_vectors.h"
 #include "cli/submit/held_out_readings.h"
 #include "cli/submit/label_options.h"
 #include "cli/submit/option_values.h"
@@ -190,6 +191,8 @@ std::vector<OptionInfo> InputOptions() {
        kValue, SetDay},
       {"Input", "list", "COL:SEP", "csv: a column that holds several values; repeatable", kRepeated,
        AddList},
+      {"Input", "vector", "A,B", "deep: columns that hold lists of floats, all of one length",
+       kNames, Word(&Spec::add_vectors)},
       {"Input", "cross", "A:B", "Makes the combination of these columns a feature too; repeatable",
        kRepeated, Word(&Spec::add_crosses)},
       {"Input", "share", "A,B",
@@ -227,10 +230,11 @@ absl::Status CheckInputOptions(const pb::InputSpec& input) {
   const bool ratings = input.format() == pb::InputSpec::RATINGS;
   if (!(input.weight().empty() && input.trials().empty() && input.ignore().empty() &&
         input.numeric().empty() && input.categorical().empty() && input.timestamps().empty() &&
-        input.lists().empty() && (ratings || input.features().empty()))) {
+        input.lists().empty() && input.vectors().empty() &&
+        (ratings || input.features().empty()))) {
     return refuse(
-        "--features, --ignore, --numeric, --categorical, --timestamp, --list, --trials and "
-        "--weight are for --format csv or parquet");
+        "--features, --ignore, --numeric, --categorical, --timestamp, --list, --vector, "
+        "--trials and --weight are for --format csv or parquet");
   }
   if (!input.crosses().empty() && input.format() != pb::InputSpec::CRITEO) {
     return refuse("--cross is for --format csv and criteo");
@@ -266,6 +270,9 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   if (!options.input.shares().empty() && !traits.has_network) {
     return absl::InvalidArgumentError("--share is for --model deep");
   }
+  if (!options.input.vectors().empty() && !traits.has_network) {
+    return absl::InvalidArgumentError("--vector is for --model deep");
+  }
   if (!traits.has_day_levels && (!options.input.event_time().empty() || options.input.day() > 0)) {
     return absl::InvalidArgumentError("--event-time and --day are for --model lr, fm and deep");
   }
@@ -281,6 +288,7 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   const std::vector<std::string> dropped =
       overlaps ? IgnoreDroppedColumns(previous.input(), spec) : std::vector<std::string>();
   NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
+  NJ_RETURN_IF_ERROR(CheckNoVectorIsHashed(options, hints.previous, train));
   const bool accepts_placeholders = std::ranges::any_of(
       options.accept,
       [](const std::string& check) { return check == "calibration" || check == "all"; });

@@ -17,10 +17,6 @@ constexpr size_t kProbeBytes = 48 << 10;
 constexpr size_t kMostProbeRows = 512;
 constexpr size_t kMostEntriesOfRow = 2048;
 
-bool HasEntries(const pb::InputSpec& input) {
-  return input.format() == pb::InputSpec::LIBSVM || HasLists(input);
-}
-
 void CopyRow(const Rows& from, size_t row, Rows& to) {
   to.labels.push_back(0);
   to.columns.resize(from.columns.size());

@@ -113,6 +113,10 @@ SliceTallies TallyColumn(const pb::InputSpec& spec, const Rows& rows, size_t col
       if (std::exchange(next_row[feature], row + 1) <= row) AddRow(rows, row, tallies[feature]);
     }
   }
+  for (int place = 0; const pb::ColumnEncoding& encoding : spec.encodings()) {
+    const VectorColumn vector(spec.columns(place++), VectorWidth(encoding));
+    for (const Feature entry : vector.entries()) tallies.erase(entry);  // These are no items.
+  }
   return tallies;
 }
 

@@ -2,9 +2,37 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "data/input/encode/vector_columns.h"
 #include "registry/model_io/features.h"
 
 namespace nightjar {
+namespace {
+
+// A column's embedding, or its vector.
+struct NetworkInput {
+  std::string_view column;
+  bool is_vector;
+  size_t first_row;
+  size_t width;
+
+  bool operator==(const NetworkInput&) const = default;
+};
+
+// In the order of learn/models/deep/layout.h.
+std::vector<NetworkInput> InputsOfNetwork(const pb::InputSpec& input, size_t embedding_width) {
+  std::vector<NetworkInput> inputs;
+  size_t rows = 0;
+  const auto add = [&](int column, bool is_vector, size_t width) {
+    inputs.push_back({input.columns(column), is_vector, std::exchange(rows, rows + width), width});
+  };
+  for (int column = 0; column < input.columns_size(); ++column) add(column, false, embedding_width);
+  for (int column = 0; column < input.encodings_size(); ++column) {
+    if (IsVector(input.encodings(column))) add(column, true, VectorWidth(input.encodings(column)));
+  }
+  return inputs;
+}
+
+}  // namespace
 
 std::vector<int> Heirs(const pb::JobSpec& old, const pb::JobSpec& job) {
   absl::flat_hash_map<std::string_view, int> places;
@@ -24,21 +52,24 @@ std::vector<int> Heirs(const pb::JobSpec& old, const pb::JobSpec& job) {
 }
 
 std::vector<Key> MovedRows(const pb::JobSpec& old, const pb::JobSpec& job, int matrix) {
-  const auto& columns = job.input().columns();
   if (old.model() != pb::JobSpec::DEEP ||
-      (matrix != kFirstLayerMatrix && matrix < LayersEnd(old)) ||
-      std::ranges::equal(old.input().columns(), columns)) {
+      (matrix != kFirstLayerMatrix && matrix < LayersEnd(old))) {
     return {};
   }
-  const size_t width = EmbeddingWidth(job);
+  const std::vector<NetworkInput> before = InputsOfNetwork(old.input(), EmbeddingWidth(job));
+  const std::vector<NetworkInput> now = InputsOfNetwork(job.input(), EmbeddingWidth(job));
+  if (before == now || now.empty()) return {};
   std::vector<Key> keys;
-  for (const std::string& name : old.input().columns()) {
-    const auto found = std::ranges::find(columns, name);
-    for (size_t i = 0; i < width; ++i) {
-      keys.push_back(found == columns.end() ? kDroppedRow : (found - columns.begin()) * width + i);
+  for (const NetworkInput& input : before) {
+    const auto found = std::ranges::find_if(now, [&](const NetworkInput& other) {
+      return other.column == input.column && other.is_vector == input.is_vector &&
+             other.width == input.width;
+    });
+    for (size_t i = 0; i < input.width; ++i) {
+      keys.push_back(found == now.end() ? kDroppedRow : found->first_row + i);
     }
   }
-  keys.push_back(columns.size() * width);  // The biases.
+  keys.push_back(now.back().first_row + now.back().width);  // The biases.
   keys.resize(old.matrices(matrix).rows(),
               kDroppedRow);  // Half of a cross layer has no biases' row.
   return keys;

@@ -17,9 +17,9 @@ std::vector<int> Heirs(const pb::JobSpec& old, const pb::JobSpec& job);
 
 constexpr Key kDroppedRow = ~Key{0};
 
-// A deep model's first layer and cross layers have rows for each column in turn, which follow their
-// column when columns come, go or change places. Gives the new key of each row of `old`'s matrix,
-// or kDroppedRow. Empty if every row keeps its key.
+// A deep model's first layer and cross layers have rows for each column and vector, which follow
+// their column when columns come, go or change places. Gives the new key of each row of `old`'s
+// matrix, or kDroppedRow. Empty if every row keeps its key.
 std::vector<Key> MovedRows(const pb::JobSpec& old, const pb::JobSpec& job, int matrix);
 
 // By how much the job's gradients are larger than `old`'s because its row weights have another

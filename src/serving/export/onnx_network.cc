@@ -4,6 +4,7 @@
 #include "learn/calibration/day_levels.h"
 #include "learn/models/deep/feature_lister.h"
 #include "learn/models/deep/layout.h"
+#include "learn/models/deep/vector_inputs.h"
 #include "registry/model_io/manifest.h"
 #include "registry/model_io/version_rows.h"
 #include "serving/export/onnx_graph.h"
@@ -18,6 +19,7 @@ constexpr int64_t kOnnxOperators = 13;
 
 constexpr char kRowsInput[] = "rows";
 constexpr char kKeysInput[] = "keys";
+constexpr char kVectorsInput[] = "vectors";
 
 using LayerValues = std::vector<std::vector<float>>;  // By matrix, row after row.
 
@@ -32,7 +34,8 @@ absl::Status CheckHasNetwork(const pb::JobSpec& job) {
 
 absl::Status CheckOutputNames(const pb::InputSpec& input) {
   for (const std::string& name : NamesOfOutputs(input)) {
-    if (name != kRowsInput && name != kKeysInput) continue;
+    const bool is_of_vectors = name == kVectorsInput && WidthOfVectors(input) > 0;
+    if (name != kRowsInput && name != kKeysInput && !is_of_vectors) continue;
     return absl::InvalidArgumentError("the label '" + name +
                                       "' cannot name an ONNX output, since an input has that name");
   }
@@ -81,7 +84,8 @@ class NetworkGraph {
     // Only day levels need the keys. A later night may add those, so every version takes them.
     // They are signed, since Java has no tensor of uint64.
     const std::string keys = graph_.Input(kKeysInput, onnx::TensorProto::INT64, {columns});
-    const std::string units = Network(graph_.Apply("Flatten", {graph_.Slice(rows, 2, 1, width)}));
+    const std::string units =
+        Network(WithVectors(graph_.Apply("Flatten", {graph_.Slice(rows, 2, 1, width)})));
     const std::string linear = graph_.Apply(
         "ReduceSum", {graph_.Slice(rows, 2, 0, 1), graph_.Integers({1})}, {{"keepdims", 0}});
     for (int output = 0; const std::string& name : NamesOfOutputs(job_.input())) {
@@ -117,6 +121,24 @@ class NetworkGraph {
     return graph_.Apply(
         "Add",
         {graph_.Apply("Mul", {rates, Scalar(listed.scale().highest() - lowest)}), Scalar(lowest)});
+  }
+
+  // As in VectorInputs.
+  std::string WithVectors(const std::string& embeddings) {
+    const VectorInputs vectors(job_.input());
+    const auto width = static_cast<int64_t>(vectors.width());
+    if (width == 0) return embeddings;
+    const std::string numbers = graph_.Input(kVectorsInput, onnx::TensorProto::FLOAT, {width});
+    const std::string scaled = graph_.Apply(
+        "Mul", {graph_.Apply("Sub", {numbers, graph_.Floats(vectors.means(), {width})}),
+                graph_.Floats(vectors.inverse_deviations(), {width})});
+    const std::string known =
+        graph_.Apply("Where", {graph_.Apply("IsNaN", {scaled}), Scalar(0), scaled});
+    const std::string limited = graph_.Apply(
+        "Max", {graph_.Apply("Min", {known, Scalar(kMostDeviations)}), Scalar(-kMostDeviations)});
+    const std::string inputs =
+        graph_.Apply("Mul", {limited, graph_.Floats(vectors.gains(), {width})});
+    return graph_.Apply("Concat", {embeddings, inputs}, {{"axis", 1}});
   }
 
   std::string Network(const std::string& inputs) {

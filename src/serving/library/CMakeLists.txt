@@ -5,14 +5,14 @@ set(sources
   io/blob/blob.cc io/blob/kept_heads.cc io/blob/leased_mapping.cc io/blob/local_backend.cc io/blob/open_file.cc
   data/input/encode/column_encoder.cc data/input/encode/column_names.cc data/input/encode/kept_text.cc
   data/input/encode/list_literals.cc data/input/encode/raw_numbers.cc data/input/encode/timestamps.cc
-  data/input/encode/other_spellings.cc data/input/encode/row_id.cc
+  data/input/encode/other_spellings.cc data/input/encode/row_id.cc data/input/encode/vector_columns.cc
   data/input/encode/durations.cc data/input/encode/labels.cc data/input/encode/typed_values.cc data/input/encode/values.cc
   registry/model_io/manifest.cc registry/model_io/metrics.cc registry/model_io/part_file.cc
   registry/model_io/report_checksum.cc registry/model_io/table_size.cc
   registry/model_io/row_changes.cc registry/model_io/version_rows.cc
   learn/calibration/day_levels.cc
   learn/models/deep/column_products.cc learn/models/deep/rectified_layer.cc learn/models/deep/embedded_rows.cc
-  learn/models/deep/folded_columns.cc learn/models/deep/strip_sums.cc
+  learn/models/deep/folded_columns.cc learn/models/deep/strip_sums.cc learn/models/deep/vector_inputs.cc
   learn/models/deep/feature_lister.cc learn/models/deep/multiply.cc learn/models/deep/network.cc
   learn/models/formula.cc learn/models/covariance_finder.cc learn/models/served_matrix.cc learn/models/value_scales.cc
   learn/models/layered_rows.cc learn/models/ranked_weights.cc learn/models/sorted_rows.cc

@@ -23,6 +23,7 @@ Metrics MetricsOf(const ScoredData& data, std::span<const uint32_t> records) {
   pb::EvalSums sums;
   Rows rows;
   rows.further_labels.resize(all.labels.size() - 1);
+  rows.excesses.resize(all.labels.size());
   std::vector<float> scores;
   for (size_t first = 0; first < records.size(); first += kRecordsAtOnce) {
     rows.clear();
@@ -34,6 +35,8 @@ Metrics MetricsOf(const ScoredData& data, std::span<const uint32_t> records) {
         if (!all.Teaches(record, 0)) continue;
         labels.push_back(all.labels[output][record]);
         scores.push_back(all.scores[output][record]);
+        const auto excess = all.excesses[output].find(record);
+        rows.excesses[output].push_back(excess == all.excesses[output].end() ? 0 : excess->second);
         if (output == 0) rows.weights.push_back(all.weights[record]);
       }
     }

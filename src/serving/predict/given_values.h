@@ -19,7 +19,9 @@ inline absl::StatusOr<std::string_view> SpellGivenWord(uint64_t word, const Fiel
 }
 
 inline absl::Status CheckTakesLists(const pb::ColumnEncoding& encoding) {
-  if (encoding.type() == pb::ColumnEncoding::LIST || encoding.untyped()) return absl::OkStatus();
+  if (encoding.type() == pb::ColumnEncoding::LIST ||
+      encoding.type() == pb::ColumnEncoding::VECTOR || encoding.untyped())
+    return absl::OkStatus();
   return absl::InvalidArgumentError("the column " + Excerpt(encoding.source()) +
                                     " takes one value for each row");
 }

@@ -58,6 +58,9 @@ void AppendRecords(const ScannedRows& batch, std::span<const float> scores,
     records.weights.push_back(!row ? NAN : rows.weights.empty() ? 1 : rows.weights[*row]);
     for (int output = 0; output < std::ssize(records.scores); ++output) {
       records.labels[output].push_back(row ? RatesOf(rows, output)[*row] : NAN);
+      if (const float excess = row ? ExcessOf(rows, output, *row) : 0; excess != 0) {
+        records.excesses[output][records.size() - 1] = excess;
+      }
       records.scores[output].push_back(row ? OfOutput(scores, rows.size(), output)[*row] : NAN);
     }
     const auto text = [&](size_t column) { return row ? KeptText(batch.texts[column][*row]) : ""; };

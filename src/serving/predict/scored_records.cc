@@ -39,6 +39,10 @@ absl::Status ScoredRecords::Append(const ScoredRecords& other) {
   const auto append = [](auto& to, const auto& from) {
     to.insert(to.end(), from.begin(), from.end());
   };
+  for (size_t output = 0; output < labels.size(); ++output) {
+    for (const auto& [record, excess] : other.excesses[output])
+      excesses[output][size() + record] = excess;
+  }
   append(weights, other.weights);
   append(groups, other.groups);
   for (size_t output = 0; output < labels.size(); ++output) {

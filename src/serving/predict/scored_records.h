@@ -38,7 +38,8 @@ uint64_t GroupOfText(std::string_view text);
 
 // Every record in input order, damaged or not, so that those of two models stay paired.
 struct ScoredRecords {
-  ScoredRecords(size_t outputs, size_t columns) : labels(outputs), scores(outputs), by(columns) {}
+  ScoredRecords(size_t outputs, size_t columns)
+      : labels(outputs), scores(outputs), excesses(outputs), by(columns) {}
 
   size_t size() const { return weights.size(); }
   // Whether the record is sound, and has a label for that output.
@@ -49,6 +50,8 @@ struct ScoredRecords {
   std::vector<float> weights;
   std::vector<std::vector<float>> labels;  // These two are [output][record], of rates.
   std::vector<std::vector<float>> scores;
+  // By output, for the few records that have one: see Rows::excesses.
+  std::vector<absl::flat_hash_map<uint32_t, float>> excesses;
   std::vector<CodedTexts> by;    // For each column to slice by.
   std::vector<uint64_t> groups;  // From GroupOfText. Empty unless a column gives groups.
 };

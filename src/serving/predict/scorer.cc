@@ -12,7 +12,7 @@ bool IsWellFormed(const Rows& rows, const pb::JobSpec& job) {
   if (std::cmp_not_equal(rows.columns.size(), job.input().columns_size())) return false;
   if (job.input().format() != pb::InputSpec::LIBSVM) {
     if (rows.columns.empty() || !std::ranges::all_of(rows.columns, whole)) return false;
-    if (!HasLists(job.input())) return rows.row_ends.empty();
+    if (!HasEntries(job.input())) return rows.row_ends.empty();
   }
   return whole(rows.row_ends) && std::ranges::is_sorted(rows.row_ends) &&
          (rows.size() == 0 ||

@@ -169,6 +169,10 @@ bool ValueScorer::EncodeByColumn(ValueOf value_of, size_t first, size_t count) {
       encoder.EncodeCross(rows_, features);
       continue;
     }
+    if (IsVector(encoder.encoding())) {  // EncodeItems sets them.
+      features.resize(count);
+      continue;
+    }
     features.resize(IsShared(column) ? 1 : count);
     const PlainEncoder& plain = scorer_.model().plain_encoders()[column];
     const std::optional<uint32_t> place = places_[column];
@@ -181,7 +185,7 @@ bool ValueScorer::EncodeByColumn(ValueOf value_of, size_t first, size_t count) {
     }
     features.resize(count, features[0]);
   }
-  if (items_.has_lists() && !EncodeItems(value_of, first, count)) return false;
+  if (items_.has_entries() && !EncodeItems(value_of, first, count)) return false;
   rows_.labels.assign(count, 0);
   return true;
 }
@@ -190,7 +194,18 @@ bool ValueScorer::EncodeByColumn(ValueOf value_of, size_t first, size_t count) {
 bool ValueScorer::EncodeItems(ValueOf value_of, size_t first, size_t count) {
   std::vector<Feature>& items = rows_.features;
   std::vector<std::vector<Feature>> shared_items(is_shared_.empty() ? 0 : encoders_.size());
+  std::vector<std::vector<float>> shared_numbers(shared_items.size());
   for (size_t row = 0; row < count; ++row) {
+    const auto append_vector = [&](size_t column, Feature& own) {
+      const ColumnEncoder& encoder = encoders_[column];
+      if (row > 0 && IsShared(column))
+        return encoder.AppendVector(shared_numbers[column], rows_, own);
+      const auto before = std::ssize(rows_.values);
+      absl::Status status = encoder.AppendVector(Text(value_of, first + row, column), rows_, own);
+      if (IsShared(column))
+        shared_numbers[column].assign(rows_.values.begin() + before, rows_.values.end());
+      return status;
+    };
     const auto append = [&](size_t column) {
       if (row > 0 && IsShared(column)) {
         items.insert(items.end(), shared_items[column].begin(), shared_items[column].end());
@@ -200,7 +215,7 @@ bool ValueScorer::EncodeItems(ValueOf value_of, size_t first, size_t count) {
       encoders_[column].AppendItems(Text(value_of, first + row, column), rows_);
       if (IsShared(column)) shared_items[column].assign(items.begin() + before, items.end());
     };
-    if (!items_.AppendEncoded(row, append, rows_).ok()) return false;
+    if (!items_.AppendEncoded(row, append, append_vector, rows_).ok()) return false;
   }
   return true;
 }

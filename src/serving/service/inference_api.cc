@@ -203,7 +203,12 @@ ServiceReply InferenceApi::Describe(const Model& model) const {
   if (spec.format() == pb::InputSpec::LIBSVM) {
     inputs = {tensor(kIndicesInput, "UINT64", 2), tensor(kValuesInput, "FP32", 2)};
   }
-  for (const std::string& name : SourceColumns(spec)) inputs.push_back(tensor(name, "BYTES", 1));
+  for (const std::string& name : SourceColumns(spec)) {
+    const auto column = std::ranges::find(spec.encodings(), name, &pb::ColumnEncoding::source);
+    const bool is_vector = column != spec.encodings().end() && IsVector(*column);
+    inputs.push_back(is_vector ? tensor(name, "FP32", 2) : tensor(name, "BYTES", 1));
+    if (is_vector) inputs.back()["shape"][1] = VectorWidth(*column);
+  }
   Json outputs = Json::array();
   for (const std::string& name : ServedOutputs(model.job()))
     outputs.push_back(tensor(name, "FP32", 1));

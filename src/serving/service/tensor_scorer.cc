@@ -86,7 +86,7 @@ absl::Status TensorScorer::Spell(const InputTensor& tensor, bool as_items,
         NJ_ASSIGN_OR_RETURN(text, SpellGivenWord(*word, {tensor.kind}, encoding, buffer));
       }
       if (as_items) {
-        AppendPackedItem(WithoutPadding(text), column.spelt);
+        AppendPackedItem(WithoutPadding(text), column.spelt, EmptyItemOf(encoding));
       } else {
         column.spelt += text;
       }

@@ -111,7 +111,8 @@ ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& en
       verbatim_(encoding.verbatim()),
       empty_(HashText(seed_, "")),
       spelt_empty_(HashText(seed_, encoding.empty_spelling())),
-      crossed_(std::move(crossed)) {}
+      crossed_(std::move(crossed)),
+      vector_(name, VectorWidth(encoding)) {}
 
 void ColumnEncoder::ReadNullWordsAsEmpty() {
   null_words_ = UnseenNullWords(encoding_);
@@ -159,6 +160,11 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       size_t items = 0;
       if (!VisitItems(text, [&](std::string_view) { ++items; })) return std::nullopt;
       return EncodeItemCount(items);
+    }
+    case ColumnEncoding::VECTOR: {
+      Rows unused;
+      Feature own = 0;
+      return AppendVector(text, unused, own).ok() ? std::optional(own) : std::nullopt;
     }
     case ColumnEncoding::TEXT: {
       if (encoding_.of_id()) return HashIdValue(text);
@@ -304,6 +310,36 @@ void ColumnEncoder::AppendItems(std::string_view text, Rows& rows) const {
   });
 }
 
+absl::Status ColumnEncoder::AppendVector(std::string_view text, Rows& rows, Feature& own) const {
+  std::vector<float> numbers;
+  numbers.reserve(vector_.width());
+  if (ReadVector(text, numbers)) return AppendVector(numbers, rows, own);
+  return absl::InvalidArgumentError(absl::StrCat(
+      "in column ", source(), ", ", Excerpt(ShowValue(text)),
+      text.find("...") != text.npos
+          ? " lacks the numbers that NumPy did not print. Save it with .tolist(), or as Parquet"
+          : " is not a vector of numbers like [0.5, -1.25]"));
+}
+
+absl::Status ColumnEncoder::AppendVector(std::span<const float> numbers, Rows& rows,
+                                         Feature& own) const {
+  own = empty_;
+  if (std::ranges::all_of(numbers, [](float number) { return std::isnan(number); })) return {};
+  if (numbers.size() != vector_.width()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("in column ", source(), ", a vector has a length of ", numbers.size(),
+                     ", but the column's vectors have ", vector_.width()));
+  }
+  if (std::ranges::any_of(numbers, [](float x) { return std::abs(x) > kMaxBucketedNumber; })) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "in column ", source(), ", a vector holds something other than a number up to 1e20"));
+  }
+  own = HashWord(seed_, 1);
+  rows.features.insert(rows.features.end(), vector_.entries().begin(), vector_.entries().end());
+  rows.values.insert(rows.values.end(), numbers.begin(), numbers.end());
+  return absl::OkStatus();
+}
+
 void ColumnEncoder::EncodeCross(const Rows& rows, std::vector<Feature>& out) const {
   const size_t first = out.size();
   out.resize(rows.columns[crossed_[0]].size(), seed_);
@@ -329,6 +365,11 @@ absl::Status ColumnEncoder::CheckPoints(std::string_view text) const {
 
 std::string ColumnEncoder::Fault(std::string_view text) const {
   if (encoding_.has_label_loss()) return OutputLabelFault(source(), encoding_.label_loss(), text);
+  if (IsVector(encoding_)) {
+    Rows unused;
+    Feature own = 0;
+    return std::string(AppendVector(text, unused, own).message());
+  }
   const std::string place = absl::StrCat("in column ", source(), ",");
   if (type() == ColumnEncoding::NUMBER || encoding_.raw_label())
     return BadNumber(place, text, kMaxBucketedNumber);
@@ -402,6 +443,9 @@ absl::Status CheckEncodings(const pb::InputSpec& spec) {
   if (std::ranges::any_of(spec.encodings(), too_fine)) {
     return absl::DataLossError("it buckets a number wrongly");
   }
+  if (!std::ranges::all_of(spec.encodings(), HasSoundVectorShape)) {
+    return absl::DataLossError("it describes a vector wrongly");
+  }
   const int plain = PlainColumns(spec);
   const auto is_plain = [&](const std::string& name) {
     return std::ranges::find(spec.columns(), name) - spec.columns().begin() < plain;
@@ -422,20 +466,33 @@ ItemEncoder::ItemEncoder(std::span<const ColumnEncoder> encoders) : encoders_(en
   };
   for (uint32_t column = 0; column < encoders.size(); ++column) {
     if (is_list(column)) lists_.push_back(column);
+    if (IsVector(encoders[column].encoding())) vectors_.push_back(column);
     if (std::ranges::any_of(encoders[column].crossed(), is_list)) crosses_.push_back(column);
   }
-  if (has_lists()) items_.resize(lists_.back() + 1);
+  if (!lists_.empty()) items_.resize(lists_.back() + 1);
 }
 
 absl::Status ItemEncoder::Append(size_t row, absl::FunctionRef<std::string_view(size_t)> value_of,
                                  Rows& rows) {
   const auto append = [&](size_t column) { encoders_[column].AppendItems(value_of(column), rows); };
-  return AppendEncoded(row, append, rows);
+  const auto append_vector = [&](size_t column, Feature& own) {
+    return encoders_[column].AppendVector(value_of(column), rows, own);
+  };
+  return AppendEncoded(row, append, append_vector, rows);
 }
 
-absl::Status ItemEncoder::AppendEncoded(size_t row, absl::FunctionRef<void(size_t)> append_items,
-                                        Rows& rows) {
-  const size_t first = rows.features.size();
+absl::Status ItemEncoder::AppendEncoded(
+    size_t row, absl::FunctionRef<void(size_t)> append_items,
+    absl::FunctionRef<absl::Status(size_t, Feature&)> append_vector, Rows& rows) {
+  const auto take_back = [&rows, first = rows.features.size()](absl::Status fault) {
+    rows.features.resize(first);
+    rows.values.resize(first);
+    return fault;
+  };
+  for (const uint32_t column : vectors_) {
+    absl::Status status = append_vector(column, rows.columns[column][row]);
+    if (!status.ok()) return take_back(std::move(status));
+  }
   for (const uint32_t column : lists_) {
     items_[column].first = rows.features.size();
     append_items(column);
@@ -443,10 +500,9 @@ absl::Status ItemEncoder::AppendEncoded(size_t row, absl::FunctionRef<void(size_
   }
   for (const uint32_t column : crosses_) {
     if (AppendCross(encoders_[column], row, rows)) continue;
-    rows.features.resize(first);
-    rows.values.resize(first);
-    return absl::InvalidArgumentError(absl::StrCat("a cross of column ", encoders_[column].source(),
-                                                   " has over ", kMostCrossedItems, " items"));
+    return take_back(
+        absl::InvalidArgumentError(absl::StrCat("a cross of column ", encoders_[column].source(),
+                                                " has over ", kMostCrossedItems, " items")));
   }
   rows.values.resize(rows.features.size(), 1);
   rows.row_ends.push_back(rows.features.size());
@@ -492,7 +548,7 @@ absl::Status EncodeRow(std::span<const ColumnEncoder> encoders,
     if (!feature) return absl::InvalidArgumentError(encoder.Fault(text));
     rows.columns[column].push_back(*feature);
   }
-  if (ItemEncoder items(encoders); items.has_lists()) {
+  if (ItemEncoder items(encoders); items.has_entries()) {
     NJ_RETURN_IF_ERROR(items.Append(rows.size(), value_of, rows));
   }
   rows.labels.push_back(0);

@@ -12,6 +12,7 @@
 #include "data/input/encode/feature_hash.h"
 #include "data/input/encode/null_words.h"
 #include "data/input/encode/typed_values.h"
+#include "data/input/encode/vector_columns.h"
 #include "job/job.pb.h"
 #include "job/leading_zeros.h"
 
@@ -87,6 +88,11 @@ class ColumnEncoder {
     return items == 0 ? empty_ : HashNumber(seed_, static_cast<double>(items));
   }
 
+  // For a VECTOR column, in place of Encode: appends its numbers to the sparse part of `rows`, and
+  // sets the column's `own` feature. A vector whose numbers are all missing is an empty value.
+  absl::Status AppendVector(std::string_view text, Rows& rows, Feature& own) const;
+  absl::Status AppendVector(std::span<const float> numbers, Rows& rows, Feature& own) const;
+
   // For a CROSS column, in place of Encode: extends `out` to the length of the crossed columns.
   void EncodeCross(const Rows& rows, std::vector<Feature>& out) const;
 
@@ -154,6 +160,7 @@ class ColumnEncoder {
   uint32_t null_words_ = 0;  // The bits of those that are read as empty.
   std::array<Feature, kNullWords.size()> null_features_{};  // Theirs, and `empty_` for the others.
   std::vector<uint32_t> crossed_;
+  VectorColumn vector_;
   bool keeps_days_ = false;
 };
 
@@ -183,30 +190,38 @@ const std::string& NameOfSource(const pb::ColumnEncoding& encoding, const pb::In
 // Refuses encodings that MakeEncoders cannot take, as from a damaged file.
 absl::Status CheckEncodings(const pb::InputSpec& spec);
 
-// Makes the sparse part of rows: the items of their lists, and of the crosses of those.
+// Makes the sparse part of rows: the items of their lists and of the crosses of those, and the
+// numbers of their vectors. It also sets the own feature of each vector's column.
 class ItemEncoder {
  public:
   // `encoders` must outlive it.
   explicit ItemEncoder(std::span<const ColumnEncoder> encoders);
 
-  bool has_lists() const { return !lists_.empty(); }
+  bool has_entries() const { return !lists_.empty() || !vectors_.empty(); }
   // Appends the items of a row whose columns are encoded, and ends it. `value_of` is as for
   // EncodeRow. An error leaves `rows` as it was.
   absl::Status Append(size_t row, absl::FunctionRef<std::string_view(size_t)> value_of, Rows& rows);
-  // The same, where `append_items` appends a list column's items to `rows.features`.
-  absl::Status AppendEncoded(size_t row, absl::FunctionRef<void(size_t)> append_items, Rows& rows);
+  // The same, where `append_items` appends a list column's items to `rows.features`, and
+  // `append_vector` calls a vector column's AppendVector.
+  absl::Status AppendEncoded(size_t row, absl::FunctionRef<void(size_t)> append_items,
+                             absl::FunctionRef<absl::Status(size_t, Feature& own)> append_vector,
+                             Rows& rows);
 
  private:
   bool AppendCross(const ColumnEncoder& cross, size_t row, Rows& rows);
 
   std::span<const ColumnEncoder> encoders_;
-  std::vector<uint32_t> lists_;                   // These two hold columns.
+  std::vector<uint32_t> lists_;  // These three hold columns.
+  std::vector<uint32_t> vectors_;
   std::vector<uint32_t> crosses_;                 // Those of a list.
   std::vector<std::pair<size_t, size_t>> items_;  // By list column: a range of Rows::features.
 };
 
-// Whether rows have a sparse part beside their columns.
 bool HasLists(const pb::InputSpec& spec);
+// Whether rows have a sparse part.
+inline bool HasEntries(const pb::InputSpec& spec) {
+  return spec.format() == pb::InputSpec::LIBSVM || HasLists(spec) || WidthOfVectors(spec) > 0;
+}
 
 // Appends one row with label 0. `value_of` gives the value that an encoder reads, by its index.
 // After an error, `rows` is of no further use.

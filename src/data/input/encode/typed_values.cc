@@ -101,7 +101,8 @@ size_t YearDigits(std::string_view text) {
   return std::ranges::equal(text.substr(year, kRest.size()), kRest, fits) ? year : 0;
 }
 
-void AppendPackedItem(std::string_view item, std::string& list) {
+void AppendPackedItem(std::string_view item, std::string& list, std::string_view if_empty) {
+  if (item.empty()) item = if_empty;
   if (item.empty()) return;
   const auto size = static_cast<uint32_t>(item.size());
   list.append(1, '\0').append(reinterpret_cast<const char*>(&size), sizeof size).append(item);

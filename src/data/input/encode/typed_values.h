@@ -33,7 +33,8 @@ size_t YearDigits(std::string_view text);
 
 // A list that was stored as one is passed on packed, so that its items may hold any bytes. Each
 // item is a NUL, which no line of text has, then its length in four bytes, and then its text.
-void AppendPackedItem(std::string_view item, std::string& list);
+// An empty item is written as `if_empty`, or else left out.
+void AppendPackedItem(std::string_view item, std::string& list, std::string_view if_empty = {});
 inline bool IsPackedList(std::string_view text) { return text.starts_with('\0'); }
 void VisitPackedItems(std::string_view list, absl::FunctionRef<void(std::string_view)> visit);
 

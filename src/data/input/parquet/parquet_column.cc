@@ -24,11 +24,12 @@ void ValueTexts::Update(const ParquetColumn& column) {
   texts_.Update(column, [](std::string_view text, uint32_t) { return std::string(text); });
 }
 
-std::string ValueTexts::Of(const ParquetColumn& column, size_t row) const {
+std::string ValueTexts::Of(const ParquetColumn& column, size_t row,
+                           std::string_view if_empty) const {
   if (!column.is_list()) return texts_[column.index(row)];
   std::string list;
   for (auto [item, end] = column.ItemsOf(row); item < end; ++item) {
-    AppendPackedItem(texts_[column.index(item)], list);
+    AppendPackedItem(texts_[column.index(item)], list, if_empty);
   }
   return list;
 }

@@ -129,7 +129,8 @@ class ValueTexts {
  public:
   // Call for each batch.
   void Update(const ParquetColumn& column);
-  std::string Of(const ParquetColumn& column, size_t row) const;  // A list is packed.
+  // A list is packed, with `if_empty` as in AppendPackedItem.
+  std::string Of(const ParquetColumn& column, size_t row, std::string_view if_empty = {}) const;
   const std::string& operator[](uint32_t index) const { return texts_[index]; }
 
  private:

@@ -18,6 +18,17 @@ std::span<T> Extend(std::vector<T>& values, size_t count, T value = {}) {
   return std::span(values).last(count);
 }
 
+// An entry that is no number becomes infinite, which damages the rows that have it.
+void ReadVectorEntries(const ParquetEntries& entries, std::span<float> out) {
+  const bool are_floats =
+      entries.type.kind == ValueKind::kFloat || entries.type.kind == ValueKind::kDouble;
+  SpellingBuffer buffer{};
+  for (uint32_t i = 0; i < out.size(); ++i) {
+    out[i] = are_floats ? static_cast<float>(std::bit_cast<double>(entries.words[i]))
+                        : ReadVectorNumber(entries.Spell(i, buffer)).value_or(INFINITY);
+  }
+}
+
 }  // namespace
 
 ParquetParser::ParquetParser(const pb::InputSpec& spec, ParquetScanner& scanner,
@@ -71,6 +82,10 @@ void ParquetParser::UpdateTargets() {
 void ParquetParser::UpdateFeatures(const ColumnEncoder& encoder, FeatureColumn& features) {
   const ParquetColumn& column = *features.column;
   if (encoder.type() == ColumnEncoding::CROSS) return;
+  if (IsVector(encoder.encoding())) {
+    return column.is_list() ? features.numbers.UpdateAll(column, ReadVectorEntries)
+                            : features.texts.Update(column);
+  }
   if (column.is_list() && encoder.type() != ColumnEncoding::LIST) {
     return features.texts.Update(column);
   }
@@ -130,10 +145,14 @@ absl::StatusOr<size_t> ParquetParser::Read(uint64_t most, Rows& rows,
   if (label_.column != nullptr) ReadTargets(rows);
   for (size_t column = 0; column < encoders_.size(); ++column) ReadColumn(column, rows);
   NJ_RETURN_IF_ERROR(refusal_);
-  for (size_t row = 0; items_.has_lists() && row < size_; ++row) {
+  for (size_t row = 0; items_.has_entries() && row < size_; ++row) {
     if (rejected_.contains(row)) continue;
     const auto append = [&](size_t column) { AppendItems(column, scanner_.place() + row, rows); };
-    const absl::Status status = items_.AppendEncoded(rows.size() - size_ + row, append, rows);
+    const auto append_vector = [&](size_t column, Feature& own) {
+      return AppendVector(column, scanner_.place() + row, rows, own);
+    };
+    const absl::Status status =
+        items_.AppendEncoded(rows.size() - size_ + row, append, append_vector, rows);
     if (!status.ok()) rejected_.emplace(row, status.message());
   }
   if (!rejected_.empty()) RemoveRejected(rows, damaged);
@@ -196,6 +215,7 @@ void ParquetParser::ReadColumn(size_t column, Rows& rows) {
   const FeatureColumn& features = features_[column];
   const ParquetColumn& values = *features.column;
   const std::span<Feature> out = Extend(rows.columns[column], size_);
+  if (IsVector(encoder.encoding())) return;  // AppendVector sets them.
   if (!features.odd_texts.empty()) NoteOddNumbers(column);
   if (!values.is_list()) Gather(column, out);
   for (size_t row = 0; values.is_list() && row < size_; ++row) {
@@ -232,6 +252,18 @@ void ParquetParser::AppendItems(size_t column, size_t place, Rows& rows) const {
   for (auto [item, end] = values.ItemsOf(place); item < end; ++item) {
     if (const auto& feature = features.items[values.index(item)]) rows.features.push_back(*feature);
   }
+}
+
+absl::Status ParquetParser::AppendVector(size_t column, size_t place, Rows& rows, Feature& own) {
+  const FeatureColumn& features = features_[column];
+  const ParquetColumn& values = *features.column;
+  if (!values.is_list()) {
+    return encoders_[column].AppendVector(features.texts[values.index(place)], rows, own);
+  }
+  const auto [first, end] = values.ItemsOf(place);
+  vector_.resize(end - first);
+  values.Gather(features.numbers.data(), first, std::span(vector_));
+  return encoders_[column].AppendVector(vector_, rows, own);
 }
 
 void ParquetParser::RemoveRejected(Rows& rows, std::vector<DamagedRecord>& damaged) {

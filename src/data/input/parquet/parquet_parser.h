@@ -33,6 +33,7 @@ class ParquetParser {
     const ParquetColumn* column = nullptr;
     EntryTable<Feature> table;
     EntryTable<std::optional<Feature>> items;  // For a list that the file stores as one.
+    EntryTable<float> numbers;                 // For a vector that the file stores as a list.
     ValueTexts texts;  // For a list that is stored as text, and for the text of a stored list.
     absl::flat_hash_map<uint32_t, std::string> odd_texts;  // By index: for OddNumbers::Note.
   };
@@ -48,6 +49,7 @@ class ParquetParser {
   void ReadTargets(Rows& rows);
   void ReadColumn(size_t column, Rows& rows);
   void AppendItems(size_t column, size_t place, Rows& rows) const;
+  absl::Status AppendVector(size_t column, size_t place, Rows& rows, Feature& own);
   void RemoveRejected(Rows& rows, std::vector<DamagedRecord>& damaged);
 
   ParquetScanner& scanner_;
@@ -69,6 +71,7 @@ class ParquetParser {
   std::map<size_t, std::string> rejected_;  // The first reason for each.
   std::set<size_t> lost_weights_;           // Those of them that are DamagedRecord::lost_weight.
   absl::Status refusal_;
+  std::vector<float> vector_;  // Scratch space.
 };
 
 }  // namespace nightjar

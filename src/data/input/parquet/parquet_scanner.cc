@@ -38,6 +38,7 @@ absl::StatusOr<std::unique_ptr<ParquetScanner>> ParquetScanner::Open(const pb::I
   for (int column = 0; column < spec.encodings_size(); ++column) {
     const pb::ColumnEncoding& encoding = spec.encodings(column);
     const bool takes_lists = encoding.type() == pb::ColumnEncoding::LIST ||
+                             encoding.type() == pb::ColumnEncoding::VECTOR ||
                              encoding.type() == pb::ColumnEncoding::CROSS ||
                              encoding.type() == pb::ColumnEncoding::TEXT || encoding.untyped() ||
                              spec.lists().contains(encoding.source());

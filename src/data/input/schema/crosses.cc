@@ -40,6 +40,7 @@ absl::StatusOr<Names> ParseCross(const std::string& text, std::span<const pb::Ab
                     ListNames(columns.names()));
     }
     const std::string& name = columns.names()[*column];
+    if (IsVector(known[*column].encoding())) return refuse("a vector cannot be crossed");
     if (std::ranges::count(crossed, name) > 0 &&
         known[*column].encoding().type() != pb::ColumnEncoding::LIST) {
       return refuse("only a list can be crossed with itself");

@@ -10,6 +10,7 @@
 #include "data/input/encode/released_spellings.h"
 #include "data/input/encode/timestamps.h"
 #include "data/input/encode/values.h"
+#include "data/input/encode/vector_columns.h"
 #include "data/input/read/file_text.h"
 #include "data/input/read/open_piece.h"
 #include "data/input/schema/absent_columns.h"
@@ -292,6 +293,14 @@ bool WasFolderOfTimes(const std::string& name, const pb::InputSpec* previous) {
          });
 }
 
+Names VectorsOf(const pb::InputSpec* previous) {
+  Names names;
+  for (const pb::AbsentColumn& column : KnownColumns(previous)) {
+    if (IsVector(column.encoding())) names.push_back(column.name());
+  }
+  return names;
+}
+
 // The places among `all`, with those of the previous model first if they are to be kept.
 std::vector<uint32_t> OrderOfColumns(const NameIndex& all, const SchemaHints& hints) {
   std::vector<uint32_t> order(all.names().size());
@@ -339,6 +348,9 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
   std::set<uint32_t> lists;
   for (const auto& list : spec.lists()) NJ_RETURN_IF_ERROR(places_of(Names{list.first}, lists));
   typed.insert(lists.begin(), lists.end());
+  std::set<uint32_t> vectors;
+  NJ_RETURN_IF_ERROR(places_of(spec.vectors(), vectors));
+  NJ_RETURN_IF_ERROR(places_of(VectorsOf(hints.previous), vectors));
 
   auto folders = ValuesOfFolders(files);
   const std::vector<Presence> presence = FindPresence(all.names(), headers);
@@ -364,9 +376,12 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
       // A custom model has no average to give a row without its hour. A scored date is new anyway.
       optional |= dropout || (is_time && std::ranges::all_of(folders[name], NamesDate));
     }
-    NJ_RETURN_IF_ERROR(
-        FollowStoredType(name, presence[place].types, lists.contains(place), files, hints, spec));
+    const bool is_vector = vectors.contains(place);
+    NJ_RETURN_IF_ERROR(FollowStoredType(name, presence[place].types,
+                                        lists.contains(place) || is_vector, files, hints, spec));
     AddColumn(name, name, optional, spec);
+    // So that the sample may read Parquet's lists.
+    if (is_vector) spec.mutable_encodings()->rbegin()->set_type(pb::ColumnEncoding::VECTOR);
     spec.mutable_encodings()->rbegin()->set_dropout(dropout);
     spec.mutable_encodings()->rbegin()->set_duration_ticks(presence[place].duration_ticks);
     // Writers of text spell a float in many ways, such as 1e-05, 1e-5 and 0.00001.

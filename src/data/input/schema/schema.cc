@@ -25,6 +25,7 @@
 #include "data/input/schema/spelling.h"
 #include "data/input/schema/typed_forms.h"
 #include "data/input/schema/untyped_columns.h"
+#include "data/input/schema/vector_shapes.h"
 
 namespace nightjar {
 namespace {
@@ -83,6 +84,7 @@ absl::StatusOr<std::map<uint32_t, ColumnEncoding>> DeclaredTypes(const pb::Input
     }
   }
   for (const std::string& name : spec.timestamps()) declare(name, ColumnEncoding::HOUR, "");
+  for (const std::string& name : spec.vectors()) declare(name, ColumnEncoding::VECTOR, "");
   for (const auto& [name, separator] : spec.lists()) declare(name, ColumnEncoding::LIST, separator);
   for (const std::string& name : spec.columns()) {
     if (spec.format() == pb::InputSpec::CSV) break;
@@ -307,7 +309,8 @@ void TagItems(const SchemaHints& hints, pb::InputSpec& spec) {
 absl::Status CheckTagsDiffer(const pb::InputSpec& spec) {
   std::map<uint16_t, std::string> lists;
   for (const pb::AbsentColumn& column : KnownColumns(&spec)) {
-    if (!column.encoding().tags_items() || IsAbsent(column.name(), spec)) continue;
+    const bool has_tag = column.encoding().tags_items() || IsVector(column.encoding());
+    if (!has_tag || IsAbsent(column.name(), spec)) continue;
     const auto [other, is_new] =
         lists.emplace(TagOfColumn(ColumnSeed(column.name())), column.name());
     if (is_new) continue;
@@ -452,7 +455,9 @@ std::vector<pb::ColumnEncoding> LearntEncodings(const SchemaHints& hints,
   std::vector<ColumnEncoding> learnt;
   for (const std::string& name : spec.columns()) {
     const Encodings known = inheritance.Of(name, tonight);
+    const bool is_vector = IsVector(spec.encodings(static_cast<int>(learnt.size())));
     learnt.push_back(known.empty() ? ColumnEncoding() : known[0].encoding);
+    if (is_vector) learnt.back().set_type(ColumnEncoding::VECTOR);
   }
   return learnt;
 }
@@ -509,6 +514,9 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
                given.declared() == untyped.declared() &&
                std::ranges::all_of(values.values, IsMissingNumber)) {
       encodings = {{name, untyped}};  // A night without dates must not cost the weekdays' levels.
+    } else if (is_new && IsVector(given)) {
+      encodings = {{name, given}};
+      NJ_ASSIGN_OR_RETURN(*encodings[0].encoding.mutable_vector(), MeasureVectors(values));
     } else if (is_new) {
       encodings = NewEncodings(values, given, hints.infers_types && !given.declared());
       if (IsBucketed(encodings[0].encoding.type())) {
@@ -625,6 +633,7 @@ absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec)
   constexpr size_t kFewestRowsToTell = 10;
   for (int column = 0; column < std::ssize(sample.columns); ++column) {
     ColumnEncoding strict = spec.encodings(column);
+    if (IsVector(strict)) NJ_RETURN_IF_ERROR(CheckVectorsFit(sample.columns[column], strict));
     if (spec.dialect().held_out()) {
       NJ_RETURN_IF_ERROR(CheckSpelling(sample.columns[column], strict));
     }
@@ -674,6 +683,8 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
     ColumnProfile& profile = profiles.emplace_back();
     if (spec.dialect().held_out()) {
       profile.other_readings = FindOtherReadings(sample.columns[column], encoding);
+    } else if (spec.format() == pb::InputSpec::CSV && HoldsTexts(encoding)) {
+      profile.plain_vector_width = WidthOfPlainVectors(sample.columns[column]);
     }
     absl::flat_hash_set<Feature> distinct;
     Rows lists;

@@ -29,8 +29,9 @@ struct ColumnProfile {
   uint64_t empty = 0;
   uint64_t distinct = 0;  // Among the others.
   std::string example;
-  std::vector<Feature> items;    // Of all the lists of a LIST column, with their repeats.
-  OtherReadings other_readings;  // Only of scored files.
+  std::vector<Feature> items;     // Of all the lists of a LIST column, with their repeats.
+  size_t plain_vector_width = 0;  // Of a category or list in training files: see vector_shapes.h.
+  OtherReadings other_readings;   // Only of scored files.
 };
 
 // Gives the spec one column for each feature of the training files, as yet without a type.
@@ -57,6 +58,7 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
 std::string_view TypeName(pb::ColumnEncoding::Type type);
 
 // For each column that has been found, how the model has read it so far. The default if it has not.
+// A vector has its type from the start.
 std::vector<pb::ColumnEncoding> LearntEncodings(const SchemaHints& hints,
                                                 const pb::InputSpec& spec);
 

@@ -82,9 +82,10 @@ absl::Status AddParquet(std::span<const pb::ColumnEncoding> encodings, ParquetSc
     const size_t rows = scanner.Skip(scanner.available());
     if (rows == 0) break;
     sample.bytes += rows * scanner.file().row_bytes();
-    const auto add = [rows](const ParquetColumn& column, ValueTexts& known, Names& values) {
+    const auto add = [rows](const ParquetColumn& column, ValueTexts& known, Names& values,
+                            std::string_view if_empty = {}) {
       known.Update(column);
-      for (size_t row = 0; row < rows; ++row) values.push_back(known.Of(column, row));
+      for (size_t row = 0; row < rows; ++row) values.push_back(known.Of(column, row, if_empty));
     };
     if (layout.label) add(scanner.column(*layout.label), texts.back(), sample.labels);
     if (!layout.label) sample.labels.resize(sample.labels.size() + rows);
@@ -96,7 +97,7 @@ absl::Status AddParquet(std::span<const pb::ColumnEncoding> encodings, ParquetSc
         NJ_RETURN_IF_ERROR(AddAsLearnt(ColumnEncoder("", encoding), layout.held_out, stored, rows,
                                        learnt[column], sample.columns[column]));
       } else {
-        add(stored, texts[column], sample.columns[column]);
+        add(stored, texts[column], sample.columns[column], EmptyItemOf(encoding));
       }
     }
   }

@@ -105,7 +105,7 @@ class TableParser : public Parser {
     rows.columns.resize(encoders_.size());
     EncodeColumns(layout, rows);
     if (ratings_) RequireIds(layout);
-    if (items_.has_lists()) AppendItems(layout, rows);
+    if (items_.has_entries()) AppendItems(layout, rows);
     if (rejected_ == 0) return;
     ForEachRow(rejected_, [&](size_t row) {
       if (!ratings_) CountLostClicks(first + row, rows);
@@ -503,6 +503,7 @@ class TableParser : public Parser {
   // Gives what the column's encoder would, by faster means for the common values.
   void EncodeColumn(size_t column, const ValueSource& source, Features features) {
     const ColumnEncoder& encoder = encoders_[column];
+    if (IsVector(encoder.encoding())) return;  // See AppendItems.
     if (!source.field || encoder.passing()) {
       const std::optional<Feature> feature = encoder.Encode(source.constant);
       std::ranges::fill(features, feature.value_or(0));
@@ -636,7 +637,11 @@ class TableParser : public Parser {
         if (!IsWatched(column)) return encoders_[column].AppendItems(text, rows);
         odd_numbers_->NoteList(column, encoders_[column], text, rows.features);
       };
-      const absl::Status status = items_.AppendEncoded(rows.size() - count_ + row, append, rows);
+      const auto append_vector = [&](size_t column, Feature& own) {
+        return encoders_[column].AppendVector(Text(row, layout.columns[column]), rows, own);
+      };
+      const absl::Status status =
+          items_.AppendEncoded(rows.size() - count_ + row, append, append_vector, rows);
       if (!status.ok()) Reject(row, std::string(status.message()));
     });
   }

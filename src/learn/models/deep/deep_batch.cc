@@ -51,6 +51,9 @@ void DeepBatch::Clear() {
 
 void DeepBatch::Add(const Rows& rows) {
   features_.Add(rows);
+  const size_t width = vector_inputs_.width();
+  vectors_.resize((targets_.size() + rows.size()) * width);
+  vector_inputs_.Write(rows, 0, rows.size(), vectors_.data() + targets_.size() * width, width);
   targets_.Add(rows);
   for (int output = 0; std::vector<float> & levels : day_levels_) {
     levels.resize(targets_.size());
@@ -132,6 +135,14 @@ EmbeddedRows DeepBatch::WithValues(const EmbeddedRows& all, size_t first, size_t
   return part;
 }
 
+void DeepBatch::CopyVectors(size_t first, size_t count, size_t columns, NetworkPass& pass) const {
+  const size_t width = vector_inputs_.width();
+  for (size_t row = 0; width > 0 && row < count; ++row) {
+    std::copy_n(&vectors_[(first + row) * width], width,
+                pass.inputs().row(row) + columns * (row_width_ - 1));
+  }
+}
+
 void DeepBatch::Forward(Learner& member, size_t first, size_t count,
                         absl::FunctionRef<void(const EmbeddedRows&)> after_pass) {
   const EmbeddedRows unfolded = WithValues(features_.Unfolded(), first, count);
@@ -142,6 +153,7 @@ void DeepBatch::Forward(Learner& member, size_t first, size_t count,
     const EmbeddedRows part = unfolded.Part(done, NetworkPass::kMostRows);
     std::array<float, NetworkPass::kMostRows> margins{};
     GatherEmbeddings(part, member.pass.inputs(), margins.data());
+    CopyVectors(part.first_row, part.rows, part.columns, member.pass);
     if (folded.columns > 0) member.folded.WriteSums(done, part.rows, member.pass.first_sums());
     member.pass.Forward({margins.data(), part.rows});
     AddFloats({margins.data(), part.rows}, &margins_[part.first_row]);
@@ -240,6 +252,7 @@ void DeepBatch::Unlearn(const Rows& sample, const std::function<void()>& pull_sq
     const std::span some(&without[first], std::min(NetworkPass::kMostRows, sample.size() - first));
     for (size_t i = 0; i < some.size(); ++i)
       some[i] = updates.Without(first + i, pass.inputs().row(i));
+    CopyVectors(first, some.size(), InputColumns(job_.input()), pass);
     pass.Forward(some);
     FinishOutputs(job_.input(), pass, some.size(), some.data(), sample.size());
   }

@@ -5,6 +5,7 @@
 #include "learn/models/deep/network.h"
 #include "learn/models/deep/number_smoother.h"
 #include "learn/models/deep/step_features.h"
+#include "learn/models/deep/vector_inputs.h"
 #include "learn/models/targets.h"
 
 namespace nightjar {
@@ -50,6 +51,8 @@ class DeepBatch : public Batch {
   void ShareRows(DeepNetwork& network, std::vector<Learner>& members, size_t first, size_t count,
                  absl::FunctionRef<void(Learner&, size_t first, size_t count)> work);
   EmbeddedRows WithValues(const EmbeddedRows& all, size_t first, size_t count);
+  // Puts some rows' vectors behind the `columns` embeddings among a pass's inputs.
+  void CopyVectors(size_t first, size_t count, size_t columns, NetworkPass& pass) const;
   // Sets a group's margins. Calls `after_pass` with the rows of each NetworkPass::Forward.
   void Forward(Learner& member, size_t first, size_t count,
                absl::FunctionRef<void(const EmbeddedRows&)> after_pass);
@@ -79,6 +82,8 @@ class DeepBatch : public Batch {
   Targets targets_;
   StepFeatures features_;
   NumberSmoother smoother_;
+  const VectorInputs vector_inputs_{job_.input()};
+  PlainVector<float> vectors_;              // Those inputs, by row.
   std::vector<Key> layer_keys_;             // Enough for the largest layer.
   std::vector<PlainVector<float>> values_;  // By matrix.
   std::vector<float> margins_;              // These two are [output][row].

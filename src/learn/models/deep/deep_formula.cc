@@ -9,6 +9,7 @@
 #include "learn/models/deep/embedded_rows.h"
 #include "learn/models/deep/network.h"
 #include "learn/models/deep/rectified_layer.h"
+#include "learn/models/deep/vector_inputs.h"
 #include "learn/models/formula.h"
 
 namespace nightjar {
@@ -40,7 +41,9 @@ NJ_VECTORIZED size_t SlicePresent(const GridView embeddings, uint8_t* present, f
 
 // What all formulas of one model share.
 struct ServedNetwork {
-  ServedNetwork(const pb::JobSpec& job, std::span<const ServedMatrix> matrices) {
+  ServedNetwork(const pb::JobSpec& job, std::span<const ServedMatrix> matrices)
+      : vectors(job.input()),
+        vector_pieces(PadTo(EmbeddingWidth(job), vectors.width()) / EmbeddingWidth(job)) {
     if (job.cross_layers() > 0) crossed.emplace(job, DeepNetwork::Use::kScoring);
     for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
       std::vector<Key> keys(matrices[matrix].rows());
@@ -50,13 +53,19 @@ struct ServedNetwork {
       if (crossed) {
         crossed->Load(matrix, values);
       } else if (!first_layer) {
-        first_layer.emplace(values, InputColumns(job.input()), EmbeddingWidth(job));
+        const size_t units = matrices[matrix].width();
+        const size_t padding = vector_pieces * EmbeddingWidth(job) - vectors.width();
+        values.insert(values.end() - static_cast<ptrdiff_t>(units), padding * units, 0.0F);
+        first_layer.emplace(values, InputColumns(job.input()) + vector_pieces, EmbeddingWidth(job));
       } else {
         later_layers.emplace_back(values, LayerInputs(job, matrix));
       }
     }
   }
 
+  VectorInputs vectors;
+  // `first_layer` takes their inputs as this many further columns, of an embedding's width each.
+  size_t vector_pieces;
   // Cross layers mix the columns before the first layer sees them, so rows share no product.
   std::optional<DeepNetwork> crossed;
   std::optional<ColumnProducts> first_layer;  // These two otherwise.
@@ -82,6 +91,8 @@ class DeepFormula final : public Formula {
     for (size_t first = 0; first < rows.size(); first += kUsualRows) {
       const std::span margins = scores.subspan(first, std::min(kUsualRows, rows.size() - first));
       LookUp(rows, first, margins.size());
+      vectors_.resize(margins.size() * vector_step() + kGridLanes);
+      network_->vectors.Write(rows, first, margins.size(), vectors_.data(), vector_step());
       pass_ ? ScoreCrossed(margins, rows.size()) : ScoreByColumn(margins, rows.size());
     }
     AddLevelsOfOutputs(job_.averages(), rows, scores);
@@ -98,6 +109,8 @@ class DeepFormula final : public Formula {
 
  private:
   static_assert(kUsualRows <= UINT8_MAX);
+
+  size_t vector_step() const { return network_->vector_pieces * (embeddings_.width() - 1); }
 
   // Gives each column of each row an id, whose row of `values_` includes the items of a list.
   void LookUp(const Rows& rows, size_t first, size_t count) {
@@ -150,14 +163,30 @@ class DeepFormula final : public Formula {
     first_ids_.push_back(next);
   }
 
+  // Puts them behind the `kept` embeddings. No two rows share a piece.
+  void AddVectorPieces(size_t rows, size_t kept) {
+    const size_t width = embeddings_.width() - 1;
+    std::array<uint32_t, kUsualRows> ids{};
+    std::iota(ids.begin(), ids.end(), 0);
+    for (size_t piece = 0; piece < network_->vector_pieces; ++piece, kept += rows) {
+      std::array<uint8_t, kUsualRows> present{};
+      present.fill(1);
+      SlicePresent({&vectors_[piece * width], rows, width, vector_step()}, present.data(),
+                   embedded_.at(kept), embedded_.slice_step());
+      shared_.AddColumn(rows, present.data(), ids.data());
+    }
+  }
+
   // These two set `margins`, and those of each further output `step` behind the one before.
   void ScoreByColumn(std::span<float> margins, size_t step) {
     const size_t width = embeddings_.width();
     const float* const values = values_.data();
-    shared_.Reset(margins.size(), lister_.columns());
-    embedded_.Reshape(first_ids_.back() + 1, width - 1);
+    const size_t pieces = network_->vector_pieces;
+    shared_.Reset(margins.size(), lister_.columns() + pieces);
+    embedded_.Reshape(first_ids_.back() + pieces * margins.size() + 1, width - 1);
     std::ranges::fill(margins, 0.0F);
-    for (size_t column = 0, kept = 0; column < lister_.columns(); ++column) {
+    size_t kept = 0;
+    for (size_t column = 0; column < lister_.columns(); ++column) {
       const uint32_t* const ids = &ids_[column * margins.size()];
       const uint32_t first = first_ids_[column];
       const GridView distinct{values + first * width + 1, first_ids_[column + 1] - first, width - 1,
@@ -168,6 +197,7 @@ class DeepFormula final : public Formula {
       kept += count;
       for (size_t row = 0; row < margins.size(); ++row) margins[row] += values[ids[row] * width];
     }
+    if (pieces > 0) AddVectorPieces(margins.size(), kept);
     network_->first_layer->Apply(shared_, embedded_, outputs_[0]);
     size_t latest = 0;
     for (const RectifiedLayer& layer : network_->later_layers) {
@@ -194,6 +224,10 @@ class DeepFormula final : public Formula {
                         .width = embeddings_.width() - 1,
                         .values = values_.data()},
                        pass_->inputs(), &margins[first]);
+      for (size_t row = 0; row < count; ++row) {
+        std::copy_n(&vectors_[(first + row) * vector_step()], network_->vectors.width(),
+                    pass_->inputs().row(row) + lister_.columns() * (embeddings_.width() - 1));
+      }
       pass_->Forward(margins.subspan(first, count));
       FinishOutputs(job_.input(), *pass_, count, &margins[first], step);
     }
@@ -221,6 +255,7 @@ class DeepFormula final : public Formula {
   PlainVector<Key> keys_;            // These three by id.
   std::vector<uint8_t> present_;
   PlainVector<float> values_;
+  std::vector<float> vectors_;  // The rows' inputs, a vector_step() apart. The rest is zeros.
 };
 
 }  // namespace

@@ -52,6 +52,7 @@ std::span<const Feature> FeatureLister::Column(const Rows& rows, size_t column, 
 
 void FeatureLister::Append(const Rows& rows, size_t first_row, std::vector<Feature>& features,
                            std::vector<ItemUse>& uses) {
+  if (!is_libsvm_ && lists_.empty()) return;  // Any entries are those of vectors.
   const Rows& distinct = scaler_.Scale(rows);
   auto row = static_cast<uint32_t>(first_row);
   if (is_libsvm_) {

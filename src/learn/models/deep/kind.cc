@@ -142,9 +142,10 @@ void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
   matrix.set_name(absl::StrCat("layer", id));
   matrix.set_rows(inputs + 1);
   matrix.set_width(units);
-  const float terms = id == kFirstLayerMatrix
-                          ? EmbeddingsInRow(request.input) * static_cast<float>(EmbeddingWidth(job))
-                          : static_cast<float>(inputs);
+  const float terms = id == kFirstLayerMatrix ? EmbeddingsInRow(request.input) *
+                                                        static_cast<float>(EmbeddingWidth(job)) +
+                                                    static_cast<float>(WidthOfVectors(job.input()))
+                                              : static_cast<float>(inputs);
   matrix.set_init_scale(1.15F / std::sqrt(terms));
   SetLayerOptimizer(request, job, matrix);
 }
@@ -356,8 +357,9 @@ uint64_t NetworkRowsInFlight(const ModelRequest& request, const pb::JobSpec& job
 
 uint64_t PulledBytesOfRow(const ModelRequest& request) {
   const Rows& sample = request.input.sample;
-  const uint64_t ids =
-      request.input.spec.columns_size() + 1 + sample.features.size() / (sample.size() + 1);
+  const uint64_t entries = sample.features.size() / (sample.size() + 1);
+  const uint64_t items = entries - std::min(entries, WidthOfVectors(request.input.spec));
+  const uint64_t ids = request.input.spec.columns_size() + 1 + items;
   const uint64_t width = 1 + ChooseDeepShape(request).value_or(DeepShape()).width;
   return ids * (width * sizeof(uint16_t) + 1);
 }

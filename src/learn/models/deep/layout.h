@@ -3,6 +3,7 @@
 // The first matrix has a row for each feature: its linear weight, and then its embedding. Each
 // further matrix is a layer, with a row of weights for each of the layer's inputs and one of
 // biases. The last layer has a unit for each output, and the linear weights add to the first unit.
+// The first layer's inputs are each column's embedding, and then the numbers of each vector.
 //
 // Cross layers act first, but are stored last. Each turns x into x + inputs × Up(Down(x)), and has
 // two matrices. Down is like any layer. Up is transposed, so that it too has a row for each input.
@@ -10,6 +11,7 @@
 
 #include <utility>
 
+#include "data/input/encode/vector_columns.h"
 #include "job/outputs.h"
 #include "registry/model_io/features.h"
 
@@ -24,8 +26,9 @@ inline size_t InputColumns(const pb::InputSpec& input) {
 }
 
 inline size_t LayerInputs(const pb::JobSpec& job, int matrix) {
-  return matrix == kFirstLayerMatrix ? InputColumns(job.input()) * EmbeddingWidth(job)
-                                     : job.matrices(matrix - 1).width();
+  return matrix == kFirstLayerMatrix
+             ? InputColumns(job.input()) * EmbeddingWidth(job) + WidthOfVectors(job.input())
+             : job.matrices(matrix - 1).width();
 }
 
 inline bool IsCrossUp(const pb::JobSpec& job, int matrix) {
@@ -43,6 +46,7 @@ inline bool IsDeepModel(const pb::JobSpec& job) {
   const auto& matrices = job.matrices();
   if (matrices.size() < 2 + int64_t{2} * job.cross_layers() ||
       matrices[kEmbeddingMatrix].width() < 2 || !HasSoundOutputs(job.input()) ||
+      !std::ranges::all_of(job.input().encodings(), HasSoundVectorShape) ||
       std::cmp_not_equal(matrices[LayersEnd(job) - 1].width(), OutputCount(job.input())) ||
       InputColumns(job.input()) == 0 || matrices[kEmbeddingMatrix].rows() != 0) {
     return false;

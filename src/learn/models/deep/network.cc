@@ -120,6 +120,7 @@ DeepNetwork::DeepNetwork(const pb::JobSpec& job, Use use, const Multiplier& mult
     : use_(use),
       multiplier_(multiplier),
       width_(EmbeddingWidth(job)),
+      vector_inputs_(WidthOfVectors(job.input())),
       layers_end_(LayersEnd(job)),
       layers_(job.matrices_size()),
       folded_(multiplier.folded_words) {
@@ -137,12 +138,16 @@ DeepNetwork::DeepNetwork(const pb::JobSpec& job, Use use, const Multiplier& mult
 
 void DeepNetwork::Arrange(std::span<const uint32_t> places, size_t folded) {
   places_.assign(places.begin(), places.end());
-  layers_[kFirstLayerMatrix].inputs = (places.size() - folded) * width_;
+  layers_[kFirstLayerMatrix].inputs = (places.size() - folded) * width_ + vector_inputs_;
   layers_[kFirstLayerMatrix].folded = folded * width_;
 }
 
 size_t DeepNetwork::PlaceOfRow(int matrix, size_t row) const {
-  return layers_[matrix].folded == 0 ? row : places_[row / width_] * width_ + row % width_;
+  const Layer& layer = layers_[matrix];
+  if (layer.folded == 0) return row;
+  if (row >= places_.size() * width_) return row - layer.folded;  // A vector's.
+  const size_t place = places_[row / width_] * width_ + row % width_;
+  return place + vector_inputs_ < layer.inputs ? place : place + vector_inputs_;
 }
 
 void DeepNetwork::Load(int matrix, std::span<const float> values) {

@@ -26,7 +26,7 @@ class DeepNetwork {
   DeepNetwork(const pb::JobSpec& job, Use use, const Multiplier& multiplier = kFloatMultiplier);
 
   // From the next Load on, a pass gets each column at its place, except for the last `folded`
-  // places, which are left to FoldedColumns.
+  // places, which are left to FoldedColumns. The vectors follow the columns that it gets.
   void Arrange(std::span<const uint32_t> places, size_t folded);
   // Copies all rows of one matrix. Several threads may load different matrices, or different parts.
   void Load(int matrix, std::span<const float> values);
@@ -54,6 +54,7 @@ class DeepNetwork {
   Use use_;
   const Multiplier& multiplier_;
   size_t width_;  // Of an embedding.
+  size_t vector_inputs_;
   int layers_end_;
   std::vector<uint32_t> places_;  // By column. Empty while each is at its own.
   std::vector<Layer> layers_;     // By matrix.

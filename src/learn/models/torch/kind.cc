@@ -214,9 +214,14 @@ absl::Status AddModuleInput(const pb::ModuleSpec& module, pb::InputSpec& input) 
     if (table.shared()) input.add_shares(absl::StrJoin(table.columns(), ","));
     for (const std::string& name : table.columns()) read.push_back(SourceOfEmbedded(name, input));
   }
+  for (const pb::ModuleVector& vector : module.vectors()) {
+    if (!has_names) return absl::InvalidArgumentError("a Vector reads --format csv or parquet");
+    read.push_back(vector.column());
+    input.add_vectors(vector.column());
+  }
   if (read.empty()) {
     return absl::InvalidArgumentError(
-        "the module reads no column: give it an Embedding, EmbeddingBag or Numbers of "
+        "the module reads no column: give it an Embedding, EmbeddingBag, Numbers or Vector of "
         "nightjar.torch");
   }
   for (const std::string& label : module.labels()) {

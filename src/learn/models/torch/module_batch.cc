@@ -49,6 +49,15 @@ absl::Status CheckModuleFits(const pb::JobSpec& job) {
                                                      ListNames(columns.names())));
     }
   }
+  for (const pb::ModuleVector& vector : job.module().vectors()) {
+    const std::optional<uint32_t> place = columns.Find(vector.column());
+    const size_t width = place ? VectorWidth(input.encodings(static_cast<int>(*place))) : 0;
+    if (width > 0 && width == vector.width()) continue;
+    return absl::InvalidArgumentError(absl::StrCat(
+        "the module reads ", Excerpt(vector.column()), " as a Vector of width ", vector.width(),
+        width > 0 ? absl::StrCat(", but the column's vectors have a length of ", width)
+                  : ", but it is no feature"));
+  }
   const NameIndex numbers(NumericColumns(input));
   for (const std::string& name : job.module().numbers()) {
     if (numbers.Find(name)) continue;
@@ -90,6 +99,9 @@ ModuleBatch::ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic, Puller p
       if (encoding.tags_items()) column.tag = TagOfColumn(seed);
     }
   }
+  for (const pb::ModuleVector& vector : module.vectors()) {
+    vectors_.push_back({{columns.names()[columns.Find(vector.column()).value()], vector.width()}});
+  }
   for (int tensor = 0; tensor < module.tensors_size(); ++tensor) {
     const pb::ModuleTensor& spec = module.tensors(tensor);
     values_[MatrixOfTensor(module, tensor)].resize(spec.rows() * spec.width());
@@ -117,6 +129,12 @@ void ModuleBatch::Clear() {
 
 void ModuleBatch::Add(const Rows& rows) {
   if (rows.size() == 0) return;
+  for (auto& [column, numbers] : vectors_) {
+    numbers.resize((targets_.size() + rows.size()) * column.width());
+    for (size_t row = 0; row < rows.size(); ++row) {
+      column.Copy(rows, row, &numbers[(targets_.size() + row) * column.width()]);
+    }
+  }
   targets_.Add(rows);
   for (size_t i = 0; i < numbers_.size() && number_places_[i] < rows.numbers.size(); ++i) {
     const std::vector<double>& more = rows.numbers[number_places_[i]];
@@ -298,6 +316,11 @@ std::vector<std::pair<MatrixId, Key>> ModuleBatch::KeysOf(size_t place, Feature 
     }
   }
   return keys;
+}
+
+std::span<const float> ModuleBatch::Vectors(size_t index, RowRange rows) const {
+  const auto& [column, numbers] = vectors_.at(index);
+  return std::span(numbers).subspan(rows.first * column.width(), rows.count * column.width());
 }
 
 std::vector<int64_t> ModuleBatch::Lengths(uint32_t table, uint32_t column, RowRange rows) const {

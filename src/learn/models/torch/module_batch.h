@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/status.h"
+#include "data/input/encode/vector_columns.h"
 #include "learn/models/batch.h"
 #include "learn/models/grouped_ids.h"
 #include "learn/models/targets.h"
@@ -48,6 +49,8 @@ class ModuleBatch final : public Batch {
   const Targets& targets() const { return targets_; }
   // By column of ModuleSpec.numbers, and then of its labels, which only training rows have.
   const std::vector<std::vector<double>>& numbers() const { return numbers_; }
+  // For one of ModuleSpec.vectors: [row][number], with NaN for each that is missing.
+  std::span<const float> Vectors(size_t index, RowRange rows) const;
   // Takes what the module has returned for some rows: one or more values for each.
   void SetOutputs(RowRange rows, std::span<const float> outputs);
   // After that, in a job that lists its outputs: the slopes of the rows' weighted losses, by the
@@ -90,6 +93,11 @@ class ModuleBatch final : public Batch {
     PlainVector<float> gradients;
   };
 
+  struct Vector {
+    VectorColumn column;
+    PlainVector<float> numbers = {};
+  };
+
   static Key KeyIn(const Table& table, const Column& column, Feature feature);
   static void AddColumn(const Rows& rows, Table& table, size_t number);
   void SealTable(MatrixId matrix, std::vector<KeyedValues>& parts);
@@ -102,6 +110,7 @@ class ModuleBatch final : public Batch {
   Puller pull_;
   std::vector<uint32_t> number_places_;  // Of `numbers_`, in Rows::numbers.
   std::vector<Table> tables_;
+  std::vector<Vector> vectors_;
   std::vector<Key> tensor_keys_;            // From 0 up, for the tensor with the most rows.
   std::vector<PlainVector<float>> values_;  // By matrix.
   bool has_constants_ = false;              // They are pulled only once.

@@ -1,0 +1,14 @@
+// A list of floats that is hashed as categories teaches nothing, so only the user may ask for that.
+#pragma once
+
+#include "cli/submit/options.h"
+#include "data/input/plan/survey.h"
+
+namespace nightjar {
+
+// Refuses a column that plainly holds vectors, and that no option gives a type. It only warns if
+// the series has hashed that column before. `previous` is null on a first night.
+absl::Status CheckNoVectorIsHashed(const JobOptions& options, const pb::InputSpec* previous,
+                                   const InputSurvey& train);
+
+}  // namespace nightjar
