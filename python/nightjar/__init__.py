@@ -1,4 +1,4 @@
-"""Write Nightjar workers, and score exported models."""
+"""Train models, write Nightjar workers, and score exported models."""
 
 from nightjar._core import (
     Error,
@@ -20,6 +20,7 @@ from nightjar._core import (
     load,
 )
 from nightjar._program import join
+from nightjar._train import TrainingError, train
 
 __all__ = [
     "Error",
@@ -38,6 +39,8 @@ __all__ = [
     "StepSummary",
     "Superseded",
     "Task",
+    "TrainingError",
     "join",
     "load",
+    "train",
 ]

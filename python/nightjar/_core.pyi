@@ -231,6 +231,13 @@ class Model:
         """What `nightjar eval --json` prints for labelled files, under the same options."""
     def encode(self, data: _Columns | _ArrowTable) -> Rows:
         """The columns and numbers that a worker would have read from a file of these values."""
+    def embeddings(
+        self, column: str, values: Any, *, table: str | None = None
+    ) -> NDArray[np.float32]:
+        """The vector that scoring reads for each raw value of a column, as (values, width).
+
+        A value of a list column is one item. `table` is for a PyTorch module.
+        """
     def lookup(self, matrix: str | int, keys: ArrayLike, as_of: Rows | None = None) -> NDArray[Any]:
         """Values of shape (keys, width), as a pull at the end of training read them.
 

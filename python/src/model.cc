@@ -14,6 +14,7 @@
 #include "learn/client/throwing.h"
 #include "loaded_model.h"
 #include "scored_files.h"
+#include "serving/predict/column_embeddings.h"
 #include "serving/predict/live_model.h"
 #include "serving/predict/score_files.h"
 #include "serving/predict/storage_call.h"
@@ -236,6 +237,24 @@ EncodedRows Encode(LoadedModel& loaded, const py::object& data) {
           std::make_shared<pb::InputSpec>(input), values.version()};
 }
 
+py::array EmbeddingsOf(LoadedModel& loaded, const std::string& column, const py::object& values,
+                       const std::optional<std::string>& table) {
+  loaded.WarnIfStale();
+  const std::shared_ptr<const Model> model = loaded.live->current();
+  ThrowIfError(model->CheckScores());
+  const auto embeddings = ValueOrThrow(ColumnEmbeddings::Find(*model, column, table.value_or("")));
+  TextColumn given(embeddings.encoding());
+  AddValues(values, given);
+  std::vector<float> vectors;
+  {
+    const WithoutGil gil;
+    std::vector<std::string_view> texts(given.size());
+    for (size_t row = 0; row < texts.size(); ++row) texts[row] = given[row];
+    vectors = ValueOrThrow(embeddings.Read(texts));
+  }
+  return ToArray(std::move(vectors)).reshape({given.size(), embeddings.width()});
+}
+
 py::array Lookup(LoadedModel& loaded, const std::variant<MatrixId, std::string>& wanted,
                  const py::object& object, const EncodedRows* as_of) {
   if (as_of != nullptr && as_of->version == nullptr) throw Error("as_of takes rows from encode");
@@ -283,6 +302,8 @@ void BindModel(py::module_& module) {
       .def("explain", Explain, "row"_a)
       .def("check", [](const LoadedModel& loaded) { ThrowIfError(loaded.live->status()); })
       .def("encode", Encode, "data"_a)
+      .def("embeddings", EmbeddingsOf, "column"_a, "values"_a, py::kw_only(),
+           "table"_a = py::none())
       .def("lookup", Lookup, "matrix"_a, "keys"_a, "as_of"_a = nullptr)
       .def(
           "refresh", [](LoadedModel& loaded) { return ValueOrThrow(loaded.live->Refresh()); },

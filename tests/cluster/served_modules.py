@@ -80,6 +80,15 @@ def use(make):
     return {
         "outputs": scorer.outputs,
         "shared": [scorer.predict(each).tolist() for each in (shared, spread)],
+        "embeddings": [
+            scorer.embeddings("item", values["item"]).tolist(),
+            scorer.apply(lambda batch: scorer.module.items(batch, "item"), values).tolist(),
+            scorer.embeddings("history", values["item"], table="history").tolist(),
+            scorer.apply(
+                lambda batch: scorer.module.history(batch, "history"),
+                values | {"history": values["item"]},
+            ).tolist(),
+        ],
         "eval": scorer.evaluate("test", by="interests", group="item"),
     }
 

@@ -86,6 +86,8 @@ def test_a_module_is_evaluated_by_slice_and_takes_a_shared_row(lab):
     used = python(lab, MODULES, "Ranker", "use")
     assert used["outputs"] == ["click", "bought"]
     assert used["shared"][0] == used["shared"][1] and len(used["shared"][0]) == len(rows)
+    items, applied_items, history, applied_history = used["embeddings"]
+    assert items == applied_items != history == applied_history
 
     scores = used["eval"]
     assert scores["logloss"] == pytest.approx(log_losses(labels, chances)[0], rel=1e-5)

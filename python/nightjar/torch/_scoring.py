@@ -128,6 +128,12 @@ class Scorer:
         """Scores on labelled files. It takes `by` and `group`, as `nightjar.Model.evaluate`."""
         return self._loaded.evaluate(data, **options)
 
+    def embeddings(
+        self, column: str, values: Any, *, table: str | None = None
+    ) -> NDArray[np.float32]:
+        """The vector of each raw value. If several tables embed the column, `table` names one."""
+        return self._loaded.embeddings(column, values, table=table)
+
     def apply(
         self,
         function: Callable[[Batch], Tensor],

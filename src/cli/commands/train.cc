@@ -14,6 +14,7 @@
 #include "cli/roles/local_cluster.h"
 #include "cli/roles/spawn.h"
 #include "cli/submit/cluster_view.h"
+#include "cli/submit/default_state.h"
 #include "cli/submit/paths.h"
 #include "cluster/records/continuations.h"
 #include "cluster/sharing/loans.h"
@@ -218,9 +219,7 @@ absl::StatusOr<Descriptor> LockStateFolder(const JobRequest& request, const Stat
 }
 
 absl::Status TrainLocally(const JobRequest& request, TrainGuard& guard) {
-  const std::string& out = request.job.out;
-  const std::string beside_out = IsRemoteUrl(out) ? "nightjar.state" : out + ".state";
-  const StateFolder folder(request.state.empty() ? beside_out : request.state);
+  const StateFolder folder(request.state.empty() ? DefaultStateFolder(request) : request.state);
   NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, folder, folder.secret_file()));
   if (!request.program.empty() && !request.code_archive) {
     NJ_RETURN_IF_ERROR(FindProgram(request.program[0]).status());

@@ -13,6 +13,7 @@
 #include "cli/submit/overview.h"
 #include "cluster/agent/master_front.h"
 #include "cluster/sharing/demand.h"
+#include "cluster/status/curve.h"
 #include "cluster/status/page_server.h"
 #include "cluster/status/status_json.h"
 #include "cluster/status/times.h"
@@ -67,6 +68,7 @@ Report MakeReport(const pb::JobRecord& job, const InputWatch& input,
   details["phases"] = PhasesJson(status, report.wall_seconds);
   details["time_spent"] = TimeSpentJson(status);
   details["stage_times"] = StageTimesJson(status);
+  details["curve"] = CurveJson(status);
   details["late_rows"] = status.late_rows();
   spdlog::info("{}", DescribeStages(status.stage_times()));
   report.details = details.dump();

@@ -14,4 +14,14 @@ inline double TrainedWeight(const pb::JobStatus& status) {
   return mean * static_cast<double>(status.rows_trained());
 }
 
+// What the job has trained so far, without the time.
+inline pb::Sample TotalsOf(const pb::JobStatus& status) {
+  pb::Sample sample;
+  sample.set_rows(status.rows_trained());
+  sample.set_loss_sum(status.loss_sum());
+  sample.set_weight(TrainedWeight(status));
+  for (const double sum : status.counters().sums()) sample.add_sums(static_cast<float>(sum));
+  return sample;
+}
+
 }  // namespace nightjar

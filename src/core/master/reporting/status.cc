@@ -191,12 +191,9 @@ pb::JobStatus Chronicle::Update(double saved_share) {
   }
 
   // Rows come in reports, so they are dated by the report unless one is overdue.
-  pb::Sample sample;
+  pb::Sample sample = TotalsOf(summary);
   sample.set_seconds(std::max(cluster_.observed.rows_counted_at,
                               cluster_.observed.seconds - Seconds(cluster_.clock.overdue())));
-  sample.set_rows(summary.rows_trained());
-  sample.set_loss_sum(summary.loss_sum());
-  sample.set_weight(TrainedWeight(summary));
   UpdateRates(sample, summary);
   AddToHistory(sample, summary);
   return summary;
