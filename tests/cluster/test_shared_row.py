@@ -69,6 +69,21 @@ def test_a_user_that_is_sent_once_scores_as_one_in_every_row(lab, kind):
 
 
 @in_process
+def test_lists_that_are_nearly_common_to_all_rows_score_as_they_do_alone(lab):
+    write_log(lab.folder / "night", 3000, 1)
+    train(lab, data="night", model="deep", **CSV)
+    model = test_serving.nightjar.load(lab.folder / "model")
+    rest = {name: [value] for name, value in (USER | {"ad": 0, "device": "tv"}).items()}
+    others = ["a;b", "b;a", "a", "", "a;c", "a;b;c", "a;b;b", "a;b;a;b"]
+    alone = {tags: model.predict(rest | {"tags": [tags]})[0] for tags in others}
+    assert len(set(alone.values())) >= 6
+    for other in others:
+        for place in range(3):
+            lists = [other if row == place else "a;b" for row in range(3)]
+            assert model.predict(rest | {"tags": lists}).tolist() == [alone[x] for x in lists]
+
+
+@in_process
 def test_every_output_is_given_for_a_shared_row(lab):
     rows = test_outputs.generate(lab, 1, 10_000)
     test_outputs.start(lab, test_outputs.write(lab, "night.csv", rows), accept="all").finish()

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "base/bytes.h"
 #include "base/status.h"
 #include "job/outputs.h"
 
@@ -39,7 +40,15 @@ void SummarizeClicks(const pb::EvalSums& sums, Metrics& metrics) {
   double negatives = 0;
   double positives = 0;
   double ordered_pairs = 0;
+  // The histogram of a small slice is nearly empty, and `eval --by` may have a million of those.
+  static constexpr std::array<double, 128> kEmptyRun{};
+  constexpr int kRun = kEmptyRun.size();
   for (int i = 0; i + 1 < sums.histogram_size(); i += 2) {
+    if (i % kRun == 0 && i + kRun <= sums.histogram_size() &&
+        AsBytes<double>({&sums.histogram()[i], kRun}) == AsBytes<double>(kEmptyRun)) {
+      i += kRun - 2;
+      continue;
+    }
     ordered_pairs += sums.histogram(i + 1) * (negatives + sums.histogram(i) / 2);
     negatives += sums.histogram(i);
     positives += sums.histogram(i + 1);

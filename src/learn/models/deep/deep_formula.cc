@@ -6,6 +6,7 @@
 #include "base/vectorize.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/models/deep/column_products.h"
+#include "learn/models/deep/common_lists.h"
 #include "learn/models/deep/embedded_rows.h"
 #include "learn/models/deep/network.h"
 #include "learn/models/deep/rectified_layer.h"
@@ -114,20 +115,21 @@ class DeepFormula final : public Formula {
 
   // Gives each column of each row an id, whose row of `values_` includes the items of a list.
   void LookUp(const Rows& rows, size_t first, size_t count) {
-    const std::span<const ItemUse> uses = UsesOfRows(uses_, first, count);
+    lists_.Find(uses_, items_, first, count, lister_.columns(), [&](size_t column) {
+      const std::span<const Feature> lengths = lister_.Column(rows, column, first, count);
+      return std::ranges::count(lengths, lengths[0]) == std::ssize(lengths);
+    });
+    const std::span<const ItemUse> uses = lists_.uses();
     const size_t columns = lister_.columns();
-    has_items_.assign(columns, 0);
-    for (const ItemUse use : uses) has_items_[use.column] = 1;
     ids_.resize(columns * count);
     keys_.resize(columns * count + uses.size());
     first_ids_.assign(1, 0);
     for (size_t column = 0; column < columns; ++column) {
-      NumberColumn(lister_.Column(rows, column, first, count), has_items_[column] == 0,
+      NumberColumn(lister_.Column(rows, column, first, count), !lists_.Differs(column),
                    &ids_[column * count]);
     }
     keys_.resize(first_ids_.back() + uses.size());
-    std::copy_n(items_.begin() + (uses.data() - uses_.data()), uses.size(),
-                keys_.begin() + first_ids_.back());
+    std::ranges::copy(lists_.items(), keys_.begin() + first_ids_.back());
     embeddings_.Request(keys_, keys_.data());
     const size_t width = embeddings_.width();
     values_.resize(keys_.size() * width + kGridLanes);
@@ -249,7 +251,7 @@ class DeepFormula final : public Formula {
   std::vector<ItemUse> uses_;
 
   // The rest is for the rows of the last LookUp.
-  std::vector<uint8_t> has_items_;   // By column.
+  CommonLists lists_;
   std::vector<uint32_t> first_ids_;  // Of each column, and then of the items.
   PlainVector<uint32_t> ids_;        // At column * rows + row.
   PlainVector<Key> keys_;            // These three by id.
