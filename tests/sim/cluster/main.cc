@@ -33,6 +33,9 @@ struct Totals {
     fingerprint += outcome.fingerprint;
     simulated += outcome.simulated;
     slowest = std::max(slowest, std::pair(outcome.recovery, seed));
+    recoveries += outcome.recovery;
+    replaced += outcome.replaced;
+    moved += outcome.moved;
     master.busy += outcome.master.busy - outcome.master.checking;
     master.largest_state = std::max(master.largest_state, outcome.master.largest_state);
     for (size_t i = 0; i < reached.size(); ++i) reached[i] += outcome.probes.Reached(i) ? 1 : 0;
@@ -44,6 +47,8 @@ struct Totals {
       absl::PrintF("%8d  %s\n", reached[i], kProbeNames[i]);
     absl::PrintF("master: %.2f%% of a core, largest state %d bytes\n",
                  100 * Seconds(master.busy) / simulated, master.largest_state);
+    absl::PrintF("mean recovery %.3f s; %d attempts replaced, of which %d were moved\n",
+                 Seconds(recoveries).count() / static_cast<double>(seeds), replaced, moved);
     absl::PrintF(
         "%d of %d seeds failed; %.0f s simulated; slowest recovery %.1f s (seed %d); fingerprint "
         "%x\n",
@@ -56,6 +61,9 @@ struct Totals {
   uint64_t fingerprint = 0;
   Duration simulated{};
   std::pair<Duration, uint64_t> slowest{};  // A recovery, and its seed.
+  Duration recoveries{};
+  uint64_t replaced = 0;
+  uint64_t moved = 0;
   MasterCost master;
   std::array<uint64_t, kProbeNames.size()> reached{};
 };

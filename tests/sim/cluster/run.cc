@@ -66,6 +66,9 @@ class Run {
       if (status().has_continuation()) chain_.DemandSuccess();
     }
     pb::MasterState saved = masters_.SavedState();
+    outcome_.replaced = saved.summary().attempts_replaced();
+    if (outcome_.replaced > 0)
+      outcome_.moved = saved.summary().replaced_by_cause(pb::Replacement::MOVED);
     saved.clear_summary();
     stage_.world.Trace("the store holds ", saved.ShortDebugString());
     outcome_.passed = violation().empty();

@@ -11,7 +11,9 @@ struct Outcome {
   Probes probes;
   uint64_t fingerprint = 0;
   Duration simulated{};
-  Duration recovery{};  // From the end of the faults until every task had advanced.
+  Duration recovery{};    // From the end of the faults until every task had advanced.
+  uint32_t replaced = 0;  // Attempts, for any cause.
+  uint32_t moved = 0;  // Those of them that were healthy, and made way or went to a better place.
   MasterCost master;
 };
 
