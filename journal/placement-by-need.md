@@ -1,5 +1,7 @@
 # Placement by need
 
+[One planner](one-planner.md) has since replaced the clearance and the search below. The order of needs is the same.
+
 ## The problem
 
 After losses, jobs stood still for good beside machines that would have done: see [one](bugs/spare-replica-takes-last-machine.md) and [another](bugs/workers-keep-needed-servers-room.md). The simulator missed this, since it healed every machine before it demanded progress. [Lasting damage](lasting-damage.md) shows it.

@@ -8,4 +8,6 @@
 
 **Fixed in part.** A reboot of the new machine just after the move also counted as a failed move, and kept the replica away for five minutes. A lost machine is no longer blamed. `Room.ARebootJustAfterAMoveForASpareIsNotHeldAgainstTheMachine` shows that.
 
+With [the backoff](../one-planner.md#the-health-record), the first retry comes after one minute. It is cut off in the same way, unless the first try has filled enough of the cache.
+
 **Test.** `tests/bugs/placement/cold-start-keeps-replica-away.py`, expected to fail.

@@ -1,4 +1,4 @@
-# The search for room gives up beside a placement that works (open)
+# The search for room gives up beside a placement that works
 
 **Found by** a model, while it wrote a test for [the search's bound](../placement-by-need.md#left). It was shown on the real master with made-up agents, and not on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading. The search tries subsets of the servers, and so reaches its bound on work. It also plans only one round of moves, which must house every task and leave each shard a replica in place.
 
-**No fix was tried.**
+**Fix.** [The planner's search](../one-planner.md#the-search) gains one task's room at a time, and repeats.
 
-**Tests.** The two disabled cases of `src/core/master/many_moves_test.cc`, which are expected to fail.
+**Tests.** `src/core/master/many_moves_test.cc`.

@@ -106,6 +106,7 @@ void JobSession::Report(Time now, bool describe) {
   carrier_.Dispatch(now, message);
   if (describe) {
     pb::AgentReport& report = *message.mutable_agent_report() = machine_;
+    report.set_recalled(recalled_ && !report.draining());
     if (recalled_) report.set_draining(true);
     report.set_disk_answered(std::exchange(disk_answered_, false));
     report.set_link_answered(std::exchange(link_answered_, false));

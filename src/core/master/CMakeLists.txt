@@ -1,5 +1,3 @@
 nightjar_module(master nightjar_table absl::str_format)
 file(GLOB parts CONFIGURE_DEPENDS */*.cc */*.h)
 target_sources(nightjar_master PRIVATE ${parts})
-add_open_test(master ManyMoves.DISABLED_EightMachinesAreCleared FindsRoomFor)
-add_open_test(master ManyMoves.DISABLED_BothMachinesOfAShardAreCleared FindsRoomFor)

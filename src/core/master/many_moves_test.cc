@@ -1,9 +1,9 @@
-// The search for room, where several machines must be cleared at once. The disabled cases are open
-// bugs, and expected to fail: see CMakeLists.txt.
+// The search for room, where several machines must be cleared at once.
 #include <gmock/gmock.h>
 
 #include "core/master/fake_cluster.h"
 #include "core/master/sizing.h"
+#include "core/master/state/timeouts.h"
 
 namespace nightjar {
 namespace {
@@ -43,9 +43,9 @@ TEST(ManyMoves, AFewMachinesAreCleared) {
   for (const uint32_t workers : {2, 4}) EXPECT_TRUE(FindsRoomFor(workers, 2)) << workers;
 }
 
-TEST(ManyMoves, DISABLED_EightMachinesAreCleared) { EXPECT_TRUE(FindsRoomFor(8, 2)); }
+TEST(ManyMoves, EightMachinesAreCleared) { EXPECT_TRUE(FindsRoomFor(8, 2)); }
 
-TEST(ManyMoves, DISABLED_BothMachinesOfAShardAreCleared) { EXPECT_TRUE(FindsRoomFor(2, 1)); }
+TEST(ManyMoves, BothMachinesOfAShardAreCleared) { EXPECT_TRUE(FindsRoomFor(2, 1)); }
 
 }  // namespace
 }  // namespace nightjar

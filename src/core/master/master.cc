@@ -182,15 +182,19 @@ class MasterImpl final : public Master {
     for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard)
       UpdateCommitBound(state_, shard);
     attempts_.Replace(finish_.ScorersWanted());
+    ReviewShards();
+    OpenOnceAllShardsServe();
+    if (attempts_.Place()) ReviewShards();
+    attempts_.Resize();
+    finish_.Review();
+    cuts_.Review();
+  }
+
+  void ReviewShards() {
     for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) {
       ReviewRecovery(state_, shard);
       ReviewShard(state_, shard);
     }
-    OpenOnceAllShardsServe();
-    attempts_.Place();
-    attempts_.Resize();
-    finish_.Review();
-    cuts_.Review();
   }
 
   void OpenOnceAllShardsServe() {

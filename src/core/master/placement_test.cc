@@ -4,6 +4,7 @@
 
 #include "core/master/fake_cluster.h"
 #include "core/master/sizing.h"
+#include "core/master/state/timeouts.h"
 
 namespace nightjar {
 namespace {
@@ -413,6 +414,22 @@ TEST(Placement, MachinesThatCannotLaunchFailTheJobOnlyIfThereIsNoOther) {
   EXPECT_THAT(cluster.Status().explanation(), testing::ContainsRegex("4 times.*Read-only"));
 }
 
+TEST(Placement, CrashesOnMachinesWithoutTheInputDoNotFailAJobThatHasTrainedElsewhere) {
+  RunningCluster cluster({.workers = 1, .servers = 3, .machines = 10});
+  const size_t sound = 9;
+  for (size_t id = 0; id < 3; ++id) cluster.machines[id].report.set_runs_workers(false);
+  cluster.machines[cluster.Worker(0).machine].report.set_runs_workers(false);
+  cluster.Run(2s);
+  cluster.Exit(cluster.Worker(0), 0, 1);  // One crash where it has trained may be chance.
+  const auto has_arrived = [&] {
+    FakeCluster::Process* worker = cluster.Find(kWorker, 0);
+    if (worker == nullptr || worker->attempt() == 1) return false;
+    if (worker->machine != sound) cluster.Exit(*worker, 0, 1);
+    return worker->machine == sound;
+  };
+  EXPECT_LT(cluster.RunUntil(has_arrived), kPromise) << cluster.Status().explanation();
+}
+
 TEST(Placement, WaitsOnlyBrieflyForAgentsOnceNearlyAllAreThere) {
   FakeCluster cluster({.workers = 400, .servers = 3, .machines = 19});
   cluster.setup.agents = 20;
@@ -470,6 +487,62 @@ TEST(Placement, DrainMovesWorkWithoutDroppingBelowTwoReplicas) {
     return std::ranges::all_of(drained, [&](size_t id) { return ProcessesOn(cluster, id) == 0; });
   });
   EXPECT_LT(took, 1500ms);
+}
+
+// How many rounds of copying it takes until each shard has a replica in sync on a new machine.
+int RoundsUntilRingIsSafe(uint32_t servers) {
+  RunningCluster cluster({.workers = 1, .servers = servers, .machines = servers, .cores = 8});
+  for (uint32_t added = 0; added < servers; ++added) cluster.AddMachine();
+  const auto is_safe = [&](const pb::ShardState& shard) {
+    return std::ranges::any_of(shard.config().in_sync(), [&](const pb::Member& member) {
+      return cluster.Server(member.server()).machine >= servers;
+    });
+  };
+  for (size_t id = 0; id < servers; ++id) cluster.machines[id].report.set_draining(true);
+  int rounds = 0;
+  for (; rounds < 10 && !std::ranges::all_of(cluster.stored->shards(), is_safe); ++rounds) {
+    cluster.joiners_catch_up = false;
+    cluster.Run(5s);
+    for (ShardId shard = 0; shard < servers; ++shard)
+      EXPECT_GE(cluster.Config(shard).in_sync_size(), servers == 3 ? 2 : 1);
+    std::set<std::pair<uint32_t, uint32_t>> copying;
+    for (ServerId id = 0; id < servers; ++id) copying.emplace(id, cluster.Running(kServer, id));
+    cluster.joiners_catch_up = true;
+    cluster.edit = [copying](pb::Control& message) {
+      if (!message.has_server_report()) return;
+      for (pb::ReplicaReport& replica : *message.mutable_server_report()->mutable_replicas()) {
+        auto& done = *replica.mutable_caught_up();
+        const auto began_later = [&](const pb::Member& joiner) {
+          return !copying.contains({joiner.server(), joiner.attempt()});
+        };
+        done.erase(std::remove_if(done.begin(), done.end(), began_later), done.end());
+      }
+    };
+    cluster.Run(5s);
+  }
+  cluster.edit = nullptr;
+  cluster.Run(20s);
+  for (size_t id = 0; id < servers; ++id) EXPECT_EQ(ProcessesOn(cluster, id), 0);
+  return rounds;
+}
+
+TEST(Placement, WhenAWholeRingGetsNoticeEachShardHasANewReplicaAfterOneRound) {
+  for (const uint32_t servers : {3, 4, 5, 7})
+    EXPECT_EQ(RoundsUntilRingIsSafe(servers), 1) << servers;
+}
+
+TEST(Placement, ARingThatGoesToAnotherJobKeepsTwoReplicasOfEachShard) {
+  RunningCluster cluster({.workers = 1, .servers = 5, .machines = 5, .cores = 8});
+  cluster.joiners_catch_up = false;
+  for (size_t id = 0; id < 5; ++id) {
+    cluster.AddMachine();
+    cluster.machines[id].report.set_draining(true);
+    cluster.machines[id].report.set_recalled(true);
+  }
+  EXPECT_EQ(cluster.RunUntil([&] { return !EveryShardCommits(cluster); }, 10s), Duration::max());
+  cluster.joiners_catch_up = true;
+  cluster.Run(10s);
+  for (size_t id = 0; id < 5; ++id) EXPECT_EQ(ProcessesOn(cluster, id), 0);
 }
 
 TEST(Placement, ASuccessorSharesAWorkingMachineUntilThatGetsBusy) {

@@ -168,5 +168,48 @@ TEST(Room, ATaskThatKeepsFailingAfterARebootTakesAThirdReplicasRoom) {
   }
 }
 
+TEST(Room, ATaskThatKeepsFailingWhereItHasTrainedTakesAThirdReplicasRoom) {
+  TaskBesideSpare cluster;
+  cluster.faults[TaskBesideSpare::kOwn] = WorkerFault::kKill;
+  ASSERT_LT(cluster.LongestStall(50s), 10s);
+  EXPECT_EQ(cluster.Worker(0).machine, TightCluster::kShared);
+}
+
+TEST(Room, ATaskWhoseStartWasCutOffTriesAnotherMachineThatIsAsFree) {
+  TightCluster cluster(1);
+  cluster.machines[TightCluster::kShared].report.set_memory_bytes(0);
+  cluster.faults[TightCluster::kShared] = WorkerFault::kHang;
+  cluster.Reboot(TightCluster::kShared);
+  cluster.LongestStall(3s);
+  cluster.machines[cluster.AddMachineForWorkers()].report.set_cores(2);
+  EXPECT_LT(cluster.LongestStall(55s), 25s);
+}
+
+// The task has just moved to a new machine with this fault, and a third replica has its room.
+class JustMoved : public TightCluster {
+ public:
+  explicit JustMoved(WorkerFault fault) : TightCluster(1) {
+    LoseAServersMachine();
+    faults[AddMachineForWorkers()] = fault;
+    EXPECT_LT(RunUntil([this] { return Running(kWorker, 0) == 2; }), 20s);
+  }
+};
+
+TEST(Room, ANewMasterUndoesAMoveForASpareToo) {
+  JustMoved cluster(WorkerFault::kHang);
+  cluster.LongestStall(2s);
+  cluster.StopMaster();
+  cluster.StartMaster();
+  EXPECT_LT(cluster.LongestStall(55s), 25s);
+}
+
+TEST(Room, OneKillAfterAMoveKeepsTheThirdReplicaAwayForAMinute) {
+  JustMoved cluster(WorkerFault::kKill);
+  cluster.Exit(cluster.Worker(0), SIGKILL);
+  cluster.faults.clear();
+  cluster.Run(70s);
+  EXPECT_EQ(cluster.Status().degraded_shards(), 0);
+}
+
 }  // namespace
 }  // namespace nightjar

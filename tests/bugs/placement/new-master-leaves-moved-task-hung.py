@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """As task-moved-for-spare-hangs.py, but the master's machine reboots just after the move.
 
 Its successor does not know why the task moved. It starts it again in the same place, with ten minutes.

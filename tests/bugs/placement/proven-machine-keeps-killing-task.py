@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A task has trained on its machine, which then turns bad. One attempt crashes there, and all others are killed.
 
 A third replica has the only other room for the task, and keeps it. The task is started on the bad machine

@@ -68,9 +68,10 @@ bool DealServers(const Cluster& cluster, std::vector<Site>& sites) {
   for (size_t dealt = 0; dealt < cluster.servers.size(); ++dealt) {
     Site& next = *std::ranges::min_element(sites, {}, [&](const Site& site) {
       const MachineView& machine = cluster.machines[site.id];
-      return std::tuple(is_full(site), InTrouble(cluster, machine), site.servers >= machine.cores(),
-                        site.servers, in_domain[machine.report.domain()],
-                        machine.report.runs_workers(), machine.hosts_master);
+      return std::tuple(is_full(site), InTrouble(cluster, machine, Slot::Server(0)),
+                        site.servers >= machine.cores(), site.servers,
+                        in_domain[machine.report.domain()], machine.report.runs_workers(),
+                        machine.hosts_master);
     });
     if (is_full(next)) return false;
     ++next.servers;

@@ -69,7 +69,7 @@ Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& memb
           machine == nullptr || machine->report.draining(),
           OutlastsCutExport(cluster, member.server()),
           machine != nullptr && FoundSlow(cluster, *machine),
-          (machine != nullptr && InTrouble(cluster, *machine)) ||
+          (machine != nullptr && InTrouble(cluster, *machine, Slot::Server(0))) ||
               WritesSlowly(cluster.servers[member.server()]) ||
               cluster.servers[member.server()].report.link_is_slow() ||
               cluster.servers[member.server()].untried_by_workers,

@@ -6,6 +6,7 @@
 #include <map>
 #include <tuple>
 
+#include "core/master/judgement/link_survey.h"
 #include "core/master/judgement/placement.h"
 
 namespace nightjar {
@@ -283,6 +284,8 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
     is_newcomer.try_emplace(complaint.task, true).first->second &= complaint.first_contact;
   }
   for (const auto& [task, sites] : missing) {
+    // Nor does a task count that reached them all until it was moved for a third replica.
+    if (cluster_.task(task).attempt().moved_for_spare()) continue;
     if (is_newcomer[task] && !is_in_touch(task) && !EveryLodging(cluster_, task, is_cut_off))
       continue;
     for (const MachineId site : sites) complaining[site].insert(machine_of(task));

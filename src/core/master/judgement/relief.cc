@@ -7,7 +7,7 @@
 
 #include "core/master/judgement/machine_speeds.h"
 #include "core/master/judgement/median.h"
-#include "core/master/judgement/placement.h"
+#include "core/master/judgement/preference.h"
 
 namespace nightjar {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "core/master/judgement/needed_disks.h"
 #include "core/master/judgement/placement.h"
-#include "core/master/judgement/relief.h"
 #include "core/master/safety/ending.h"
 
 namespace nightjar {
@@ -15,7 +15,6 @@ constexpr uint32_t kCrashLimit = 4;
 constexpr uint32_t kRunningServerCrashLimit = 7;  // With delays between them: 15 s in all.
 constexpr uint32_t kKillsByChance = 3;            // So many in a row may be preemptions.
 constexpr uint32_t kKillsWithoutDelay = 30;
-constexpr Duration kSameWave = 500ms;
 constexpr Duration kGatherFor = 1s;
 constexpr Duration kGatherPerProcess = 5ms;
 constexpr Duration kLongestGather = 8s;
@@ -83,39 +82,16 @@ Moment ArrivalOf(const Cluster& cluster, const MachineView& machine) {
   return cluster.draft.opened() ? machine.first_heard : machine.steady_since;
 }
 
-// This crash and all before it may be the fault of machines that lack something, such as a mount.
-bool OnlyUnprovenMachinesFailed(const Cluster& cluster, Slot slot) {
-  const auto before = cluster.observed.unproven_crashes.find(slot.id);
-  return IsOnUnprovenMachine(cluster, slot) && before != cluster.observed.unproven_crashes.end() &&
-         before->second + 1 >= cluster.attempt(slot).crashes();
+// The slot's crashes may be the fault of machines that lack something, such as a mount: at most one
+// of them, counting this one, was on a machine where a worker has trained.
+bool MayBeMachinesFault(const Cluster& cluster, Slot slot) {
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  const uint32_t unproven = attempt.unproven_crashes() + IsOnUnprovenMachine(cluster, slot);
+  return !slot.is_server() && unproven + 1 >= attempt.crashes();
 }
 
-Decision Move(const char* why, std::optional<MachineId> to = std::nullopt) {
+Decision MoveAway(const char* why, std::optional<MachineId> to = std::nullopt) {
   return {{pb::Replacement::MOVED, why}, to};
-}
-
-// Its move gives a shard one more machine, but stops those that have only two replicas for as long
-// as the copying takes. So it waits for whatever else could give them a third.
-std::optional<Decision> LeavePeer(const Cluster& cluster, ServerId server) {
-  if (!cluster.map.PeersMayShare(server) || cluster.servers[server].whole_since)
-    return std::nullopt;
-  const auto is_joining = [&](const pb::Member& member) {
-    return member.server() != server && cluster.Responsive(cluster.servers[member.server()]);
-  };
-  bool is_needed = false;
-  for (const ShardId shard : cluster.map.ShardsOf(server)) {
-    const pb::ShardConfig& config = cluster.config(shard);
-    if (!config.has_primary() || std::ranges::any_of(config.joining(), is_joining))
-      return std::nullopt;
-    is_needed |= config.in_sync_size() < 2;
-  }
-  if ((is_needed || IsWorthCopying(cluster, server)) && CanLeavePeer(cluster, server) &&
-      !APeerCanBePlaced(cluster, server)) {
-    return Move("it shares its machine with a peer, and another is free");
-  }
-  const auto to = is_needed ? WayOutOfConfinement(cluster, server) : std::nullopt;
-  if (!to) return std::nullopt;
-  return Move("a shard has servers only on this machine", to);
 }
 
 }  // namespace
@@ -159,18 +135,11 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
   if (disk && &cluster.machines[*disk] != machine &&
       (others > 0 || !APeerCanBePlaced(cluster, id))) {
     // The machine is named now, since the move may take down another shard that wants it back.
-    return Move("a shard needs its earlier disk", disk);
+    return MoveAway("a shard needs its earlier disk", disk);
   }
   if (others == 0) return std::nullopt;
-  if (BlocksAwaitedDisk(cluster, id)) return Move("a peer needs its earlier disk on this machine");
-  // A shard that waits for this disk comes before the drain.
-  if (disk) return std::nullopt;
-  if (!machine->report.draining()) return LeavePeer(cluster, id);
-  // Machines are preempted in waves, so the others must show that they have outlived this notice.
-  const uint32_t alive = cluster.ReplicasWithout(id, machine->draining_since + kSameWave);
-  if (alive >= std::min(2U, cluster.job.replicas() - 1) && CanPlace(cluster, slot)) {
-    return Move("its machine is draining");
-  }
+  if (BlocksAwaitedDisk(cluster, id))
+    return MoveAway("a peer needs its earlier disk on this machine");
   return std::nullopt;
 }
 
@@ -181,7 +150,7 @@ std::optional<Decision> DecideOnWorker(const Cluster& cluster, const Liveness& l
   if (machine == nullptr) return std::nullopt;
   if (const auto verdict = liveness.Judge(slot)) return Decision{*verdict};
   if (machine->report.draining() && (cluster.task(id).done() || workers_can_be_placed)) {
-    return Move("its machine is draining");
+    return MoveAway("its machine is draining");
   }
   return std::nullopt;
 }
@@ -266,22 +235,33 @@ Duration LaunchDelay(const Cluster& cluster, Slot slot) {
   return 1s * (1 << std::min(crashes - 3, 3U));
 }
 
+bool MayStart(const Cluster& cluster, Slot slot) {
+  return cluster.clock.Since(cluster.view(slot).last_heard) >= LaunchDelay(cluster, slot);
+}
+
 bool IsOwnFault(const Cluster& cluster, Slot slot, const Verdict& verdict) {
   // A failed launch is the machine's fault, until there is no other to try. A server is also sent
   // back to such a machine if a shard needs its disk.
   if (verdict.never_ran) {
     return !HasUntriedMachine(cluster, slot) ||
-           (slot.is_server() && cluster.MachineOf(slot)->launch_failed[slot.role]);
+           (slot.is_server() && cluster.MachineOf(slot)->health[slot.role].CannotLaunch());
   }
   return verdict.cause == pb::Replacement::CRASHED || verdict.cause == pb::Replacement::DISK_FAILED;
 }
 
 bool BlamesMachine(const Cluster& cluster, Slot slot, const Verdict& verdict) {
+  // The task was healthy until it moved here, so any failure of its own speaks against the machine.
+  if (cluster.attempt(slot).moved_for_spare()) {
+    return verdict.cause != pb::Replacement::MOVED &&
+           verdict.cause != pb::Replacement::MACHINE_LOST;
+  }
+  if (verdict.cuts_start) return false;
   // A program that crashes twice in one place may do better in another. Once is enough to fail a
   // machine's trial.
   if (verdict.cause == pb::Replacement::CRASHED)
     return cluster.attempt(slot).crashes() >= 2 || verdict.never_ran ||
-           cluster.MachineOf(slot)->trouble || IsOnUnprovenMachine(cluster, slot);
+           cluster.MachineOf(slot)->health[slot.role].last_failure() ||
+           IsOnUnprovenMachine(cluster, slot);
   if (verdict.cause == pb::Replacement::KILLED)
     return cluster.attempt(slot).kills() > kKillsByChance;
   // Its disk has just taken the agent's write, and holds replicas that its shards may need.
@@ -301,7 +281,7 @@ bool CrashedTooOften(const Cluster& cluster, Slot slot, const Verdict& verdict) 
   // A damaged save point ends in a continuation from an older one: see safety/giving_up.h.
   const auto lacks_base = [&](const ShardView& shard) { return shard.lack_base.contains(slot.id); };
   if (slot.is_server() && std::ranges::any_of(cluster.shards, lacks_base)) return false;
-  if (OnlyUnprovenMachinesFailed(cluster, slot) && HasBlamelessMachine(cluster, slot)) return false;
+  if (MayBeMachinesFault(cluster, slot) && HasBlamelessMachine(cluster, slot)) return false;
   const bool bad_machine =
       verdict.cause == pb::Replacement::DISK_FAILED ||
       (slot.is_server() && (verdict.never_ran || PeersAreSound(cluster, slot.id)));

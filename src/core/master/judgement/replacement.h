@@ -32,6 +32,8 @@ bool AgentsAreStillArriving(const Cluster& cluster);
 bool ServersAgentsHaveArrived(const Cluster& cluster);
 // How long a slot that keeps crashing waits, so that a passing cause such as a full disk can pass.
 Duration LaunchDelay(const Cluster& cluster, Slot slot);
+// The slot, which has no machine, has waited for that long.
+bool MayStart(const Cluster& cluster, Slot slot);
 
 // Whether it counts as one of the slot's crashes.
 bool IsOwnFault(const Cluster& cluster, Slot slot, const Verdict& verdict);

@@ -1,283 +1,246 @@
 #include "core/master/judgement/room.h"
 
 #include <algorithm>
-#include <numeric>
-#include <set>
 
-#include "core/master/judgement/placement.h"
-#include "core/master/judgement/seats.h"
+#include "core/master/judgement/needed_disks.h"
+#include "core/master/judgement/preference.h"
+#include "core/master/judgement/replacement.h"
 
 namespace nightjar {
-namespace {
 
-bool HasFreeDisk(const Cluster& cluster, ServerId server) {
-  return std::ranges::any_of(cluster.machines, [&](const MachineView& machine) {
-    return machine.HasDisk(server) && Accepts(cluster, machine, Slot::Server(server));
-  });
-}
-
-// Each of the server's shards keeps two replicas in sync, even if those that are `gone` were.
-bool MayYield(const Cluster& cluster, ServerId server, const std::set<ServerId>& gone) {
-  const auto keeps_two = [&](ShardId shard) {
-    const auto is_gone = [&](ServerId other) { return gone.contains(other); };
-    return cluster.OthersInSync(server, shard) >=
-           2 + std::ranges::count_if(cluster.map.ServersOf(shard), is_gone);
-  };
-  return !gone.contains(server) && std::ranges::all_of(cluster.map.ShardsOf(server), keeps_two);
-}
-
-// How many fewer workers the machine has memory for, with one more server.
-uint64_t LodgingsTakenByServer(const MachineView& machine, const Needs& needs) {
-  const MachineRoom room{.memory_bytes =
-                             machine.report.runs_workers() ? machine.report.memory_bytes() : 0};
-  return room.WorkersBeside(machine.servers.size(), needs) -
-         room.WorkersBeside(machine.servers.size() + 1, needs);
-}
-
-// Machines that are alike and run no server need only one try, however many the cluster has.
-class Alike {
+// Takes the first thing that is wrong with the arrangement, and tries each way to mend it. Workers
+// are all alike, so it moves only servers, and counts for how many workers they leave room.
+//
+// A price limits how deep it goes. Ending a server costs 1, starting it elsewhere 1 more, and
+// stopping a shard until then another 1.
+class RoomMaker::Descent {
  public:
-  bool IsFirst(const MachineView& machine, const Needs& needs) {
-    const pb::AgentReport& report = machine.report;
-    const MachineRoom room{.memory_bytes = report.runs_workers() ? report.memory_bytes() : 0};
-    return !machine.servers.empty() || !report.server_disks().empty() ||
-           seen_
-               .emplace(machine.workers, room.WorkersBeside(1, needs), needs.ServersOn(report) > 0,
-                        machine.trouble.has_value())
-               .second;
-  }
-
- private:
-  std::set<std::tuple<uint32_t, uint64_t, bool, bool>> seen_;
-};
-
-// A worker that fails there takes the spare's room back, so the next try comes much later.
-bool IsFitForHealthyWork(const Cluster& cluster, MachineId id, Slot slot) {
-  const MachineView& machine = cluster.machines[id];
-  const auto is_forgiven = [&](std::optional<Moment> fault) {
-    return !fault || (!slot.is_server() && cluster.clock.Since(*fault) >= kSlownessLasts);
-  };
-  return IsSteady(cluster, machine) && is_forgiven(machine.trouble) && !machine.MayBeCutOff() &&
-         is_forgiven(machine.launch_failed[slot.role]) && !FoundSlow(cluster, machine) &&
-         !(slot.is_server() && IsOutgrown(cluster, id));
-}
-
-// New machines may all lack the same thing, so the job trains for a while between two tries.
-bool MayMoveForSpare(const Cluster& cluster, TaskIndex task) {
-  const std::optional<Moment>& failed = cluster.observed.move_for_spare_failed;
-  return !cluster.task(task).done() && !cluster.observed.moved_for_spare.contains(task) &&
-         !(failed && cluster.clock.Since(*failed) < kTroubleLasts);
-}
-
-// Tries to clear one machine. It keeps its own count of what each would run afterwards.
-class Clearing {
- public:
-  Clearing(const Cluster& cluster, Slot slot, MachineId id)
-      : cluster_(cluster), slot_(slot), target_(id) {}
-
-  std::optional<Clearance> Plan() && {
-    if (is_spare_ && !IsFitForHealthyWork(cluster_, target_, slot_)) return std::nullopt;
-    ++After(target_).OfKind(slot_);
-    if (is_spare_) {
-      MoveWorkers(target_, slot_, /*spares_yield=*/false);
-    } else {
-      Relieve(target_, slot_);
-    }
-    for (const ServerId server : cluster_.machines[target_].servers) {
-      if (!is_spare_ && !Fits(target_, slot_)) MoveServer(server);
-    }
-    if (!Fits(target_, slot_)) return std::nullopt;
-    return Clearance{target_, std::move(draft_.evictions)};
-  }
-
- private:
-  struct Draft {
-    std::vector<Eviction> evictions;
-    std::map<MachineId, Occupancy> after;
-    std::set<ServerId> gone;
-    bool withdraws = false;
-  };
-
-  Occupancy& After(MachineId id) {
-    return draft_.after.try_emplace(id, cluster_.job, cluster_.machines[id]).first->second;
-  }
-  bool Fits(MachineId id, Slot slot) {
-    return HasRoom(cluster_.machines[id], slot, After(id), needs_);
-  }
-  bool Suits(MachineId id, Slot mover) const {
-    const MachineView& there = cluster_.machines[id];
-    return &there != cluster_.MachineOf(mover) && Accepts(cluster_, there, mover) &&
-           !there.MayBeCutOff() &&
-           (is_spare_ ? IsFitForHealthyWork(cluster_, id, mover)
-                      : !there.launch_failed[mover.role]);
-  }
-
-  void Evict(Slot slot, std::optional<MachineId> to) {
-    --After(cluster_.attempt(slot).machine()).OfKind(slot);
-    if (to) ++After(*to).OfKind(slot);
-    if (slot.is_server()) draft_.gone.insert(slot.id);
-    draft_.evictions.push_back({slot, to});
-  }
-
-  // These two evict from the machine until the newcomer, which its count includes, fits.
-  bool DropSpares(MachineId id, Slot newcomer) {
-    for (const ServerId server : cluster_.machines[id].servers) {
-      if (!Fits(id, newcomer) && MayYield(cluster_, server, draft_.gone))
-        Evict(Slot::Server(server), std::nullopt);
-    }
-    return Fits(id, newcomer);
-  }
-  // A worker's move costs no replica, so that is tried first.
-  bool Relieve(MachineId id, Slot newcomer) {
-    return MoveWorkers(id, newcomer, /*spares_yield=*/false) || DropSpares(id, newcomer) ||
-           MoveWorkers(id, newcomer, /*spares_yield=*/true);
-  }
-
-  bool MoveWorkers(MachineId id, Slot newcomer, bool spares_yield) {
-    // Workers are alike, so none makes way for another.
-    if (!newcomer.is_server() || cluster_.machines[id].workers == 0) return Fits(id, newcomer);
-    for (TaskIndex task = 0; task < cluster_.workers.size(); ++task) {
-      const Slot worker = Slot::Worker(task);
-      if (cluster_.MachineOf(worker) != &cluster_.machines[id] ||
-          (is_spare_ && !MayMoveForSpare(cluster_, task)) ||
-          std::ranges::count(draft_.evictions, worker, &Eviction::slot) > 0) {
-        continue;
-      }
-      if (Fits(id, newcomer) || !MoveWorker(worker, spares_yield)) break;
-    }
-    return Fits(id, newcomer);
-  }
-
-  bool MoveWorker(Slot worker, bool spares_yield) {
+  Descent(Arrangement& arrangement, const RoomGoal& goal, Suits suits, int64_t most_work)
+      : arrangement_(arrangement), goal_(goal), suits_(suits), most_work_(most_work) {
     for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
-      const MachineView& there = cluster_.machines[id];
-      const Occupancy now = draft_.after.contains(id) ? After(id) : Occupancy(cluster_.job, there);
-      const bool may_fit =
-          HasRoom(there, worker, now.With(worker), needs_) || (spares_yield && now.servers > 0);
-      if (!may_fit || !Suits(id, worker)) continue;
-      const Draft before = draft_;
-      Evict(worker, id);
-      if (DropSpares(id, worker)) return true;
-      draft_ = before;
+      takes_workers_.push_back(suits(id, kAnyWorker));
+      room_ += RoomOn(id);
+    }
+    const uint64_t tasks = std::ranges::count_if(cluster_.draft.tasks(), [&](const auto& task) {
+      return !task.attempt().vacant() && (!task.done() || goal.is_for_spare);
+    });
+    room_wanted_ = goal.room_for_task ? room_ + 1 : std::min(room_, std::max<uint64_t>(tasks, 1));
+    if (goal.second_machine_for) shards_.push_back(*goal.second_machine_for);
+  }
+
+  bool Run() {
+    for (int price = 0; !Mend(price); ++price) {
+      if (goal_.is_for_spare || !std::exchange(price_was_too_low_, false)) return false;
+    }
+    const std::vector<Slot> displaced = DisplacedWorkers();
+    if (goal_.is_for_spare && !std::ranges::all_of(displaced, [&](Slot worker) {
+          return !cluster_.task(worker.id).done() && !cluster_.attempt(worker).moved_for_spare();
+        })) {
+      Put(*goal_.machine_for, std::nullopt);
+      return false;
+    }
+    for (const ServerId id : changed_) arrangement_.MoveInGroup(Slot::Server(id), Home(id));
+    for (const Slot worker : displaced) arrangement_.MoveInGroup(worker, std::nullopt);
+    WorkerChooser chooser(arrangement_);
+    for (const Slot worker : displaced) {
+      if (!cluster_.task(worker.id).done()) arrangement_.MoveInGroup(worker, chooser.Best());
+    }
+    return true;
+  }
+
+  int64_t work() const { return work_; }
+
+ private:
+  static constexpr Slot kAnyWorker{pb::ProcessId::WORKER, 0};
+
+  std::optional<MachineId> Home(ServerId id) const {
+    return arrangement_.MachineOf(Slot::Server(id));
+  }
+
+  // For workers. A machine that takes no new ones may keep those that it has.
+  uint64_t RoomOn(MachineId id, uint32_t servers) const {
+    const uint64_t fit = RoomForWorkers(cluster_.machines[id], servers, needs_);
+    return takes_workers_[id] ? fit : std::min<uint64_t>(fit, arrangement_.On(id).workers);
+  }
+  uint64_t RoomOn(MachineId id) const { return RoomOn(id, arrangement_.On(id).servers); }
+
+  bool Fits(ServerId server, MachineId id, uint32_t servers) const {
+    Occupancy after = arrangement_.On(id);
+    after.workers = 0;
+    after.servers = servers;
+    return HasRoom(cluster_.machines[id], Slot::Server(server), after, needs_);
+  }
+
+  // The server either leaves its machine, or has none and gets one.
+  void Put(ServerId server, std::optional<MachineId> to) {
+    const MachineId id = to ? *to : *Home(server);
+    room_ -= RoomOn(id);
+    arrangement_.Put(Slot::Server(server), to);
+    room_ += RoomOn(id);
+  }
+
+  // These three change nothing if they fail. A machine that is `being_cleared` has lost a server to
+  // no avail so far, so another must follow.
+  bool Mend(int price, std::optional<MachineId> being_cleared = std::nullopt) {
+    if (work_ >= most_work_) return false;
+    for (const ServerId id : changed_) {
+      const std::optional<MachineId> home = Home(id);
+      if (home && !Fits(id, *home, arrangement_.On(*home).servers))
+        return EndOne(price, [&](ServerId other) { return Home(other) == home; });
+    }
+    if (room_ < room_wanted_) {
+      return EndOne(price, [&](ServerId id) {
+        const MachineId home = *Home(id);
+        return home == being_cleared.value_or(home) && RoomOn(home, 0) > RoomOn(home);
+      });
+    }
+    if (goal_.machine_for && !Home(*goal_.machine_for)) {
+      std::set<MachineId> with_peers;
+      for (const ShardId shard : cluster_.map.ShardsOf(*goal_.machine_for))
+        with_peers.merge(arrangement_.MachinesOf(shard));
+      return PlaceOne(price, {*goal_.machine_for}, with_peers);
+    }
+    for (const ShardId shard : shards_) {
+      const std::set<MachineId> taken = arrangement_.MachinesOf(shard);
+      if (taken.size() >= 2) continue;
+      const std::vector<ServerId> holders = cluster_.map.ServersOf(shard);
+      return PlaceOne(price, holders, taken) ||
+             EndOne(price, [&](ServerId id) { return std::ranges::count(holders, id) > 0; });
+    }
+    return true;
+  }
+
+  bool EndOne(int price, absl::FunctionRef<bool(ServerId)> would_help) {
+    work_ += static_cast<int64_t>(cluster_.servers.size());
+    std::vector<ServerId> ids;
+    for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
+      if (Home(id) && !kept_.contains(id) && would_help(id) && MayEnd(id)) ids.push_back(id);
+    }
+    // A task is likeliest to work in the room of a machine where one has trained.
+    std::stable_partition(ids.begin(), ids.end(),
+                          [&](ServerId id) { return cluster_.machines[*Home(id)].trained; });
+    const size_t shards_before = shards_.size();
+    for (const ServerId id : ids) {
+      const int cost = arrangement_.ReplicasWithout(id) >= 2 ? 1 : 2;
+      if (!Affords(price, cost)) continue;
+      for (const ShardId shard : cluster_.map.ShardsOf(id)) {
+        if (arrangement_.MachinesOf(shard).size() >= 2) shards_.push_back(shard);
+      }
+      const MachineId home = *Home(id);
+      const uint64_t room_before = room_;
+      Put(id, std::nullopt);
+      changed_.push_back(id);
+      const bool to_no_avail = room_ == room_before && RoomOn(home, 0) > RoomOn(home);
+      if (Mend(price - cost, to_no_avail ? std::optional(home) : std::nullopt)) return true;
+      changed_.pop_back();
+      Put(id, home);
+      shards_.resize(shards_before);
+      kept_.insert(id);  // Every set of servers with this one has now been tried.
+    }
+    for (const ServerId id : ids) kept_.erase(id);
+    return false;
+  }
+
+  bool PlaceOne(int price, const std::vector<ServerId>& ids, const std::set<MachineId>& taken) {
+    for (const ServerId id : ids) {
+      const bool was_ended = cluster_.MachineOf(Slot::Server(id)) != nullptr;
+      if (Home(id) || !(was_ended ? Affords(price, 1) : MayStart(cluster_, Slot::Server(id))))
+        continue;
+      changed_.push_back(id);
+      for (const MachineId machine : Candidates(id, taken)) {
+        Put(id, machine);
+        if (Mend(price - (was_ended ? 1 : 0))) return true;
+        Put(id, std::nullopt);
+      }
+      changed_.pop_back();
     }
     return false;
   }
 
-  // Workers in its way may take the room that it leaves.
-  void MoveServer(ServerId server) {
-    const Slot mover = Slot::Server(server);
-    const auto is_peer = [&](ServerId other) { return cluster_.map.ArePeers(server, other); };
-    const uint32_t others = cluster_.ReplicasWithout(server);
-    if (draft_.gone.contains(server) || std::ranges::any_of(draft_.gone, is_peer) ||
-        others < (draft_.withdraws ? 2 : 1) || AwaitedDisk(cluster_, server)) {
-      return;
-    }
-    const PeerSites peers(cluster_, server);
-    std::vector<MachineId> ids(cluster_.machines.size());
-    std::iota(ids.begin(), ids.end(), 0);
-    std::ranges::stable_sort(ids, {}, [&](MachineId id) {
-      const MachineView& there = cluster_.machines[id];
-      return std::pair(LodgingsTakenByServer(there, needs_), there.servers.size());
-    });
-    Alike alike;
-    for (const MachineId id : ids) {
-      if (!Suits(id, mover) || peers.Excludes(id) || !alike.IsFirst(cluster_.machines[id], needs_))
-        continue;
-      const Draft before = draft_;
-      Evict(mover, id);
-      if (others == 1) {
-        draft_.withdraws = true;
-        std::swap(draft_.evictions.front(), draft_.evictions.back());
-      }
-      if (Relieve(id, mover)) return;
-      draft_ = before;
-    }
+  bool Affords(int price, int cost) {
+    price_was_too_low_ |= cost > price;
+    return cost <= price;
   }
 
-  const Cluster& cluster_;
-  const Slot slot_;
-  const MachineId target_;
-  // Only workers make way for a spare, and only into free room.
-  const bool is_spare_ = slot_.is_server() && !IsNeeded(cluster_, slot_.id);
-  const Needs needs_ = is_spare_ ? Needs(cluster_.job, cluster_.draft) : Needs(cluster_.job);
-  Draft draft_;
+  // Each of its shards keeps a replica in sync where it is. Recovery has its own claims on servers.
+  bool MayEnd(ServerId id) const {
+    const auto is_up = [&](ShardId shard) { return AnyMemberReports(cluster_, shard); };
+    return !arrangement_.HasMoved(Slot::Server(id)) && !cluster_.servers[id].set_aside &&
+           arrangement_.ReplicasWithout(id) > 0 &&
+           std::ranges::all_of(cluster_.map.ShardsOf(id), is_up) && !AwaitedDisk(cluster_, id);
+  }
+
+  // Machines without a peer come first, and then those where the server takes the least room from
+  // workers. Of machines without a server that are alike in that, one is enough.
+  std::vector<MachineId> Candidates(ServerId server, const std::set<MachineId>& taken) {
+    const Slot slot = Slot::Server(server);
+    const PeerSites peers(arrangement_, server);
+    work_ += static_cast<int64_t>(cluster_.machines.size() + cluster_.servers.size());
+    std::multimap<std::tuple<bool, uint64_t, bool, uint32_t, uint32_t>, MachineId> ranked;
+    for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+      const MachineView& machine = cluster_.machines[id];
+      const Occupancy there = arrangement_.On(id);
+      const bool is_claimed = peers.Excludes(id) && there.servers == 0;
+      if (taken.contains(id) || &machine == cluster_.MachineOf(slot) || is_claimed ||
+          !Fits(server, id, 1) || !suits_(id, slot)) {
+        continue;
+      }
+      const std::tuple rank(peers.Excludes(id), RoomOn(id) - RoomOn(id, there.servers + 1),
+                            !machine.HasDisk(server), there.servers, there.workers);
+      if (there.servers > 0 || !ranked.contains(rank)) ranked.emplace(rank, id);
+    }
+    std::vector<MachineId> ids;
+    ids.reserve(ranked.size());
+    for (const auto& [rank, id] : ranked) ids.push_back(id);
+    return ids;
+  }
+
+  // Those that no longer fit beside the servers that have arrived. Finished tasks need no new
+  // machine, so they go first, unless the job could do without the moves.
+  std::vector<Slot> DisplacedWorkers() const {
+    std::map<MachineId, uint64_t> excess;
+    for (const ServerId id : changed_) {
+      if (!Home(id)) continue;
+      const uint64_t workers = arrangement_.On(*Home(id)).workers;
+      excess[*Home(id)] = workers - std::min(workers, RoomOn(*Home(id)));
+    }
+    std::vector<Slot> displaced;
+    for (const bool done : {!goal_.is_for_spare, goal_.is_for_spare}) {
+      for (auto id = static_cast<uint32_t>(cluster_.workers.size()); id-- > 0;) {
+        const std::optional<MachineId> home = arrangement_.MachineOf(Slot::Worker(id));
+        const auto left = home ? excess.find(*home) : excess.end();
+        if (left == excess.end() || left->second == 0 || cluster_.task(id).done() != done) continue;
+        --left->second;
+        displaced.push_back(Slot::Worker(id));
+      }
+    }
+    return displaced;
+  }
+
+  Arrangement& arrangement_;
+  const Cluster& cluster_ = arrangement_.cluster();
+  const RoomGoal& goal_;
+  const Suits suits_;
+  const Needs needs_ =
+      goal_.is_for_spare ? Needs(cluster_.job, cluster_.draft) : Needs(cluster_.job);
+  const int64_t most_work_;
+  int64_t work_ = static_cast<int64_t>(cluster_.machines.size() + cluster_.workers.size());
+  std::vector<bool> takes_workers_;  // By machine.
+  uint64_t room_ = 0;                // For workers, on all machines.
+  uint64_t room_wanted_ = 0;
+  std::vector<ShardId> shards_;    // These must end up on two machines.
+  std::vector<ServerId> changed_;  // A server that has been ended and placed is listed twice.
+  std::set<ServerId> kept_;        // This branch of the search does not end them.
+  bool price_was_too_low_ = false;
 };
 
-}  // namespace
-
-// A server that has files somewhere chooses before the others, lest a peer take that machine.
-std::vector<Slot> HomelessByNeed(const Cluster& cluster) {
-  std::multimap<std::tuple<bool, bool, bool>, Slot> ranked;
-  for (const Slot slot : cluster.slots) {
-    const pb::AttemptState& attempt = cluster.attempt(slot);
-    if (attempt.has_machine() || attempt.vacant()) continue;
-    const bool is_ranked = slot.is_server() && cluster.draft.opened();
-    ranked.emplace(std::tuple(!slot.is_server(), is_ranked && !IsNeeded(cluster, slot.id),
-                              is_ranked && !HasFreeDisk(cluster, slot.id)),
-                   slot);
-  }
-  std::vector<Slot> slots;
-  slots.reserve(ranked.size());
-  for (const auto& [rank, slot] : ranked) slots.push_back(slot);
-  return slots;
-}
-
-bool IsNeeded(const Cluster& cluster, ServerId server) {
-  return std::ranges::any_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
-    std::set<const MachineView*> machines;
-    for (const ServerId other : cluster.map.ServersOf(shard)) {
-      const MachineView* machine = cluster.MachineOf(Slot::Server(other));
-      if (other != server && machine != nullptr && !cluster.servers[other].set_aside &&
-          !cluster.IsWithdrawn(shard, other)) {
-        machines.insert(machine);
-      }
-    }
-    return machines.size() < 2;
-  });
-}
-
-bool WouldCrowdOutTasks(const Cluster& cluster, ServerId server, MachineId id) {
-  const MachineView& machine = cluster.machines[id];
-  if (!cluster.draft.opened() || IsNeeded(cluster, server) || AwaitedDisk(cluster, server) ||
-      !Accepts(cluster, machine, Slot::Worker(0)) || MayShedTask(cluster)) {
-    return false;
-  }
-  const uint64_t taken = LodgingsTakenByServer(machine, Needs(cluster.job));
-  const auto is_homeless = [](const pb::TaskState& task) {
-    return !task.attempt().has_machine() && !task.attempt().vacant();
-  };
-  return taken > 0 && std::ranges::any_of(cluster.draft.tasks(), is_homeless) &&
-         std::cmp_less(FreeLodgings(cluster, static_cast<int64_t>(taken)), taken);
-}
-
-std::optional<Clearance> PlanClearance(const Cluster& cluster, Slot slot) {
-  // An elastic job makes room for a spare by letting a task leave.
-  const bool helps_spares = cluster.phase() == pb::JobStatus::RUNNING && !MayShedTask(cluster);
-  if (slot.is_server() && !helps_spares && !IsNeeded(cluster, slot.id)) return std::nullopt;
-  const auto peers = slot.is_server() ? std::optional(PeerSites(cluster, slot.id)) : std::nullopt;
-  const auto cost = [&](const Clearance& plan) {
-    const MachineView& machine = cluster.machines[plan.machine];
-    const auto is_server = [](const Eviction& each) { return each.slot.is_server(); };
-    const auto is_copied = [&](const Eviction& each) { return is_server(each) && each.to; };
-    return std::tuple(InTrouble(cluster, machine) || machine.launch_failed[slot.role],
-                      !slot.is_server() && !machine.trained,
-                      std::ranges::count_if(plan.evictions, is_copied),
-                      slot.is_server() && !machine.HasDisk(slot.id),
-                      std::ranges::count_if(plan.evictions, is_server), plan.evictions.size());
-  };
-  const Needs needs(cluster.job);
-  std::optional<Clearance> best;
-  Alike alike;
-  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
-    if (!Accepts(cluster, cluster.machines[id], slot) || (peers && peers->Excludes(id)) ||
-        !alike.IsFirst(cluster.machines[id], needs)) {
-      continue;
-    }
-    std::optional<Clearance> plan = Clearing(cluster, slot, id).Plan();
-    if (plan && !plan->evictions.empty() && (!best || cost(*plan) < cost(*best)))
-      best = std::move(plan);
-  }
-  return best;
+// A goal that is out of reach must leave some of the work for the others.
+bool RoomMaker::Reach(const RoomGoal& goal, Suits suits) {
+  if (work_left_ <= 0) return false;
+  Descent descent(arrangement_, goal, suits, work_left_ / 2);
+  const bool reached = descent.Run();
+  work_left_ -= descent.work();
+  return reached;
 }
 
 }  // namespace nightjar

@@ -1,30 +1,38 @@
-// Shares out room when there is too little. What the job cannot train without comes first: two
-// machines for each shard, and one for each task. See journal/placement-by-need.md.
+// Searches for moves that make room where none is free. See journal/one-planner.md.
 #pragma once
 
-#include "core/master/state/cluster.h"
+#include "core/master/judgement/arrangement.h"
 
 namespace nightjar {
 
-// The slots without a machine, in the order in which they choose one.
-std::vector<Slot> HomelessByNeed(const Cluster& cluster);
-
-// Without this server, one of its shards would be on fewer than two machines.
-bool IsNeeded(const Cluster& cluster, ServerId server);
-// The job can train without this server, but not if it takes that machine's memory from the tasks.
-bool WouldCrowdOutTasks(const Cluster& cluster, ServerId server, MachineId id);
-
-struct Eviction {
-  Slot slot;
-  std::optional<MachineId> to;  // Otherwise placement chooses later.
+// One thing to gain. A search takes nothing from what the job needs in order to train: a shard on
+// two machines stays on two, and every unfinished task that has room keeps some. So each success
+// leaves less to be gained, and none can undo another.
+struct RoomGoal {
+  std::optional<ShardId> second_machine_for;
+  std::optional<ServerId> machine_for;
+  bool room_for_task = false;
+  // The job could do without the gain, so only workers may move for it.
+  bool is_for_spare = false;
 };
-struct Clearance {
-  MachineId machine;
-  std::vector<Eviction> evictions;  // Only the first may have to be withdrawn before it ends.
+
+class RoomMaker {
+ public:
+  // Whether a slot may be sent to a machine.
+  using Suits = absl::FunctionRef<bool(MachineId, Slot)>;
+
+  explicit RoomMaker(Arrangement& arrangement) : arrangement_(arrangement) {}
+
+  // Adds the cheapest moves that reach the goal to the arrangement's last group, or changes nothing
+  // and returns false. All calls share one bound on their work.
+  bool Reach(const RoomGoal& goal, Suits suits);
+
+ private:
+  class Descent;
+
+  Arrangement& arrangement_;
+  // In machines and servers that are looked at. The master does nothing else meanwhile.
+  int64_t work_left_ = 500'000;
 };
-// For a slot that no machine has room for: the fewest attempts whose leaving gives it one. Each is
-// a server that the job can train without, or has somewhere else to go. So every clearance leaves
-// fewer needed slots without a place, and they come to an end.
-std::optional<Clearance> PlanClearance(const Cluster& cluster, Slot slot);
 
 }  // namespace nightjar

@@ -4,14 +4,11 @@
 #include <numeric>
 #include <queue>
 
-#include "core/master/judgement/placement.h"
-
 namespace nightjar {
 namespace {
 
 bool IsSoundFor(const Cluster& cluster, const MachineView& machine, Slot slot) {
-  return !InTrouble(cluster, machine) && !machine.MayBeCutOff() &&
-         !machine.launch_failed[slot.role];
+  return StandingOf(cluster, machine, slot) <= Standing::kUnproven;
 }
 
 bool NeedsAnotherMachine(const Cluster& cluster, ServerId server) {
@@ -65,7 +62,7 @@ Seats::Seats(const Cluster& cluster) : cluster_(cluster), taken_(cluster.machine
 // have yet to be told to leave, so the choice holds while they do.
 void Seats::ReserveRoomFor(ServerId server) {
   const Slot slot = Slot::Server(server);
-  const PeerSites peers(cluster_, server);
+  const PeerSites peers(Arrangement(cluster_), server);
   const Needs needs =
       CanSpare(cluster_, server) ? Needs(cluster_.job, cluster_.draft) : Needs(cluster_.job);
   struct Choice {
@@ -177,8 +174,9 @@ std::vector<MachineId> Seats::ChooseForNewTasks() {
   return chosen;
 }
 
-std::optional<MachineId> ChooseLodging(const Cluster& cluster, TaskIndex task,
-                                       std::optional<MachineId> room) {
+std::optional<MachineId> ChooseBeyondRoom(const Arrangement& arrangement, TaskIndex task,
+                                          std::optional<MachineId> room) {
+  const Cluster& cluster = arrangement.cluster();
   const Slot slot = Slot::Worker(task);
   const auto is_sound = [&](MachineId id) {
     return IsSoundFor(cluster, cluster.machines[id], slot);
@@ -188,9 +186,10 @@ std::optional<MachineId> ChooseLodging(const Cluster& cluster, TaskIndex task,
   const Needs needs(cluster.job, cluster.draft);
   const auto merit = [&](MachineId id) {
     const MachineView& machine = cluster.machines[id];
+    const Occupancy there = arrangement.On(id);
     const auto spare_memory =
-        static_cast<int64_t>(machine.report.memory_bytes() - machine.workers * needs.worker_memory -
-                             machine.servers.size() * needs.server_memory);
+        static_cast<int64_t>(machine.report.memory_bytes() - there.workers * needs.worker_memory -
+                             there.servers * needs.server_memory);
     return std::pair(is_sound(id), spare_memory);
   };
   std::optional<MachineId> best;
@@ -207,22 +206,6 @@ bool MayShedTask(const Cluster& cluster) {
   };
   return IsElastic(cluster.job) && cluster.phase() < pb::JobStatus::EXPORTING &&
          std::ranges::count_if(cluster.draft.tasks(), remains) > LeastWorkers(cluster.job);
-}
-
-int64_t FreeLodgings(const Cluster& cluster, int64_t enough) {
-  const Slot slot = Slot::Worker(0);
-  const Needs needs(cluster.job);
-  int64_t free = -std::ranges::count_if(cluster.draft.tasks(), [](const pb::TaskState& task) {
-    return !task.attempt().has_machine() && !task.attempt().vacant();
-  });
-  for (const MachineView& machine : cluster.machines) {
-    if (!Accepts(cluster, machine, slot)) continue;
-    for (Occupancy after = Occupancy(cluster.job, machine).With(slot);
-         free < enough && HasRoom(machine, slot, after, needs); ++after.workers) {
-      ++free;
-    }
-  }
-  return free;
 }
 
 }  // namespace nightjar

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/master/state/cluster.h"
+#include "core/master/judgement/arrangement.h"
 
 namespace nightjar {
 
@@ -50,14 +50,10 @@ class Seats {
 // Where a task runs, given the best machine with `room` for it. A job with more than its fewest
 // tasks places it even without memory, since the others wait for it at the staleness bound, and
 // rather than try it again on a bad machine. It then leaves, or another does for it.
-std::optional<MachineId> ChooseLodging(const Cluster& cluster, TaskIndex task,
-                                       std::optional<MachineId> room);
+std::optional<MachineId> ChooseBeyondRoom(const Arrangement& arrangement, TaskIndex task,
+                                          std::optional<MachineId> room);
 
 // The job is elastic, and has more than its fewest tasks.
 bool MayShedTask(const Cluster& cluster);
-
-// How many more workers the machines have memory for, once those that lack a machine have one. The
-// count stops at `enough`.
-int64_t FreeLodgings(const Cluster& cluster, int64_t enough);
 
 }  // namespace nightjar

@@ -4,9 +4,8 @@
 
 #include <algorithm>
 
-#include "core/master/judgement/placement.h"
+#include "core/master/judgement/link_survey.h"
 #include "core/master/judgement/relief.h"
-#include "core/master/judgement/room.h"
 #include "core/master/judgement/seats.h"
 #include "core/master/judgement/step_timeout.h"
 #include "core/master/safety/ending.h"
@@ -36,35 +35,11 @@ bool EachShardHasAnother(const Cluster& cluster, ServerId server) {
   });
 }
 
-// The server's disk has failed again and again, and every machine with room has been in trouble.
-bool HasOnlyBadDisks(const Cluster& cluster, Slot slot) {
-  if (!slot.is_server() || cluster.attempt(slot).crashes() < 3) return false;
-  const std::optional<MachineId>& former = cluster.servers[slot.id].former_machine;
-  return former && cluster.machines[*former].disk_failed && !AwaitedDisk(cluster, slot.id) &&
-         !HasBlamelessMachine(cluster, slot);
-}
-
-bool WasMovedForSpare(const Cluster& cluster, Slot slot) {
-  return !slot.is_server() && cluster.observed.moved_for_spare.contains(slot.id);
-}
-
-// The task has failed twice, and the best machine with room for it is in trouble. A task that was
-// healthy until it moved for a spare waits for no second failure, and tries no other new machine.
-bool WorkerHasNoHealthyMachine(const Cluster& cluster, Slot slot) {
-  const pb::AttemptState& attempt = cluster.attempt(slot);
-  const bool was_moved = WasMovedForSpare(cluster, slot);
-  const uint32_t failures = attempt.crashes() + attempt.kills() + attempt.timeouts();
-  if (slot.is_server() || (!was_moved && failures < 2) || MayShedTask(cluster)) return false;
-  const std::optional<MachineId> best = Placer(cluster).Choose(slot);
-  if (!best) return false;
-  const MachineView& machine = cluster.machines[*best];
-  if (was_moved) return InTrouble(cluster, machine) || !machine.trained;
-  // Where workers have trained, a timeout or a kill says little about the machine.
-  return InTrouble(cluster, machine) && (!machine.trained || attempt.crashes() >= 2);
-}
-
-bool HasScorer(const Cluster& cluster) {
-  return std::ranges::any_of(cluster.machines, [](const auto& each) { return each.workers > 0; });
+// How many more workers the machines have memory for, once those that lack a machine have one.
+int64_t SpareRoomForWorkers(const Cluster& cluster) {
+  const auto homeless =
+      std::ranges::count_if(cluster.draft.tasks(), IsHomeless, &pb::TaskState::attempt);
+  return static_cast<int64_t>(FreeRoomForWorkers(Arrangement(cluster))) - homeless;
 }
 
 }  // namespace
@@ -80,12 +55,11 @@ void Attempts::Replace(size_t scorers_wanted) {
   const bool workers_can_be_placed = CanPlace(cluster_, Slot::Worker(0));
   // A task that leaves gets a machine even without memory, so a drain moves only those that fit.
   // The others go on where they are.
-  int64_t lodgings =
-      IsElastic(cluster_.job) ? FreeLodgings(cluster_, cluster_.job.workers()) : INT64_MAX;
+  int64_t room = IsElastic(cluster_.job) ? SpareRoomForWorkers(cluster_) : INT64_MAX;
   for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) {
     const std::optional<Decision> decision =
-        DecideOnWorker(cluster_, liveness_, id, workers_can_be_placed && lodgings > 0);
-    if (decision && !cluster_.task(id).done()) --lodgings;
+        DecideOnWorker(cluster_, liveness_, id, workers_can_be_placed && room > 0);
+    if (decision && !cluster_.task(id).done()) --room;
     if (decision) Apply(Slot::Worker(id), *decision);
   }
   if (state_.reach().Advance(cluster_.clock.now())) DoubtCutMachines();
@@ -94,15 +68,6 @@ void Attempts::Replace(size_t scorers_wanted) {
   for (const auto& [machine, server] : links_.TakeDoubts()) state_.DoubtLink(machine, server);
   KeepScorers(scorers_wanted);
   LeaveSlowMachine();
-  if (gathering_) return;
-  MakeRoom();
-  if (rearranging_) return;
-  for (const PlannedMove& move : rebalancer_.Plan()) {
-    const bool changes_domain = cluster_.MachineOf(move.slot)->report.domain() !=
-                                cluster_.machines[move.to].report.domain();
-    Apply(move.slot, Decision{{pb::Replacement::MOVED, move.evidence}, move.to});
-    if (move.slot.is_server() && changes_domain) state_.AwaitLinkTrial(move.slot.id);
-  }
 }
 
 void Attempts::TrackWholeness(ServerId id) {
@@ -117,7 +82,6 @@ void Attempts::TrackWholeness(ServerId id) {
 void Attempts::ReviewServer(ServerId id) {
   std::optional<Decision> decision = DecideOnServer(cluster_, liveness_, id);
   state_.SetAside(id, decision && decision->sets_aside);
-  if (!decision && making_way_ == id) return;
   const auto pending = pending_.find(id);
   if (!decision && pending != pending_.end() && pending->second.withdrawn &&
       NeedsMembership(pending->second.decision.verdict) && EachShardHasAnother(cluster_, id)) {
@@ -233,7 +197,6 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   if (slot.is_server() && verdict.out_of_memory) state_.NoteOutgrown(attempt.machine());
   if (IsOwnFault(cluster_, slot, verdict)) {
     state_.CountCrash(slot);
-    room_sought_ = {};  // Or its successor would be placed first.
     if (CrashedTooOften(cluster_, slot, verdict)) {
       return state_.Fail(absl::StrCat(slot.Name(), " failed ", attempt.crashes(),
                                       " times without progress, last on ", cluster_.HostOf(slot),
@@ -242,14 +205,7 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   }
   if (verdict.cause == pb::Replacement::KILLED) state_.CountKill(slot);
   if (verdict.never_ran) state_.NoteFailedLaunch(slot);
-  const bool move_failed = WasMovedForSpare(cluster_, slot) &&
-                           verdict.cause != pb::Replacement::MOVED &&
-                           verdict.cause != pb::Replacement::MACHINE_LOST;
-  if (move_failed) state_.NoteFailedMoveForSpare();
-  if (move_failed || (!verdict.cuts_start && BlamesMachine(cluster_, slot, verdict))) {
-    state_.BlameMachine(attempt.machine(), verdict);
-    if (!slot.is_server()) room_sought_ = {};
-  }
+  if (BlamesMachine(cluster_, slot, verdict)) state_.BlameMachine(slot, verdict);
   if (verdict.cause == pb::Replacement::CRASHED && IsOnUnprovenMachine(cluster_, slot))
     state_.CountUnprovenCrash(slot.id);
   if (verdict.cause == pb::Replacement::MACHINE_LOST) state_.NoteLostMachine();
@@ -269,131 +225,99 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   if (!finished) state_.NumberNextAttempt(slot);
 }
 
-void Attempts::Place() {
-  if (rearranging_) return;
+bool Attempts::Place() {
+  server_has_left_ = false;
+  if (waiting_) FinishWaitingMoves();
   gathering_ = gathering_ && AgentsAreStillArriving(cluster_);
-  if (gathering_ && !ServersAgentsHaveArrived(cluster_)) return;
-  Placer placer(cluster_);
-  bool servers_placed = true;
-  std::vector<Slot> homeless = HomelessByNeed(cluster_);
-  const auto is_needed = [&](Slot slot) { return IsNeeded(cluster_, slot.id); };
-  const auto workers = std::ranges::find_if_not(homeless, &Slot::is_server);
-  for (auto next = homeless.begin(); next != homeless.end(); ++next) {
-    // A server may no longer be needed, now that a peer has a place.
-    if (next < workers && cluster_.draft.opened()) {
-      const auto needed = std::find_if(next, workers, is_needed);
-      if (needed != workers) std::rotate(next, needed, needed + 1);
-    }
-    const Slot slot = *next;
-    if (!slot.is_server() && servers_placed) state_.NotePlaced();
-    if (!slot.is_server() && gathering_) return;
-    const pb::AttemptState& attempt = cluster_.attempt(slot);
-    // At the start, workers could use up the memory that a server is still to get.
-    const bool is_first = attempt.number() == 1 || cluster_.job.has_base();
-    if (!slot.is_server() && !servers_placed && is_first &&
-        cluster_.draft.shards(0).in_sync_disks().empty()) {
-      return;
-    }
-    if (cluster_.clock.Since(cluster_.view(slot).last_heard) < LaunchDelay(cluster_, slot))
-      continue;
-    std::optional<MachineId> machine = placer.Choose(slot);
-    if (!slot.is_server()) machine = ChooseLodging(cluster_, slot.id, machine);
-    if (machine) {
-      if (slot.is_server() && WouldCrowdOutTasks(cluster_, slot.id, *machine)) continue;
-      state_.Assign(slot, *machine);
-    } else if (slot.is_server()) {
-      if (!gathering_ && StartsWithout(cluster_, slot.id)) state_.NumberNextAttempt(slot);
-      servers_placed &= attempt.number() > 1;
-    } else {
-      return FreeFinishedTasksRoom();  // Workers are alike, so none of the others fits either.
+  if (waiting_ || (gathering_ && !ServersAgentsHaveArrived(cluster_))) return server_has_left_;
+  // The planner must see the shards as they are once a server has left them.
+  if (server_has_left_) return true;
+  for (MoveGroup& group : PlanMoves(cluster_, ChooseScope())) {
+    if (EndServers(group)) {
+      CarryOut(group);
+    } else if (group.purpose != MoveGroup::Purpose::kOwnPlace) {
+      // The later moves may count on this group's, so they are planned anew once it is done.
+      waiting_ = std::move(group);
+      waiting_since_ = cluster_.clock.now();
+      break;
     }
   }
+  StartWithoutUnplacedServers();
+  return server_has_left_;
 }
 
-// A slot first waits for a while, since its machine may only be restarting.
-void Attempts::MakeRoom() {
-  const bool is_due = making_way_ || cluster_.clock.Since(room_sought_) >= kWitnessedLimit;
-  if (!cluster_.draft.opened() || !is_due) return;
-  if (making_way_) pending_.erase(*std::exchange(making_way_, std::nullopt));
-  if (rearranging_) return Rearrange(*std::exchange(rearranging_, std::nullopt));
-  room_sought_ = cluster_.clock.now();
-  bool is_stuck = false;
-  for (const Slot slot : HomelessByNeed(cluster_)) {
-    const Duration waited = cluster_.clock.Since(cluster_.view(slot).last_heard);
-    const bool lacks_room =
-        waited >= std::max(kStallLimit, LaunchDelay(cluster_, slot)) && !CanPlace(cluster_, slot);
-    if (!(lacks_room || HasOnlyBadDisks(cluster_, slot) ||
-          WorkerHasNoHealthyMachine(cluster_, slot)) ||
-        (!slot.is_server() && cluster_.task(slot.id).done() && HasScorer(cluster_))) {
-      continue;
-    }
-    const std::optional<Clearance> plan = PlanClearance(cluster_, slot);
-    is_stuck |= !plan && lacks_room && (!slot.is_server() || IsNeeded(cluster_, slot.id));
-    if (!plan && !slot.is_server()) break;
-    if (!plan || (!lacks_room && cluster_.machines[plan->machine].trouble)) continue;
-    const Verdict verdict{pb::Replacement::MOVED, slot.Name() + " needs its room"};
-    const bool is_spare = slot.is_server() && !IsNeeded(cluster_, slot.id);
-    for (const auto& [leaver, to] : plan->evictions) {
-      if (!Apply(leaver, {verdict, to})) return;
-      if (is_spare && !leaver.is_server()) state_.NoteMoveForSpare(leaver.id);
-      // The plan is made anew until the server may end, and only then does anything move.
-      if (leaver.is_server() && pending_.contains(leaver.id)) {
-        making_way_ = leaver.id;
-        return;
-      }
-    }
-    state_.Assign(slot, plan->machine);
-  }
-  if (!is_stuck || cluster_.clock.Since(rearrangement_sought_) < kSurveyInterval) return;
-  rearrangement_sought_ = cluster_.clock.now();
-  if (std::optional<Rearrangement> plan = PlanRearrangement(cluster_)) Rearrange(*std::move(plan));
-}
-
-// A plan is dropped if its grounds change before all its leavers may end.
-void Attempts::Rearrange(Rearrangement plan) {
-  const auto is_open = [&](const auto& arrival) {
-    return Accepts(cluster_, cluster_.machines[arrival.second], Slot::Server(arrival.first));
+PlanScope Attempts::ChooseScope() {
+  if (gathering_) return PlanScope::kPlaceServers;
+  if (!cluster_.StoreIsTrusted()) return PlanScope::kPlaceTasks;
+  const auto has_just_waited = [&](Slot slot) {
+    const Moment due = cluster_.view(slot).last_heard + kWaitForRoom;
+    return due > surveyed_ && due <= cluster_.clock.now() && IsHomeless(cluster_.attempt(slot));
   };
-  if (cluster_.clock.Since(rearrangement_sought_) >= kOneFault ||
-      !std::ranges::all_of(plan.arrivals, is_open)) {
-    return;
+  if (cluster_.clock.Since(surveyed_) < kSurveyInterval &&
+      std::ranges::none_of(cluster_.slots, has_just_waited)) {
+    return PlanScope::kUrgentMoves;
   }
-  const Verdict verdict{pb::Replacement::MOVED, "the job needs its room"};
-  for (const pb::Member& leaver : plan.leavers) {
-    if (!cluster_.IsCurrent(leaver)) continue;
-    if (!EachShardHasAnother(cluster_, leaver.server()) ||
-        !Apply(Slot::Server(leaver.server()), {verdict}))
-      return;
-    if (!pending_.contains(leaver.server())) continue;
-    making_way_ = leaver.server();
-    rearranging_ = std::move(plan);
-    return;
+  surveyed_ = cluster_.clock.now();
+  return PlanScope::kEverything;
+}
+
+// False while one of the group's servers must run on. ReviewServer ends one that has been withdrawn
+// as soon as it may.
+bool Attempts::EndServers(const MoveGroup& group) {
+  bool all_ended = true;
+  for (const auto& [slot, to] : group.moves) {
+    if (!slot.is_server() || !cluster_.attempt(slot).has_machine()) continue;
+    if (EachShardHasAnother(cluster_, slot.id))
+      server_has_left_ |= Apply(slot, {{pb::Replacement::MOVED, group.reason}});
+    all_ended &= !cluster_.attempt(slot).has_machine();
   }
-  for (const auto& [server, machine] : plan.arrivals) state_.Assign(Slot::Server(server), machine);
-  const Needs needs(cluster_.job);
-  for (const auto& [server, id] : plan.arrivals) {
-    const MachineView& machine = cluster_.machines[id];
-    for (TaskIndex task = 0; task < cluster_.workers.size(); ++task) {
-      const Slot worker = Slot::Worker(task);
-      if (cluster_.MachineOf(worker) == &machine &&
-          !HasRoom(machine, worker, Occupancy(cluster_.job, machine), needs)) {
-        Apply(worker, {verdict});
-      }
+  return all_ended;
+}
+
+void Attempts::CarryOut(const MoveGroup& group) {
+  for (const auto& [slot, to] : group.moves) {
+    if (!slot.is_server() && cluster_.attempt(slot).has_machine()) {
+      Apply(slot, {{pb::Replacement::MOVED, group.reason}});
+      if (group.purpose == MoveGroup::Purpose::kSpareRoom) state_.SetMovedForSpare(slot.id, true);
+    }
+    if (!to || !IsHomeless(cluster_.attempt(slot))) continue;
+    state_.Assign(slot, *to);
+    // Workers may be unable to reach the new domain of a server that has moved there by choice.
+    const auto from = slot.is_server() ? cluster_.servers[slot.id].former_machine : std::nullopt;
+    if (from && !group.reason.empty() &&
+        cluster_.machines[*from].report.domain() != cluster_.machines[*to].report.domain()) {
+      state_.AwaitLinkTrial(slot.id);
     }
   }
 }
 
-// A finished task's worker only waits for the job's end. Programs tend to give task 0 last things
-// to do, so that goes last.
-void Attempts::FreeFinishedTasksRoom() {
-  if (std::ranges::all_of(cluster_.draft.tasks(), &pb::TaskState::done)) return;
-  for (auto id = static_cast<uint32_t>(cluster_.workers.size()); id-- > 0;) {
-    const Slot slot = Slot::Worker(id);
-    const MachineView* machine = cluster_.MachineOf(slot);
-    if (cluster_.task(id).done() && machine != nullptr && Accepts(cluster_, *machine, slot)) {
-      return state_.EndAttempt(slot);
-    }
+// The moves are given up if their grounds change before all their servers may end.
+void Attempts::FinishWaitingMoves() {
+  const auto is_possible = [&](const Move& move) {
+    const bool must_stay = move.slot.is_server() && cluster_.attempt(move.slot).has_machine() &&
+                           !EachShardHasAnother(cluster_, move.slot.id);
+    return !must_stay && (!move.to || Accepts(cluster_, cluster_.machines[*move.to], move.slot));
+  };
+  if (cluster_.clock.Since(waiting_since_) < kOneFault &&
+      std::ranges::all_of(waiting_->moves, is_possible)) {
+    if (!EndServers(*waiting_)) return;
+    CarryOut(*waiting_);
   }
+  for (const Move& move : waiting_->moves) {
+    if (move.slot.is_server()) pending_.erase(move.slot.id);
+  }
+  waiting_.reset();
+}
+
+void Attempts::StartWithoutUnplacedServers() {
+  bool all_placed = true;
+  for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
+    const Slot slot = Slot::Server(id);
+    if (cluster_.attempt(slot).has_machine()) continue;
+    if (!gathering_ && StartsWithout(cluster_, id)) state_.NumberNextAttempt(slot);
+    all_placed &= cluster_.attempt(slot).number() > 1;
+  }
+  if (all_placed) state_.NotePlaced();
 }
 
 void Attempts::Resize() {

@@ -3,8 +3,7 @@
 
 #include "core/master/judgement/links.h"
 #include "core/master/judgement/pace.h"
-#include "core/master/judgement/rearrangement.h"
-#include "core/master/judgement/rebalance.h"
+#include "core/master/judgement/planner.h"
 #include "core/master/judgement/replacement.h"
 #include "core/master/state/state_editor.h"
 
@@ -17,8 +16,9 @@ class Attempts {
 
   // Replaces what must go. `scorers_wanted` workers are kept running after their tasks retire.
   void Replace(size_t scorers_wanted);
-  // Finds machines for attempts without one. The shards must have been reviewed since Replace.
-  void Place();
+  // Carries out the planner's moves. The shards must have been reviewed since Replace, and must be
+  // again if this returns true: a server has then been ended or withdrawn.
+  bool Place();
   // Adds tasks to an elastic job, or lets some leave. Comes after Place.
   void Resize();
   std::set<MachineId> TakeUnconfirmedLinkEnds() { return links_.TakeUnconfirmed(); }
@@ -36,9 +36,11 @@ class Attempts {
   void SurveyLinks();
   void DoubtCutMachines();
   void FollowUp(TaskIndex id);
-  void FreeFinishedTasksRoom();
-  void MakeRoom();
-  void Rearrange(Rearrangement plan);
+  PlanScope ChooseScope();
+  void CarryOut(const MoveGroup& group);
+  bool EndServers(const MoveGroup& group);
+  void FinishWaitingMoves();
+  void StartWithoutUnplacedServers();
   void KeepScorers(size_t wanted);
   void LeaveSlowMachine();
   bool AllServersAreWhole() const;
@@ -52,14 +54,13 @@ class Attempts {
   Liveness liveness_;
   Links links_;
   PaceSurvey pace_;
-  Rebalancer rebalancer_{cluster_};
   std::map<ServerId, Pending> pending_;
   bool gathering_ = true;
-  Moment room_sought_{};
-  std::optional<ServerId> making_way_;  // It has been withdrawn for a clearance.
-  std::optional<Rearrangement>
-      rearranging_;  // It waits for that server. Nothing is placed meanwhile.
-  Moment rearrangement_sought_{};
+  Moment surveyed_{};  // When the planner was last asked for everything.
+  // Moves that wait for the withdrawal of a server among them. Nothing else is placed meanwhile.
+  std::optional<MoveGroup> waiting_;
+  Moment waiting_since_{};
+  bool server_has_left_ = false;  // During this call of Place.
 };
 
 }  // namespace nightjar

@@ -14,6 +14,9 @@ namespace nightjar {
 // An empty task, at attempt 0, if the state is from before it was numbered.
 const pb::TaskState& TaskIn(const pb::MasterState& state, TaskIndex id);
 const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot);
+inline bool IsHomeless(const pb::AttemptState& attempt) {
+  return !attempt.has_machine() && !attempt.vacant();
+}
 inline bool MayLaunch(const pb::AttemptState& attempt) {
   return attempt.has_machine() && !attempt.needs_fence();
 }

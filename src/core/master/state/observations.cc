@@ -42,6 +42,8 @@ Observations::Observations(const pb::JobShape& job, const pb::MasterState& state
       machines(static_cast<size_t>(state.machines_size())),
       servers(ShardMap(job).servers()),
       shards(static_cast<size_t>(state.shards_size())) {
+  for (int id = 0; id < state.machines_size(); ++id)
+    machines[id].trained = state.machines(id).trained();
   for (ServerId id = 0; id < servers.size(); ++id) {
     slots.push_back(Slot::Server(id));
     const pb::AttemptState& attempt = state.servers(static_cast<int>(id)).attempt();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "core/master/state/health.h"
 #include "core/master/state/listening.h"
 #include "core/master/state/reach.h"
 #include "core/protocol/control.h"
@@ -75,16 +76,15 @@ struct MachineView : Contact {
   RecentShare worked{2};  // These two are in cores, of the whole machine: see state/strain.h.
   RecentShare stolen{2};
 
-  std::optional<Moment> trouble;         // When an attempt here last lost its disk or its peers.
+  std::array<Health, 2> health;          // By role.
   std::optional<ServerId> cut_from;      // Until its agent has reached that server.
   std::optional<ServerId> doubted_link;  // Likewise, but nothing here has failed to reach it.
   std::optional<ServerId> trying;        // The server of its latest link trial.
   bool missed_by_workers =
-      false;  // A server here was once replaced because they could not reach it.
-  std::optional<Moment> disk_failed;
-  std::array<std::optional<Moment>, 2> launch_failed;  // By role, until a launch works.
-  bool ran_worker = false;                             // One has reported from here to this master.
-  bool trained = false;                                // One has saved a step here, likewise.
+      false;                   // A server here was once replaced because they could not reach it.
+  bool ran_worker = false;     // One has reported from here to this master.
+  bool start_was_cut = false;  // One was cut off as it started, and none has trained here since.
+  bool trained = false;        // As in MachineState.
   std::optional<Moment> found_slow;
   double slow_share = 0;  // For how much of its time the job then waited for this machine.
 
@@ -209,14 +209,10 @@ struct Observations {
   Moment publishing_advanced{};
   std::vector<Moment> task_advanced;  // When each was last seen to save a step, in any attempt.
   std::map<TaskIndex, std::pair<uint64_t, uint64_t>> task_places;  // Saved split and record.
-  // By task, since its last progress: its crashes on machines where no worker had trained.
-  std::map<TaskIndex, uint32_t> unproven_crashes;
-  // Healthy tasks that gave their room to a spare replica, and have saved no step since.
-  std::set<TaskIndex> moved_for_spare;
-  std::optional<Moment> move_for_spare_failed;  // When an attempt of such a task last did.
-  std::set<MachineId> unordered_trials;         // Their agents have yet to hear of a doubted link.
+  // When a worker last failed on a machine where none had trained.
+  std::optional<Moment> unproven_machine_failed;
+  std::set<MachineId> unordered_trials;  // Their agents have yet to hear of a doubted link.
   Reach reach;
-  bool trained_before_reboot = false;  // Some machine had, that has a new agent since.
   SavePointSearch search;
   std::optional<PaceSetter> pace_setter;
 

@@ -125,7 +125,7 @@ void Reports::Hear(Contact& contact, const MachineView& machine, bool typical) {
 void Reports::HearProcess(Slot slot) {
   MachineView& machine = observed_.machines[cluster_.attempt(slot).machine()];
   if (!cluster_.view(slot).heard) {
-    machine.launch_failed[slot.role].reset();
+    machine.health[slot.role].Mend(Health::Cause::kLaunch);
     machine.ran_worker |= !slot.is_server();
     machine.start_advanced = cluster_.clock.now();
   }
@@ -261,9 +261,8 @@ void Reports::NoteMachine(MachineId id, pb::AgentReport report) {
   if (state_.NoteAgent(id, report)) {
     machine.has_new_agent = true;
     machine.heard = false;
-    machine.trouble.reset();
-    // It may have come back without a mount.
-    observed_.trained_before_reboot |= std::exchange(machine.trained, false);
+    machine.health = {};
+    state_.SetTrained(id, false);  // It may have come back without a mount.
   }
   if (report.draining() != machine.report.draining()) {
     machine.draining_since = cluster_.clock.now();
@@ -518,12 +517,12 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
       before.joined() && report.saved_steps() > before.saved_steps()) {
     observed_.task_advanced[id] = cluster_.clock.now();
     if (report.saved_steps() > report.seeking_steps()) {
-      observed_.machines[cluster_.task(id).attempt().machine()].trained = true;
-      observed_.moved_for_spare.erase(id);
+      state_.SetTrained(cluster_.task(id).attempt().machine(), true);
+      state_.SetMovedForSpare(id, false);
     }
   }
   // A new master may see no step, since all tasks can be waiting for one that was lost.
-  observed_.machines[cluster_.task(id).attempt().machine()].trained |= report.warmed_up();
+  if (report.warmed_up()) state_.SetTrained(cluster_.task(id).attempt().machine(), true);
   if (MadeFirstContact(observed_.workers[id].report, report))
     observed_.last_first_contact = cluster_.clock.now();
   AddStepTimes(observed_.workers[id].report, report, observed_.step_times);

@@ -259,7 +259,13 @@ void StateEditor::SetAddress(ServerId id, const std::string& address) {
 }
 
 void StateEditor::NoteFailedLaunch(Slot slot) {
-  observed_.machines[attempt(slot).machine()].launch_failed[slot.role] = cluster_.clock.now();
+  Health& health = observed_.machines[attempt(slot).machine()].health[slot.role];
+  health.NoteFailure(cluster_.clock.now(), Health::Cause::kLaunch);
+}
+
+void StateEditor::CountUnprovenCrash(TaskIndex id) {
+  pb::AttemptState& attempt = this->attempt(Slot::Worker(id));
+  attempt.set_unproven_crashes(attempt.unproven_crashes() + 1);
 }
 
 void StateEditor::CountCrash(Slot slot) { attempt(slot).set_crashes(attempt(slot).crashes() + 1); }
@@ -294,6 +300,7 @@ uint32_t StateEditor::CountTimeout(TaskIndex id) {
 void StateEditor::NoteCutStart(TaskIndex id) {
   pb::AttemptState& attempt = this->attempt(Slot::Worker(id));
   attempt.set_cut_starts(attempt.cut_starts() + 1);
+  observed_.machines[attempt.machine()].start_was_cut = true;
 }
 
 void StateEditor::NoteStart(Duration lasted) {
@@ -304,11 +311,14 @@ void StateEditor::NoteStart(Duration lasted) {
 
 void StateEditor::ForgiveCrashes(Slot slot) {
   attempt(slot).clear_crashes();
+  attempt(slot).clear_unproven_crashes();
   attempt(slot).clear_kills();
   attempt(slot).clear_stalls();
-  if (slot.is_server())
-    draft_.mutable_machines(static_cast<int>(attempt(slot).machine()))->clear_outgrown_memory();
   attempt(slot).clear_timeouts();
+  if (!slot.is_server()) return;
+  const MachineId machine = attempt(slot).machine();
+  draft_.mutable_machines(static_cast<int>(machine))->clear_outgrown_memory();
+  observed_.machines[machine].health[slot.role].Mend(Health::Cause::kDisk);
 }
 
 void StateEditor::SetWhole(ServerId id, bool whole) {
@@ -340,6 +350,12 @@ bool StateEditor::NoteAgent(MachineId id, const pb::AgentReport& report) {
   return restarted;
 }
 
+void StateEditor::SetTrained(MachineId id, bool trained) {
+  observed_.machines[id].trained = trained;
+  observed_.machines[id].start_was_cut = false;
+  draft_.mutable_machines(static_cast<int>(id))->set_trained(trained);
+}
+
 void StateEditor::NoteOutgrown(MachineId id) {
   draft_.mutable_machines(static_cast<int>(id))
       ->set_outgrown_memory(cluster_.machines[id].report.memory_bytes());
@@ -350,9 +366,21 @@ void StateEditor::DoubtLink(MachineId id, ServerId server) {
   observed_.unordered_trials.insert(id);
 }
 
-void StateEditor::BlameMachine(MachineId id, const Verdict& verdict) {
-  MachineView& machine = observed_.machines[id];
-  machine.trouble = cluster_.clock.now();
+void StateEditor::BlameMachine(Slot slot, const Verdict& verdict) {
+  MachineView& machine = observed_.machines[attempt(slot).machine()];
+  const Moment now = cluster_.clock.now();
+  const bool is_disk = verdict.cause == pb::Replacement::DISK_FAILED;
+  machine.health[slot.role].NoteFailure(now,
+                                        is_disk ? Health::Cause::kDisk : Health::Cause::kOther);
+  // A bad link would fail the other role as well.
+  if (verdict.cause == pb::Replacement::UNREACHABLE || verdict.cause == pb::Replacement::SILENT) {
+    for (Health& health : machine.health) health.NoteFailure(now, Health::Cause::kOther);
+  }
+  // A hang may be the work's own, unless the task was healthy until it moved here.
+  const bool may_be_its_work =
+      verdict.cause == pb::Replacement::HUNG && !attempt(slot).moved_for_spare();
+  if (!slot.is_server() && !machine.trained && !may_be_its_work)
+    observed_.unproven_machine_failed = now;
   if (verdict.cut_from) {
     machine.cut_from = verdict.cut_from;
     // A successor at the link's other end would miss the servers here.
@@ -363,7 +391,6 @@ void StateEditor::BlameMachine(MachineId id, const Verdict& verdict) {
     machine.missed_by_workers = true;
     for (const ServerId server : machine.servers) AwaitLinkTrial(server);
   }
-  if (verdict.cause == pb::Replacement::DISK_FAILED) machine.disk_failed = cluster_.clock.now();
 }
 
 void StateEditor::InstallConfig(ShardId id, pb::ShardConfig next) {
@@ -529,10 +556,7 @@ void StateEditor::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
       // It got past the point where it hung, though the row that it crashes on may still be ahead.
       attempt(Slot::Worker(id)).clear_stalls();
       attempt(Slot::Worker(id)).clear_kills();
-      if (moved) {
-        ForgiveCrashes(Slot::Worker(id));
-        observed_.unproven_crashes.erase(id);
-      }
+      if (moved) ForgiveCrashes(Slot::Worker(id));
     }
   }
   for (int matrix = 0; matrix < std::min(report.clocks_size(), task.clocks_size()); ++matrix) {

@@ -71,9 +71,10 @@ class StateEditor {
   // Adds the slot's current attempt to the record that users see.
   void RecordReplacement(Slot slot, const Verdict& verdict);
   void NoteFailedLaunch(Slot slot);
-  void CountUnprovenCrash(TaskIndex id) { ++observed_.unproven_crashes[id]; }
-  void NoteMoveForSpare(TaskIndex id) { observed_.moved_for_spare.insert(id); }
-  void NoteFailedMoveForSpare() { observed_.move_for_spare_failed = cluster_.clock.now(); }
+  void CountUnprovenCrash(TaskIndex id);
+  void SetMovedForSpare(TaskIndex id, bool moved) {
+    attempt(Slot::Worker(id)).set_moved_for_spare(moved);
+  }
   void CountCrash(Slot slot);
   void CountKill(Slot slot) { attempt(slot).set_kills(attempt(slot).kills() + 1); }
   // Its attempt is about to be replaced as hung. The successor gets more time.
@@ -94,12 +95,13 @@ class StateEditor {
   MachineId AddMachine(const std::string& name);
   // Returns whether this is another incarnation of the agent than the last.
   bool NoteAgent(MachineId id, const pb::AgentReport& report);
-  // New attempts avoid the machine for a while.
+  void SetTrained(MachineId id, bool trained);
   void AwaitLinkTrial(ServerId id) { observed_.servers[id].untried_by_workers = true; }
   void NoteOutgrown(MachineId id);
   Reach& reach() { return observed_.reach; }
   void DoubtLink(MachineId id, ServerId server);
-  void BlameMachine(MachineId id, const Verdict& verdict);
+  // New attempts avoid the slot's machine for a while.
+  void BlameMachine(Slot slot, const Verdict& verdict);
   void NoteSlowMachine(MachineId id, double share) {
     observed_.machines[id].found_slow = cluster_.clock.now();
     observed_.machines[id].slow_share = share;

@@ -147,6 +147,7 @@ void ReopenJob(pb::MasterState& state) {
   for (pb::ShardState& shard : *state.mutable_shards()) shard.clear_part();
   for (pb::TaskState& task : *state.mutable_tasks()) {
     task.mutable_attempt()->clear_crashes();
+    task.mutable_attempt()->clear_unproven_crashes();
     task.mutable_attempt()->clear_timeouts();
     // The user may have raised --start-timeout, as the failure advised.
     if (has_failed) task.mutable_attempt()->clear_follows_timeout();

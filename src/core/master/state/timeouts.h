@@ -66,7 +66,9 @@ constexpr Duration kLongerThanAPause = 2 * kPromise;
 
 // How long new attempts avoid a machine.
 
-constexpr Duration kTroubleLasts = 2 * kPromise;  // It lost its disk or its peers.
+constexpr Duration kFirstBackoff = kPromise / 2;  // After a failure there: see Health.
+constexpr Duration kLongestBackoff = 10 * kPromise;
+constexpr Duration kTroubleLasts = 4 * kFirstBackoff;
 constexpr Duration kSlownessLasts = 10 * kPromise;
 
 }  // namespace nightjar

@@ -1,0 +1,67 @@
+# One planner for placement
+
+## The problem
+
+Seven planners answered the question of where work should run, and flags in `Attempts` kept them apart. Three of them made room in different ways: a greedy clearance of one machine, a search for a whole placement, and a rule that moved a confinement round a ring. A machine had eight marks of trust, and four more tables held the memory of failed tries, each with its own delay. Only the master's memory held them.
+
+Each gap between two of these was a stall or a needless failure. Five were known issues.
+
+## The design
+
+| Part | Where | What it replaces |
+| --- | --- | --- |
+| A health record for each machine and role | `state/health` | The marks `trouble`, `disk_failed` and `launch_failed`, and three schedules of retries |
+| One function without state, which returns moves by priority | `judgement/planner` | The loops of `Place` and `MakeRoom`, and the moves that hid among the verdicts |
+| One worksheet, so that each move sees those before it | `judgement/arrangement` | Three private counts of what each machine would run |
+| One search for room | `judgement/room` | The clearance, the rearrangement and the way out of a confinement |
+| One ranking of machines for a server | `judgement/preference` | Four |
+| One loop that carries out the moves | `Attempts::Place` | `making_way_`, `rearranging_` and two timers |
+
+Every server still ends through [the one rule](ending-a-server.md). If a group of moves must wait for a withdrawal, nothing else is placed until it is done or dropped. A move that needs no other does not hold the rest up.
+
+### The health record
+
+A failure rests the machine for 15 s, and four times as long after each failed try, up to five minutes. New attempts avoid it for the next longer period. Broken links and slowness stay outside the record: an agent can test a link, and the pace survey measures speed, so neither needs a guess.
+
+Machines on which no worker has trained share one more mark, since they may all lack the same mount. A crash on one keeps work from all of them for a minute. Before, each had a first try for free. This is where most of the saved moves come from.
+
+The store now holds which machines have trained, which task has just moved for a third replica, and how many of a task's crashes were on unproven machines. Older states lack these fields, which is how every new master began before.
+
+### The search
+
+Workers are all alike, so the search moves only servers, and counts the room that they leave. The old search had to house everything at once, and tried subsets of all servers. The new one gains one thing: a shard's second machine, one task's room, or a place for one server. It may lose nothing that the job needs, so its gains cannot undo each other, and it is simply repeated. Eight machines are cleared in one plan, where six were out of reach. Two machines with both replicas of a shard are cleared one after the other.
+
+## Results
+
+The first version, against f260537d, on 5,400 seeds of `--weather lasting` from 5000000: both passed all, and recovered alike. Healthy attempts were moved 2,330 times in place of 4,304.
+
+## When a whole ring gets notice
+
+Servers left in the order of their numbers, each once its shards had two other replicas. Now the server with the most shards at risk goes first. It goes even if that leaves another shard with one replica, and the job then waits for the copy. An agent that only goes to another job has no deadline, so it does not cause that.
+
+| Servers in the ring | Rounds of copying until every shard has a new replica: before | Now |
+| --: | --: | --: |
+| 3 | 1 | 1 |
+| 4 | 2 | 1 |
+| 5 | 2 | 1 |
+
+**A ring of three gains nothing, and it is the usual ring.** A server has one attempt at a time, so one that moves is no longer a source. With k of three servers moved, 3 − k links send and k receive, and the lesser of those is one for k = 1 and for k = 2. Moving a second server would only stop the job. So 0.8 GB on links of 25 MB/s still need 32 s, and a shorter notice ends in a continuation. Three pairs of machines could do it in 11 s, but only if an attempt could go on serving while its successor copies. That changes the replicas' protocol, and was not built.
+
+## Wrong guesses
+
+- **That 1,300 lines would go.** The master instead grew by about 150. The estimate counted the planners as copies of each other. But most of their lines are preferences that a test or a user asks for, such as domains, shelter, crowding, the first layout and the forecasts for slow machines. Only the three ways of making room and the rankings were duplicates.
+- **That the first kill after a move for a third replica could be put down to chance.** Where the machine does kill every worker, that costs one more start, which `MoveForSpare` forbids. The move is still undone at once, and tried again after one minute in place of five.
+- **That any failure on an unproven machine speaks against all of them.** A worker that hangs on a long step then left idle machines for crowded ones, and pushed healthy workers out. A hang counts only if the task was healthy until it moved.
+- **That a task's complaints about servers always count.** Two tasks moved for a third replica to two machines behind a cut, and together outvoted the servers, which were replaced for three minutes. The old planner escaped in that test only by putting both on one machine. Such a task no longer counts against servers.
+
+## What remains
+
+- **A cold start after a move for a third replica** [is still cut off](bugs/cold-start-keeps-replica-away.md). For 30 s it looks exactly like a hang, and the job stands still meanwhile.
+- **A cut-off machine for workers** [still has servers moved as a trial](bugs/cut-worker-machine-replaces-healthy-servers.md). No planner can tell which side is cut until idle agents listen on a port.
+- **Leaving tasks still overfill memory.** We weighed three cures, and built none.
+
+| Cure | Why not |
+| --- | --- |
+| A leaving task waits for room. | The others wait for it at the staleness bound, so none finishes and frees any. The test's job never reads, so it would pass, and real jobs would stop for good. |
+| Tasks take turns in the room. | Each turn costs a fence, a start and a seek, and gains only the staleness in steps. A mild overfill, which the margins usually absorb, would become minutes of crawling. |
+| The rest of a begun split goes to another task. | This is the right cure. A split would need a first record in grants, cursors, save points and custom parsers, and `spec/leave.pml` must cover it. |
