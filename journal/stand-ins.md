@@ -80,4 +80,4 @@ An eighth of the night, on real machines and with all other changes, gave 0.1095
 ## An open suspicion
 
 A night of steps without stand-ins lost 0.23% on harsh hosts, although its round trip of 1 s held only 12 million rows. So lateness is not all that costs loss.
-A primary closes the network's window with every log entry, and Adam adds up the squares of those parts. Where a window's parts agree, that sum is below the square of the whole, and the step is larger by up to the root of their number. Waiting reads close more entries. This was not tested.
+A primary closes the network's window with every log entry, and Adam adds up the squares of those parts. Where a window's parts agree, that sum is below the square of the whole, and the step is larger by up to the root of their number. Waiting reads close more entries. This was not tested, and the 0.23% [came from another set of held-out rows](where-the-time-goes.md#the-nights-at-c991e92e).

@@ -170,7 +170,7 @@ A draw that spares every shard was not run. The loan took 476 core-hours, of whi
 ## What stands in the way
 
 - **Speed: the slowest backup.** Every commit waits for all three replicas, and one machine in a hundred runs at a quarter of its speed. Half of the cores wait for it. Its worker has already yielded, and a backup that cannot keep up gains nothing from a commit on two of three. What remains is to take replicas off a machine that stays slow, or to give a backup fewer bytes and less to apply. The first 25 s also run at two thirds of the speed.
-- **Loss: 0.24% above the best earlier night, where 0.1% is allowed.** The two calm nights had very different delays and roundings, and their losses agree to 0.01%. So today's changes are probably not the cause, and it lies between cb3e2a31 and 69e350d6. The eighth does not show it. We blamed 150 round trips for the 0.11836 of 15cce076, and that may have been the same fault. [Stand-ins](stand-ins.md) names one suspect.
+- **Loss: 0.24% above the best earlier night, where 0.1% is allowed.** The two calm nights had very different delays and roundings, and their losses agree to 0.01%. So today's changes are probably not the cause, and it lies between cb3e2a31 and 69e350d6. The eighth does not show it. We blamed 150 round trips for the 0.11836 of 15cce076, and that may have been the same fault. [Stand-ins](stand-ins.md) names one suspect. Both of these points [were misread](#the-nights-at-c991e92e).
 
 ## Reading the tool's output
 
@@ -179,7 +179,6 @@ A second reader checked the calm night's tables against its records, and they ma
 - It prints 271.8 s, which is the age of the last status, 2 s after the job's own 269.8 s. Its phases sum to more, since scoring runs beside the export.
 - It prints 7.22 µs a row for all that kept the cores busy. The 5.6 µs above leave out the hosts' own programs (0.94), the recorder and the kernel's threads.
 
-`machine_log.py` takes no options, and records until it is stopped even if it is given `--help`.
 
 ## Questions for a night whose leads follow steal
 
@@ -187,3 +186,38 @@ The calm night's records show that the pace setter still led its shard for 205 o
 
 1. What does that gain, and which thread of the slowest machine is full then?
 2. Is the loss of 0.11847 really worse than the earlier 0.118185? The planted model's loss is 0.11781 on our 4 million held-out rows, and 0.11754 on 2 million. That gap is the same as ours. On the eighth's seed the two sets agree, which would explain why it shows nothing. The earlier nights did not record how many rows they held out, so this night is scored on the 2 million.
+
+## The nights at c991e92e
+
+One calm run and one with faults, in one loan of 246 core-hours. Both counted exactly 12 billion rows and 355,873,914 clicks.
+
+**The calm night took 236 s, and the limit was 105 s.** A row took as much work as at 1a12758a, 3.41 µs in workers and 1.40 in servers, and neighbours took about as much time. So the gain from 270 s is probably that of the leads, although the loans differ.
+
+| Seconds since launch | Half of the machines | 90% | The last | Tail |
+| --- | --: | --: | --: | --: |
+| Planning, on one machine | | | 2.9 | |
+| Its first step | 5.9 | 6.5 | 7.6 | 1.1 |
+| Its last step | 222.7 | 222.7 | 224.9 | 2.2 |
+| Its part of the model is sent | 229.5 | 231.5 | 235.5 | 4 |
+| Published | | | 236.4 | |
+
+| During training | Least | Median machine | 90% | Most | The most frequent pace setter |
+| --- | --: | --: | --: | --: | --: |
+| Cores computing, in the worker | 10% | 24% | 26% | 28% | 10% |
+| Cores in the server | 8% | 9% | 11% | 17% | 8% |
+| Cores idle | 32% | **44%** | 47% | 49% | 32% |
+| Cores lost to neighbours | 0% | 6% | 14% | 41% | 41% |
+| The server's three weights' threads, of one core | 38% | 47% | 56% | 83% | 42% |
+| The server's loop, of one core | 14% | 23% | 27% | 40% | 14% |
+| Sent, MB/s | 26 | 104 | 142 | 150 | 26 |
+
+One machine was named as the pace setter in 170 of 414 looks, and it was also the last to finish.
+
+**The loss was never worse.** On 2 million held-out rows the night had 0.11824, which is 0.05% above the 0.118185 of cb3e2a31. On 4 million, the night with faults had 0.11843. Those are 0.00070 and 0.00062 above the planted model. If the earlier nights held out 2 million, theirs were 0.00065.
+We cannot prove that they did, since they kept no record of it. But on 4 million they would have been 0.00038 above the floor, and four later nights with very different delays all lie within 0.00004 of each other.
+**Wrong guess.** We had suspected Adam's partial windows, and planned to bisect with nights. Printing the planted loss of each set took a minute. So a loss should be recorded with its rows, and with the floor.
+
+**Hand-overs spoiled the save points.** Leads moved 30 times in the calm night, and four of its five cuts lost a primary. So it paid for only one whole save point.
+
+**With faults the night took 444 s.** The faults were those of 1a12758a, with the fifth drawn from seed 2028. That draw took a whole shard too. The only sound save point was 75 s old, so 4.1 billion rows were trained again, which cost 80 s. The continuation loaded in 12 s, though half of the machines needed only 6.
+It then trained 45 million rows a second, where the job before it had trained 55. By then 13 machines lost over a fifth of their time, and not 9.
