@@ -35,6 +35,23 @@ template <typename Visit>
   for (; at < width; ++at) visit(at, RunLength<1>());
 }
 
+// With AVX2, GCC would convert a run of 16 value by value. So arithmetic takes it in two halves.
+constexpr size_t kHalfRun = 8;
+
+template <typename Visit>
+[[gnu::always_inline]] inline void ForEachHalfRun(size_t width, Visit visit) {
+  ForEachValueRun(
+      width, [&]<size_t kLength>(size_t at, RunLength<kLength> length)
+                 __attribute__((always_inline)) {
+                   if constexpr (kLength > kHalfRun) {
+                     visit(at, RunLength<kHalfRun>());
+                     visit(at + kHalfRun, RunLength<kHalfRun>());
+                   } else {
+                     visit(at, length);
+                   }
+                 });
+}
+
 // GCC makes one instruction of this, and several of __builtin_convertvector.
 template <typename Narrow, typename Wide, size_t... kLanes>
 [[gnu::always_inline]] inline void WidenLanes(const Narrow& narrow, Wide& wide,
@@ -86,12 +103,17 @@ template <typename Pushed>
   float sum = 0;
   ForEachValueRun(
       size, [&]<size_t kLength>(size_t at, RunLength<kLength>) __attribute__((always_inline)) {
-        RunOf<float, kLength> run;
-        LoadRun<kLength>(values + at, run);
-        run *= scale;
-        run *= run;
-        sum += CombineLanes<float, kLength>(
-            run, [](auto& a, const auto& b) __attribute__((always_inline)) { a += b; });
+        constexpr size_t kPart = std::min(kLength, kHalfRun);
+        RunOf<float, kPart> runs[kLength / kPart];
+#pragma GCC unroll 2
+        for (size_t i = 0; i < kLength / kPart; ++i) {
+          LoadRun<kPart>(values + at + i * kPart, runs[i]);
+          runs[i] *= scale;
+          runs[i] *= runs[i];
+        }
+        if constexpr (kLength > kPart) runs[0] += runs[1];
+        sum += CombineLanes<float, kPart>(
+            runs[0], [](auto& a, const auto& b) __attribute__((always_inline)) { a += b; });
       });
   return sum;
 }
@@ -103,11 +125,11 @@ template <typename Pushed, typename Stored>
   // The values of a row draw numbers that lie evenly apart.
   constexpr uint32_t kGolden = 0x9e3779b9;
   static constexpr auto kOffsets = [] {
-    std::array<uint32_t, 16> offsets{};
+    std::array<uint32_t, kHalfRun> offsets{};
     for (uint32_t i = 0; i < offsets.size(); ++i) offsets[i] = i * kGolden;
     return offsets;
   }();
-  ForEachValueRun(
+  ForEachHalfRun(
       size, [&]<size_t kLength>(size_t at, RunLength<kLength>) __attribute__((always_inline)) {
         RunOf<float, kLength> pushed;
         RunOf<float, kLength> run;
@@ -145,6 +167,9 @@ RowwiseAdagrad::RowwiseAdagrad(const pb::MatrixSpec& matrix)
   if (const float unit = matrix.bias_unit(); unit > 0) {
     bias_rate_ = {rate_.inverse / std::sqrt(unit), rate_.beta / unit};
   }
+  bias_rate_.rare_squares = matrix.schedule().rare_squares();
+  rate_.rare_squares =
+      bias_rate_.rare_squares / static_cast<float>(std::max<size_t>(width_ - biases_, 1));
 }
 
 void RowwiseAdagrad::SetLateShare(float share) {

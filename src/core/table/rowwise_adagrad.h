@@ -23,6 +23,9 @@ struct [[gnu::packed]] EmbeddingState {
 // gets the late rows' share of that, and those pushes together make at most one Newton step. See
 // journal/late-gradients.md.
 //
+// A schedule fades the steps, so that a frequent row does not keep the chance of the last few
+// pushes. A rare row has too few pushes to waste any, and is spared. See journal/rare-ids-fade.md.
+//
 // A step is often smaller than the last bit of a bfloat16, so such a value is rounded up or down at
 // random, with no bias. The draw depends only on the key, the push and the row's sum.
 class RowwiseAdagrad {
@@ -46,7 +49,9 @@ class RowwiseAdagrad {
   // How far a gradient of 1 moves a value that has these squares.
   [[gnu::always_inline]] float StepSize(bool of_bias, float squares) const {
     const Rate rate = of_bias ? bias_rate_ : rate_;
-    return share_ / (rate.beta + std::sqrt(squares) * rate.inverse + l2_ + squares * rate.damping);
+    const float spared = rate.rare_squares / (rate.rare_squares + squares + kLeastSquares);
+    const float share = share_ + (1 - share_) * spared;
+    return share / (rate.beta + std::sqrt(squares) * rate.inverse + l2_ + squares * rate.damping);
   }
 
  private:
@@ -54,7 +59,10 @@ class RowwiseAdagrad {
     float inverse;
     float beta;
     float damping = 0;
+    float rare_squares = 0;
   };
+
+  static constexpr float kLeastSquares = 1e-30F;  // It keeps a divisor from being 0.
 
   template <typename Pushed, typename Stored>
   void ApplyAs(size_t width, size_t biases, std::span<const Update> updates, uint64_t seed) const;

@@ -129,8 +129,13 @@ void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job
   matrix.mutable_schedule()->set_job_rows(rows);
   matrix.mutable_schedule()->set_late_rows(RowsInFlight(job));
   matrix.mutable_schedule()->set_earlier_rows(job.series().rows());
-  matrix.mutable_schedule()->set_falling_rows(
-      std::clamp(FadingRows(request.input.sample), rows / 20, rows / 4));
+  const uint64_t full_fade = FadingRows(request.input.sample);
+  const uint64_t fade = std::clamp(full_fade, rows / 20, rows / 4);
+  matrix.mutable_schedule()->set_falling_rows(fade);
+  // An id's squares are about its clicks. In a small job even frequent ids have few, and must fade.
+  constexpr float kRareClicks = 64;
+  matrix.mutable_schedule()->set_rare_squares(
+      kRareClicks * std::min(1.0F, static_cast<float>(fade) / static_cast<float>(full_fade + 1)));
   SetExpiry(request, matrix);
   PlanAdmission(request, request.input.sample, request.options.min_count, job);
 }
