@@ -1,6 +1,7 @@
 # What the speed of `deep` costs elsewhere
 
 **The problem.** Since release 0.5.0 (a77cfe63), `deep` [rounds its slow lane](bytes-of-a-row.md) and trains its [network in bytes](whole-numbers.md), and code that all models share has changed. The loss may rise by 0.1% at most, and no other model may be slower. **Neither is shown to hold.**
+Later, [sparing rare ids the fade](rare-ids-fade.md) brought the loss within its limit.
 
 All runs had 32 AMD cores that ran nothing else. Those for the timings were Zen 3, with AVX2 alone. The builds alternated, with the release first.
 
