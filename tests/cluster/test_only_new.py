@@ -232,6 +232,12 @@ def test_an_empty_folder_is_no_error(lab):
     assert "No new files" in cron.run().stderr and not (lab.folder / "model").exists()
 
 
+def test_the_command_can_be_inspected_before_its_first_job(lab):
+    cron = Follower(lab)
+    cron.write(0)
+    assert "site" in lab.run("inspect", *cron.command()[1:]).stdout
+
+
 def test_another_folder_gets_the_base_and_what_that_lacks(cron):
     for hours in (1, 2):
         cron.write(23 + hours)

@@ -7,6 +7,7 @@
 #include "cli/roles/spawn.h"
 #include "cli/submit/code_folder.h"
 #include "cli/submit/input_options.h"
+#include "cli/submit/trained_once.h"
 #include "data/input/encode/column_names.h"
 #include "data/input/plan/summary.h"
 #include "io/blob/kept_heads.h"
@@ -93,8 +94,9 @@ absl::Status Run(const TrainArguments& arguments, WorkerKind worker_kind) {
 
 absl::Status Inspect(TrainArguments arguments) {
   arguments.options.try_emplace("out", Names{"model"});  // Nothing is written, so any will do.
-  NJ_ASSIGN_OR_RETURN(const JobRequest request,
+  NJ_ASSIGN_OR_RETURN(JobRequest request,
                       ParseJobRequest(arguments.job_file, arguments.options, WorkerKind::kEither));
+  NJ_RETURN_IF_ERROR(StartFirstNightFromNothing(request.job));
   const KeptHeads heads;
   InputSurvey train;
   InputSurvey eval;
