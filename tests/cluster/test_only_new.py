@@ -95,6 +95,27 @@ def test_hours_late_files_and_an_outage_need_no_accept(cron):
     assert short.returncode == 2 and "hours 6-23 are missing" in short.stderr
 
 
+def test_a_quiet_hour_is_held_to_its_own_click_rate(lab):
+    cron = Follower(lab)
+
+    def write(hour, click_share):
+        path = cron.write(hour, click_share=click_share)
+        time = f"2024-09-{9 + hour // 24:02}T{hour % 24:02}:30:00"
+        header, *lines = path.read_text().splitlines()
+        path.write_text(f"{header},time\n" + "".join(f"{line},{time}\n" for line in lines))
+        os.utime(path, (1e9, 1e9))
+
+    for hour in range(24):
+        write(hour, 0.5 if hour < 6 else 1)
+    cron.run()
+    write(24 + 8, 0.45)
+    done = lab.run(*cron.command(), check=False)
+    assert done.returncode in (2, 3) and "click-rate" in done.stderr
+    (cron.logs / name_of(24 + 8)).unlink()
+    write(24 + 2, 0.5)
+    cron.run()
+
+
 def test_unfinished_files_wait(cron):
     cron.write(24)
     cron.write(25, "part-0.csv.tmp")

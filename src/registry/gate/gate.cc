@@ -324,7 +324,7 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
 
   Findings findings(plan);
   findings.LiftColumns(plan, job.input(), parent ? parent->job().input() : pb::InputSpec());
-  CheckSample(train, plan, findings);
+  CheckSample(train, job, plan, findings);
   CheckFurtherLabels(plan, findings);
   CheckDates(train, job, absl::ToUnixSeconds(absl::Now()) / 86'400, findings);
   if (!plan.parent().has_sample()) CheckGiveaways(job.input(), spread.rows, findings);

@@ -30,7 +30,8 @@ pb::Night AsNight(const pb::SampleProfile& sample) {
   return night;
 }
 
-void CheckSampledLabels(const InputSurvey& input, const pb::GatePlan& plan, Findings& findings) {
+void CheckSampledLabels(const InputSurvey& input, const pb::JobSpec& job, const pb::GatePlan& plan,
+                        Findings& findings) {
   const pb::SampleProfile& sample = plan.sample();
   const pb::SampleProfile& before = plan.parent().sample();
   const bool whole = sample.rows() >= input.estimated_rows - input.estimated_rows / 20;
@@ -47,7 +48,7 @@ void CheckSampledLabels(const InputSurvey& input, const pb::GatePlan& plan, Find
                                    sample.label_deviation(), before.label_deviation()));
     }
   } else if (comparable && RatesDiffer(AsNight(before), AsNight(sample), kSampleRateFactor)) {
-    const auto reason = OddClickRate(plan.parent().nights(), AsNight(sample));
+    const auto reason = OddClickRateOfSpan(job, plan, AsNight(sample));
     changed = reason.has_value();
     if (reason) findings.Add(Check::kClickRate, "in a sample, " + *reason);
   }
@@ -218,8 +219,9 @@ void CheckHours(const pb::GatePlan& plan, Findings& findings) {
 
 }  // namespace
 
-void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& findings) {
-  CheckSampledLabels(input, plan, findings);
+void CheckSample(const InputSurvey& input, const pb::JobSpec& job, const pb::GatePlan& plan,
+                 Findings& findings) {
+  CheckSampledLabels(input, job, plan, findings);
   const pb::SampleProfile& parent = plan.parent().sample();
   const bool comparable = std::min(parent.rows(), plan.sample().rows()) >= kLeastProfileRows;
   // An experiment is as wrong about a leak as a scheduled job is.

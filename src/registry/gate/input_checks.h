@@ -11,7 +11,8 @@ namespace nightjar {
 constexpr uint64_t kLeastRowsForTwoClasses = 100;
 
 // `plan` holds the profile of the survey's sample, and the parent's record.
-void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& findings);
+void CheckSample(const InputSurvey& input, const pb::JobSpec& job, const pb::GatePlan& plan,
+                 Findings& findings);
 
 // For a job without --init that would replace a model of these nights, each built on the last.
 void CheckColdStart(const InputSurvey& input, const Nights& nights, Findings& findings);

@@ -6,7 +6,9 @@
 #include <bit>
 #include <functional>
 
+#include "job/level_table.pb.h"
 #include "registry/gate/findings.h"
+#include "registry/gate/profile.h"
 
 namespace nightjar {
 namespace {
@@ -16,6 +18,7 @@ constexpr int kMostHoursOfACatchUp = 12;
 constexpr int kLeastHoursOfANight = 20;
 constexpr int kHourlyJobsRemembered = 24;
 constexpr double kShareOfLateRows = 0.05;  // An hour with fewer rows is not one of the job's.
+constexpr double kTellingClicks = 100;
 constexpr double kSameHoursFactor = 3;
 // Where nothing tells the usual size of these hours, they may be the quietest of the day.
 constexpr double kOtherHoursFactor = 12;
@@ -57,6 +60,34 @@ std::optional<double> UsualSizeAbove(const pb::GatePlan& plan, double size, Size
     return std::nullopt;
   }
   return usual;
+}
+
+// The earlier jobs' rows in tonight's hours, by the level table's exact counts. It has no rows if
+// the table lacks those hours.
+pb::Night EarlierRowsOfJobHours(const pb::JobSpec& job, const pb::GatePlan& plan) {
+  pb::LevelTable table;
+  if (!job.averages().tables().empty()) table.ParseFromString(job.averages().tables(0));
+  const auto column = std::ranges::find_if(table.columns(), &pb::TableColumn::is_hours);
+  if (column == table.columns().end()) return {};
+  const auto clock = std::ranges::find(
+      plan.hours(), EncodingOf(job.input(), column->name()).source(), ColumnOfCount);
+  if (clock == plan.hours().end()) return {};
+  const uint32_t hours = HoursWithShare(*clock, kShareOfLateRows);
+  const auto place = static_cast<size_t>(column - table.columns().begin());
+  double weight = 0;
+  double clicks = 0;
+  for (const pb::Cell& cell : table.cells()) {
+    // Once the table has lost its plan, its last job may be tonight's.
+    if (!table.has_plan() && cell.job() + 1 == table.jobs()) continue;
+    const int hour = place < cell.values().size() ? cell.values()[place] - 1 : -1;
+    if (hour < 0 || hour >= 24 || (hours >> hour & 1) == 0) continue;
+    weight += cell.weight();
+    clicks += cell.clicks();
+  }
+  pb::Night rows;
+  rows.set_rows(static_cast<uint64_t>(weight));
+  if (weight > 0) rows.set_label_mean(clicks / weight);
+  return rows;
 }
 
 // A series without nights has only its hourly jobs to go by.
@@ -131,6 +162,17 @@ std::optional<std::string> OddTrialsOfSpan(const pb::GatePlan& plan, const pb::N
   if (!usual || tonight.trials() == 0) return std::nullopt;
   return absl::StrFormat("the input has %d trials, where as many hours have had %.0f",
                          tonight.trials(), *usual);
+}
+
+std::optional<std::string> OddClickRateOfSpan(const pb::JobSpec& job, const pb::GatePlan& plan,
+                                              const pb::Night& tonight) {
+  std::optional<std::string> reason = OddClickRate(plan.parent().nights(), tonight);
+  if (!reason || plan.job_hours() == 0) return reason;
+  Nights same_hours;
+  const pb::Night& earlier = *same_hours.Add() = EarlierRowsOfJobHours(job, plan);
+  // A few clicks would agree with any rate.
+  const bool tells = static_cast<double>(earlier.rows()) * earlier.label_mean() >= kTellingClicks;
+  return tells && !OddClickRate(same_hours, tonight) ? std::nullopt : reason;
 }
 
 void ForgetOldJobs(Nights& jobs) {

@@ -23,6 +23,10 @@ std::optional<std::string> OddVolumeOfSpan(const pb::GatePlan& plan, uint64_t ro
 // Likewise for the trials of a night of totals.
 std::optional<std::string> OddTrialsOfSpan(const pb::GatePlan& plan, const pb::Night& tonight);
 
+// OddClickRate, but an hourly job may also have the rate that its hours had on earlier days.
+std::optional<std::string> OddClickRateOfSpan(const pb::JobSpec& job, const pb::GatePlan& plan,
+                                              const pb::Night& tonight);
+
 // Keeps the last nights and the last hourly jobs, so that neither kind pushes the other out.
 void ForgetOldJobs(Nights& jobs);
 

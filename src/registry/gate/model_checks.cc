@@ -161,7 +161,9 @@ void CheckTotals(const pb::JobSpec& job, const pb::GatePlan& plan, const pb::Nig
     return CheckRatingsSignal(nights, night, findings);
   }
   if (const auto reason = OddTrialsOfSpan(plan, night)) findings.Add(Check::kVolume, *reason);
-  if (const auto reason = OddClickRate(nights, night)) findings.Add(Check::kClickRate, *reason);
+  if (const auto reason = OddClickRateOfSpan(job, plan, night)) {
+    findings.Add(Check::kClickRate, *reason);
+  }
   CheckEase(plan, night, findings);
   CheckSignal(plan, night, !job.init().empty(), findings);
 }
