@@ -33,3 +33,15 @@ If a job publishes first, `forget` starts over. A model that takes longer to rew
 | `zeros` | An empty list changes the score of every unseen value, so a last entry is replaced by a random one. |
 | Kept ratings | They become zeros, so that the copies still add up to the series' rows. A refit no longer falls back on old logs, which may not have been scrubbed. |
 | Crosses | Refused. A key is a hash of two values, and the other one is unknown. |
+
+## Times
+
+The models of [the hourly jobs](only-new.md#times), on three cores of a machine at a load of about 170, with the files in its cache. One run each.
+
+| Seconds | 5 versions, 40 MB | 5 versions, 105 MB | 28 versions, 218 MB |
+| --- | --: | --: | --: |
+| 1,000 values | 0.45 | 0.58 | 1.8 |
+| 100,000 values | 1.2 | 1.3 | |
+| The same again, which only reads | 0.46 | 0.52 | |
+
+The second model had ten times the rows, but only 2.4 times the ids. Each part with one of the values is written and read back once, so the folder needs room for twice its size.

@@ -33,3 +33,24 @@ No one sign is enough. The writers' own marks were already refusals, and now mea
 
 - **A place is a hash of 32 bits.** With 100,000 known files and as many new ones in a year, about two new files a year would have been refused as changed. A match now also needs one of that night's paths to lead to the file.
 - **A web server spells a folder otherwise.** A night on `logs/date=2024-09-09` has files under that spelling, and the index of `logs` has `date%3D2024-09-09`. The base's files would all have been new. Files are now also looked up under each night's own spelling.
+- **The quiet hours have another click rate.** With a daily cycle of ±0.3 in log odds, all 24 hourly runs after a night passed. With ±0.5, the eight from midnight on were refused, at 3.1 to 4.7% against the night's 7.2%. The gate's own sample has a dozen clicks in such an hour, but the level table has exact counts. An hourly job may now also have the rate of its own hours, and all 15 runs that we repeated passed. An hour of the busy day at the quiet hours' rate is still refused, until the series has had such an hour.
+
+## Times
+
+`deep` on Parquet with seven columns, on three cores of a machine at a load of about 170. One run each, but for the three hourly ones. A file under two seconds old adds a wait of two.
+
+| Seconds | 1.2 million rows a day | 12 million |
+| --- | --: | --: |
+| The first job, on a day | 5.9 | 14.2 |
+| A quiet hour | 2.1 to 2.4 | 2.8 to 3.5 |
+| The next hour by its name, without `--only-new` | 2.1 | 2.9 |
+| Nothing new | 0.09 | 0.08 |
+
+| `lr` on a year of tiny local files, in seconds | 8,760 files | 87,600 |
+| --- | --: | --: |
+| The first job | 5.6 | 25.8 |
+| One new file | 1.2 | 2.1 |
+| Nothing new | 0.14 | 0.36 |
+| Each version's list of inputs, in MB | 1.2 | 7.6 |
+
+That year was one job. A year of 8,760 jobs has a longer list, and was not timed. Nor were remote folders.
