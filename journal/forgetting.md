@@ -45,3 +45,7 @@ The models of [the hourly jobs](only-new.md#times), on three cores of a machine 
 | The same again, which only reads | 0.46 | 0.52 | |
 
 The second model had ten times the rows, but only 2.4 times the ids. Each part with one of the values is written and read back once, so the folder needs room for twice its size.
+
+## A trial of the races
+
+For 70 s, two loops of `forget`, one of hourly `deep` jobs, one of rollbacks and one of `predict` shared a local folder. All 45 forgettings, 11 rollbacks and 963 predictions succeeded, and no file had a forgotten key at the end. Of 55 runs of `train`, 21 succeeded and 5 were refused with exit code 3. The other 29 exited 1: 23 were overtaken, and in 6 a server failed as it loaded its shard.
