@@ -75,3 +75,19 @@ It got parsed rows, and keeps no replica. Neither change above helps that proces
 | Skip the inputs of ids without a row, which are zeros | Under 10% of the products | Rows would have to be regrouped for each column. |
 | Make the piles from the bytes that the rows were rounded to | About 130 ns | A column would lose its own scale. |
 | Forward folded products in bytes | About 90 ns | Another rounding of the embeddings. |
+
+## The other models
+
+`lr`, `fm`, `mf` and `count` [seemed 2 to 3% slower](cost-of-the-speed.md) than in a77cfe63. We ran both builds at the same time on the same four cores of a busy Zen 5, so that they met the same noise, and compared their profiles. Cells are the change of CPU time in each pair, in percent.
+
+| Job | At f260537d | With the cure below |
+| --- | --- | --- |
+| `lr`, 8 × 4 million rows | +3.2 +6.8 +2.2 -4.7 | +9.9 +5.3 +6.0 +5.1 +4.2 -4.0, and at 63a9c6b6 +6.5 +2.3 +5.4 +5.4 |
+| `fm`, 2 × 4 million | +3.0 +4.2 -2.4 +5.9 | +1.2 +10.4 +3.8 -4.7 +3.5 +1.7 |
+| `mf`, 6 × 10 million | +4.5 +8.0 +3.6 +3.6 | At 63a9c6b6, which has other changes to `mf`: -11.1 +0.5 -5.1 -6.1 |
+| `count`, 4 million | +2.4 -0.3 -0.7 +5.9 | |
+
+**It is real, and for `lr` and `fm` it is not cured.** The largest single cause was the search of every category for seven words such as "None", which took 1.7% of `lr`. Each word now has a slot in one vector, so a value is compared with one word. That search fell from 7.7 ns a row to 3.5, which is less than whole jobs can show here.
+
+Of the 4.9% in the last four pairs of `lr`, the search is 0.7, counting clicks for the level table 0.4, and switching between threads 0.9. Servers have had threads of their own since that release, which may be the cause of the last.
+The rest is spread over functions that have not changed. A busy machine may make it larger: the quiet one had shown 0 and 4%.
