@@ -126,6 +126,27 @@ def test_a_loss_in_the_export_and_another_while_the_save_point_is_loaded(brake, 
     assert not list(job.out.glob("parts/*-save*"))
 
 
+def test_a_master_that_storage_refuses_keeps_the_save_points(brake, lab, etcd, counted):
+    ring, refused = Ring(lab, etcd.url), []
+
+    def refuse_two_looks(request, forward):
+        if request.command == "GET" and request.path.endswith(".manifest") and refused:
+            return refused.pop()
+        return forward()
+
+    with Proxy(start_nginx(lab, lab.folder / "web"), refuse_two_looks) as web:
+        options = {"store": etcd.url, "out": f"{web.url}/model"} | ON_A_RING
+        job = lab.train(**counted.slow_options(**options))
+        job.out = lab.folder / "web/model"
+        first = await_save_point(job)
+        ring.lose(first)
+        refused += [403, 403]
+        ring.wipe(first)
+        counted.check(job)
+        (entry,) = job.finish()["continuations"]
+    assert not refused and entry["save_point"]["number"] >= first["save_point"]["number"]
+
+
 def test_full_storage_stops_only_the_save_points_and_they_make_way_for_the_model(
     brake, lab, counted
 ):

@@ -77,7 +77,7 @@ ServerSetup SetupFor(const pb::Assignment& assignment, std::string address, Read
           },
       .export_part = std::bind_front(ExportShard, job, self, source),
       .create_part = std::bind_front(CreateSavePart, job),
-      .read_base = std::bind_front(ReadSavePart, job, launch.job().base().number()),
+      .open_base = std::bind_front(OpenSavePart, job, launch.job().base().number()),
       .free_disk_bytes = std::bind_front(FreeBytesIn, assignment.state_dir()),
       .storage_progress = [] { return CurrentStorageProgress().last; },
       .sync_note = [notes](ShardId shard) -> SyncNote& { return notes[shard]; },

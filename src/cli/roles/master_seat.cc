@@ -92,7 +92,8 @@ absl::StatusOr<MasterSetup> MasterSeat::TakeOver() {
   if (!job_record_.continuations().empty()) setup.origin = *job_record_.continuations().rbegin();
   if (const pb::SavePoint* base = NewestSavePoint(setup.origin); base != nullptr && !setup.saved) {
     setup.manifest = Retry([&] { return ReadSaveManifest(job_record_.spec(), *base); }, "--out");
-    if (absl::IsUnavailable(setup.manifest.status())) return setup.manifest.status();
+    // A master on another machine may be able to read it.
+    if (!absl::IsDataLoss(setup.manifest.status())) NJ_RETURN_IF_ERROR(setup.manifest.status());
   }
   // The wall clock may have been set back since.
   const double saved_seconds = setup.saved ? setup.saved->summary().seconds() : 0;

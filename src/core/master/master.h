@@ -70,7 +70,7 @@ class MasterHost {
   // An error fails the job with that message. AlreadyExists means that the input repeats rows.
   virtual void Publish(const pb::JobResults& results, std::function<void(absl::Status)> done) = 0;
   // These three work on save points in storage, and only a job that has cuts calls them. Finding
-  // one may overtake the others. It gives Unavailable if storage cannot tell for now.
+  // one may overtake the others. Only DataLoss shows that it is damaged or gone.
   using Done = std::function<void(absl::Status)>;
   virtual void WriteManifest(const pb::SavePointManifest& manifest, Done done) = 0;
   virtual void FindSavePoint(const pb::SavePoint& save_point, Done done) = 0;

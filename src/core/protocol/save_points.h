@@ -18,6 +18,15 @@ const pb::SavePoint* NewestSavePoint(const Message& message) {
   return message.save_points().empty() ? nullptr : &*message.save_points().rbegin();
 }
 
+// A part in storage.
+struct StoredPart {
+  using TakePiece = std::function<absl::Status(ByteView)>;
+
+  uint64_t size = 0;
+  // Hands these bytes over, piece by piece. It blocks, and gives DataLoss if the part is gone.
+  std::function<absl::Status(uint64_t begin, uint64_t end, const TakePiece&)> read;
+};
+
 // Names the files that no job of a chain can need: those of all cuts up to a number, but a few.
 struct SavePointSweep {
   bool Removes(uint32_t number) const { return number <= through && !kept.contains(number); }

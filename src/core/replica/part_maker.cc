@@ -49,8 +49,11 @@ void PartMaker::OnOrder(ConnectionId master, const pb::CutOrder& order) {
   WriteOn();
 }
 
+void PartMaker::OnStateLost() {
+  if (part_) Abandon("its replica has lost its state");
+}
+
 void PartMaker::Poll() {
-  if (held_until_ && context_.now >= *held_until_) ReleaseAcknowledgements();
   if (!part_) return;
   if (context_.now - part_->last_order >= (part_->snapshot ? kOrderLasts : kLongestHold)) {
     return Abandon(part_->snapshot ? "the master is gone" : "it was busy with a checkpoint");
@@ -59,6 +62,7 @@ void PartMaker::Poll() {
 }
 
 void PartMaker::TryToBegin() {
+  if (hold_ == nullptr) return Abandon("its replica is not the primary");
   if (!storage_.can_checkpoint() || !storage_.checkpointer().MayInterrupt()) return;
   // The file is opened as soon as it has its name, and so before another snapshot can take that.
   storage_.checkpointer().BeginSnapshotNow(WhileOpen([this] {
@@ -69,10 +73,7 @@ void PartMaker::TryToBegin() {
   part_->snapshot = storage_.checkpointer().snapshots_begun();
 
   const Ledger& ledger = storage_.state().ledger;
-  for (auto& [connection, session] : sessions_) {
-    if (session.task < ledger.tasks()) session.most_acknowledged = ledger.steps(session.task);
-  }
-  held_until_ = context_.now + kLongestHold;
+  hold_->Begin();
 
   pb::Control message;
   pb::CutAnswer& answer = *message.mutable_cut_answer();
@@ -83,14 +84,8 @@ void PartMaker::TryToBegin() {
   context_.Send(part_->master, message);
 }
 
-// A worker that waits for an acknowledgement may send nothing that would bring it one.
 void PartMaker::ReleaseAcknowledgements() {
-  if (!std::exchange(held_until_, std::nullopt)) return;
-  for (auto& [connection, session] : sessions_) {
-    const StepNumber held = std::exchange(session.most_acknowledged, WorkerSession::kAllSteps);
-    if (held == WorkerSession::kAllSteps || !session.welcomed || session.refused) continue;
-    if (storage_.state().ledger.steps(session.task) > held) reads_.SendBareReply(session);
-  }
+  if (hold_ != nullptr && storage_.ready()) hold_->Release();
 }
 
 void PartMaker::ReadOn() {

@@ -1,5 +1,6 @@
-// A primary's share in a cut: see core/master/safety/cuts.h. It begins a snapshot, withholds later
-// acknowledgements for a moment, and uploads the snapshot's file as its part of the save point.
+// A replica's share in a cut: see core/master/safety/cuts.h. As the primary, it begins a snapshot
+// and withholds later acknowledgements for a moment. It then uploads the snapshot's file as its
+// part of the save point, even if it has handed over its lead meanwhile.
 //
 // The upload reads the file and never the weights, so training does not wait for storage. Whatever
 // goes wrong here only costs that save point.
@@ -7,19 +8,21 @@
 
 #include <stop_token>
 
-#include "core/replica/read_service.h"
+#include "core/replica/acknowledgement_hold.h"
 
 namespace nightjar {
 
 class PartMaker {
  public:
-  PartMaker(ServerContext& context, ReplicaStorage& storage, WorkerSessions& sessions,
-            ReadService& reads)
-      : context_(context), storage_(storage), sessions_(sessions), reads_(reads) {}
+  PartMaker(ServerContext& context, ReplicaStorage& storage)
+      : context_(context), storage_(storage) {}
   PartMaker(const PartMaker&) = delete;
   PartMaker& operator=(const PartMaker&) = delete;
-  ~PartMaker() { Close(); }
 
+  // That of the replica's primary, or null while it is none.
+  void SetHold(AcknowledgementHold* hold) { hold_ = hold; }
+  // Call this whenever the storage is not ready, and the next two only while it is.
+  void OnStateLost();
   void OnOrder(ConnectionId master, const pb::CutOrder& order);
   void Poll();
   const pb::UploadReport& report() const { return report_; }
@@ -56,10 +59,8 @@ class PartMaker {
 
   ServerContext& context_;
   ReplicaStorage& storage_;
-  WorkerSessions& sessions_;
-  ReadService& reads_;
+  AcknowledgementHold* hold_ = nullptr;
   std::shared_ptr<Part> part_;
-  std::optional<Time> held_until_;
   pb::UploadReport report_;
 };
 

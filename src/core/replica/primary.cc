@@ -244,7 +244,7 @@ bool Primary::Poll() {
   const bool more = reads_.AnswerAllowed();
   back_pressure_.Poll(applied);
   heartbeats_.Poll(applied);
-  parts_.Poll();
+  hold_.Poll();
   quiet_.CheckPulses(
       [this](ConnectionId connection) { return back_pressure_.IsPaused(connection); });
   replicator_.Poll(!answers_.empty() || back_pressure_.active() || reads_.NeedCommit());
@@ -263,7 +263,6 @@ void Primary::Report(pb::ReplicaReport& replica, pb::ServerReport& report) const
   replica.set_retired_tasks(committed().retired_tasks());
   replica.set_parked_reads(static_cast<uint32_t>(reads_.waiting()));
   replica.set_back_pressure(back_pressure_.active());
-  if (parts_.report().number() > 0) *replica.mutable_upload() = parts_.report();
   report.set_queued_bytes(report.queued_bytes() + replicator_.uncommitted_bytes() +
                           reads_.unsent_bytes());
   const std::vector<TaskIndex> holding = reads_.HoldingTasks();

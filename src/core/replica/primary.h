@@ -8,7 +8,7 @@
 #include <map>
 #include <set>
 
-#include "core/replica/part_maker.h"
+#include "core/replica/acknowledgement_hold.h"
 #include "core/replica/worker_heartbeats.h"
 
 namespace nightjar {
@@ -26,12 +26,12 @@ class Primary {
   void OnLargeRequest(ConnectionId connection, uint64_t bytes);
   void OnPulse(ConnectionId connection);
   void OnFence(ConnectionId connection, const pb::Fence& fence);
-  void OnCutOrder(ConnectionId master, const pb::CutOrder& order) { parts_.OnOrder(master, order); }
   void OnClosed(ConnectionId connection);
   // True if it has more to do at once.
   bool Poll();
 
   Replicator& replicator() { return replicator_; }
+  AcknowledgementHold& hold() { return hold_; }
   void Report(pb::ReplicaReport& replica, pb::ServerReport& report) const;
 
  private:
@@ -61,7 +61,7 @@ class Primary {
   ReadService reads_{context_, storage_, tip_, sessions_, back_pressure_, quiet_};
   WorkerHeartbeats heartbeats_{context_, sessions_, back_pressure_, quiet_, reads_};
 
-  PartMaker parts_{context_, storage_, sessions_, reads_};
+  AcknowledgementHold hold_{context_, storage_, sessions_, reads_};
   uint64_t next_session_ = 1;
   std::multimap<LogIndex, std::function<void()>> answers_;
   uint64_t keys_pushed_ = 0;

@@ -40,12 +40,14 @@ void Replica::UpdateRole() {
   if (is_on_its_own) storage_.StopAwaitingPrimary();
   if (is_on_its_own && !storage_.initial_weights().ok()) storage_.Fail(storage_.initial_weights());
   if (Appointed() && !primary_) storage_.DrainWeights();
+  if (!storage_.ready()) parts_.OnStateLost();
   if (!Appointed() || !storage_.ready()) return StepDown();
   if (primary_) return;
   auto tip = storage_.state().LedgerAtTip(context_.job());
   if (!tip.ok()) return storage_.Fail(tip.status());
   spdlog::info("shard {}: primary in term {}", storage_.shard(), config_.term());
   primary_ = std::make_unique<Primary>(context_, storage_, config_, *std::move(tip));
+  parts_.SetHold(&primary_->hold());
   for (const auto& [connection, fence] : std::exchange(early_fences_, {})) {
     primary_->OnFence(connection, fence);
   }
@@ -57,6 +59,7 @@ void Replica::UpdateRole() {
 void Replica::StepDown() {
   if (!primary_) return;
   spdlog::info("shard {}: no longer primary", storage_.shard());
+  parts_.SetHold(nullptr);
   primary_->StepDown();
   primary_.reset();
   storage_.Pin(std::nullopt);
@@ -108,7 +111,7 @@ void Replica::OnExportOrder(const pb::ExportOrder& order) {
 }
 
 void Replica::OnCutOrder(ConnectionId master, const pb::CutOrder& order) {
-  if (primary_ && storage_.ready()) primary_->OnCutOrder(master, order);
+  if (storage_.ready()) parts_.OnOrder(master, order);
 }
 
 void Replica::OnClosed(ConnectionId connection) {
@@ -123,6 +126,7 @@ bool Replica::Poll() {
   const auto is_self = [this](const pb::Member& member) { return member == context_.self(); };
   backup_.Poll(std::ranges::any_of(config_.in_sync(), is_self));
   const bool more = primary_ && primary_->Poll();
+  if (storage_.ready()) parts_.Poll();
   if (export_order_ && !exporting_ && !exported_ && primary_ && storage_.ready() &&
       storage_.state().ledger.retired_tasks() == storage_.state().ledger.tasks()) {
     Export();
@@ -193,6 +197,7 @@ void Replica::Report(pb::ServerReport& report) const {
     *replica.mutable_predecessor() = storage_.predecessor();
   replica.set_files_damaged(storage_.files_damaged());
   replica.set_damage_recurs(storage_.damage_recurs());
+  if (parts_.report().number() > 0) *replica.mutable_upload() = parts_.report();
   if (!storage_.ready()) return;
   const ReplicaState& state = storage_.state();
   replica.mutable_last()->set_term(LastTerm(state.log));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/replica/backup.h"
+#include "core/replica/part_maker.h"
 #include "core/replica/primary.h"
 
 namespace nightjar {
@@ -44,6 +45,7 @@ class Replica {
   pb::ShardConfig config_;
   Time left_out_until_;
   std::unique_ptr<Primary> primary_;
+  PartMaker parts_{context_, storage_};
 
   // Messages for the primary that arrived before the placement did, or while the replica loaded.
   std::map<ConnectionId, pb::Hello> early_hellos_;

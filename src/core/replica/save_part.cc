@@ -13,23 +13,13 @@ absl::StatusOr<ReplicaState> ReadBase(const ServerSetup& setup, ShardId shard) {
   bool has_header = false;
   const auto is_whole = [&] { return loader.state() && !loader.inside_checkpoint(); };
   const auto take_record = [&](ByteView record) {
-    if (!IsIntactRecord(record) || is_whole()) return absl::DataLossError("a checksum is wrong");
+    if (is_whole()) return absl::DataLossError("it goes on beyond its end");
     if (std::exchange(has_header, true)) return loader.Take(record);
     return record == header.view() ? absl::OkStatus() : absl::DataLossError("it is another's");
   };
-  Bytes partial;  // The start of a record.
-  NJ_RETURN_IF_ERROR(setup.read_base(shard, [&](ByteView piece) -> absl::Status {
-    partial.Append(piece);
-    ByteView rest = partial.view();
-    while (const std::optional<ByteView> record = FirstRecord(rest)) {
-      NJ_RETURN_IF_ERROR(take_record(*record));
-      rest.remove_prefix(record->size());
-    }
-    if (rest.size() > kMaxFrameBytes) return absl::DataLossError("a record's size is wrong");
-    if (rest.size() != partial.size()) partial = Bytes(rest);
-    return absl::OkStatus();
-  }));
-  if (!is_whole() || !partial.empty()) return absl::DataLossError("it is cut short");
+  NJ_ASSIGN_OR_RETURN(const StoredPart part, setup.open_base(shard));
+  NJ_RETURN_IF_ERROR(ReadRecordsOfPart(part, 0, part.size, take_record));
+  if (!is_whole()) return absl::DataLossError("it is cut short");
   ReplicaState state{.ledger = std::move(loader.state()->ledger),
                      .weights = std::move(loader.state()->weights)};
   state.ledger.Inherit();
@@ -43,6 +33,25 @@ Bytes PartHeaderRecord(const pb::SavePoint& save_point, ShardId shard) {
   const std::string owner =
       absl::StrFormat("%s %d %.6f", save_point.job(), save_point.number(), save_point.seconds());
   return FileOwner(owner, shard).HeaderRecord();
+}
+
+absl::Status ReadRecordsOfPart(const StoredPart& part, uint64_t begin, uint64_t end,
+                               const std::function<absl::Status(ByteView record)>& take) {
+  if (begin >= end || end > part.size) return absl::DataLossError("it is cut short");
+  Bytes partial;  // The start of a record.
+  NJ_RETURN_IF_ERROR(part.read(begin, end, [&](ByteView piece) -> absl::Status {
+    partial.Append(piece);
+    ByteView rest = partial.view();
+    while (const std::optional<ByteView> record = FirstRecord(rest)) {
+      if (!IsIntactRecord(*record)) return absl::DataLossError("a checksum is wrong");
+      NJ_RETURN_IF_ERROR(take(*record));
+      rest.remove_prefix(record->size());
+    }
+    if (rest.size() > kMaxFrameBytes) return absl::DataLossError("a record's size is wrong");
+    if (rest.size() != partial.size()) partial = Bytes(rest);
+    return absl::OkStatus();
+  }));
+  return partial.empty() ? absl::OkStatus() : absl::DataLossError("it is cut short");
 }
 
 absl::StatusOr<ReplicaState> LoadBase(const ServerSetup& setup, ShardId shard) {

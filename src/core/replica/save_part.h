@@ -10,6 +10,10 @@ namespace nightjar {
 
 Bytes PartHeaderRecord(const pb::SavePoint& save_point, ShardId shard);
 
+// Hands over the records that fill this range, once each is checked. It blocks on storage.
+absl::Status ReadRecordsOfPart(const StoredPart& part, uint64_t begin, uint64_t end,
+                               const std::function<absl::Status(ByteView record)>& take);
+
 // The state in which a continuation's replica begins: the weights and the ledger of its part of
 // JobShape.base, and an empty log. It blocks on storage. DataLoss if the part is damaged or gone.
 absl::StatusOr<ReplicaState> LoadBase(const ServerSetup& setup, ShardId shard);

@@ -17,8 +17,11 @@ class SavePartTest : public testing::Test {
     matrix.set_rows(8);
     matrix.set_width(1);
     setup_.job.mutable_base()->set_number(3);
-    setup_.read_base = [this](ShardId, const ServerSetup::TakePiece& take) {
-      return take(part_.view());
+    setup_.open_base = [this](ShardId) {
+      const auto read = [this](uint64_t begin, uint64_t end, const StoredPart::TakePiece& take) {
+        return take(part_.view().substr(begin, end - begin));
+      };
+      return StoredPart{part_.size(), read};
     };
 
     part_ = PartHeaderRecord(setup_.job.base(), 0);

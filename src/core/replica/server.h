@@ -8,6 +8,7 @@
 
 #include "base/thread_name.h"
 #include "core/protocol/ports.h"
+#include "core/protocol/save_points.h"
 #include "core/protocol/shard_map.h"
 #include "core/replica/sync_note.h"
 #include "core/table/weights.h"
@@ -74,9 +75,8 @@ struct ServerSetup {
   // These three are for save points, and run as background work too. The first makes the file for a
   // part of the save point with that number. Nothing of it shows in storage before its one Sync.
   std::function<absl::StatusOr<std::unique_ptr<AppendFile>>(uint32_t number, ShardId)> create_part;
-  // Hands over the shard's part of job.base, piece by piece. DataLoss if that is gone.
-  using TakePiece = std::function<absl::Status(ByteView)>;
-  std::function<absl::Status(ShardId, const TakePiece&)> read_base;
+  // Opens a part of job.base. DataLoss if that is gone.
+  std::function<absl::StatusOr<StoredPart>(ShardId)> open_base;
   std::function<uint64_t()> free_disk_bytes;
   // When such work last got anywhere, as in base/storage_progress.h.
   std::function<Time()> storage_progress = [] { return Time(); };

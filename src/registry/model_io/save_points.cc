@@ -7,6 +7,7 @@
 #include "registry/model_io/checked_file.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/job_files.h"
+#include "registry/model_io/versions.h"
 
 namespace nightjar {
 namespace {
@@ -27,6 +28,35 @@ class PartUpload final : public AppendFile {
   const std::unique_ptr<BlobWriter> blob_;
 };
 
+// A file that cannot be read counts against its save point only if this machine finds the job's
+// other files in --out.
+absl::Status AssignBlame(const pb::JobSpec& job, const absl::Status& read) {
+  if (read.ok() || IsTransient(read) || absl::IsPermissionDenied(read)) return read;
+  const absl::Status known = CheckOutKnowsJob(job);
+  if (known.ok()) return absl::DataLossError(read.message());
+  return absl::IsDataLoss(known) ? absl::FailedPreconditionError(known.message()) : known;
+}
+
+absl::Status ReadRangeOfPart(const pb::JobSpec& job, const BlobInfo& blob, uint64_t begin,
+                             uint64_t end, const StoredPart::TakePiece& take) {
+  std::string piece(std::min<uint64_t>(kPieceBytes, end - begin), '\0');
+  absl::Status taken;
+  // A try goes on from where the last one failed.
+  const auto read = [&]() -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob, begin, end));
+    while (taken.ok()) {
+      NJ_ASSIGN_OR_RETURN(const size_t bytes, ReadFully(*reader, piece));
+      if (bytes == 0) break;
+      taken = take({piece.data(), bytes});
+      begin += bytes;
+    }
+    return absl::OkStatus();
+  };
+  NJ_RETURN_IF_ERROR(
+      OutwaitStorage("reading a save point", [&] { return AssignBlame(job, read()); }));
+  return taken;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<AppendFile>> CreateSavePart(const pb::JobSpec& job, uint32_t number,
@@ -35,25 +65,14 @@ absl::StatusOr<std::unique_ptr<AppendFile>> CreateSavePart(const pb::JobSpec& jo
   return std::make_unique<PartUpload>(std::move(blob));
 }
 
-absl::Status ReadSavePart(const pb::JobSpec& job, uint32_t number, ShardId shard,
-                          const std::function<absl::Status(ByteView)>& take) {
-  std::optional<BlobInfo> blob;
-  uint64_t taken = 0;  // A try goes on from where the last one failed.
-  std::string piece(kPieceBytes, '\0');
-  const absl::Status status = OutwaitStorage("reading a save point", [&]() -> absl::Status {
-    if (!blob) {
-      NJ_ASSIGN_OR_RETURN(blob, StatBlob(SavePartUrl(job, number, shard)));
-    }
-    NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(*blob, taken, blob->size));
-    while (true) {
-      NJ_ASSIGN_OR_RETURN(const size_t bytes, ReadFully(*reader, piece));
-      if (bytes == 0) return absl::OkStatus();
-      NJ_RETURN_IF_ERROR(take({piece.data(), bytes}));
-      taken += bytes;
-    }
-  });
-  const bool is_gone = absl::IsNotFound(status) || absl::IsFailedPrecondition(status);
-  return is_gone ? absl::DataLossError(status.message()) : status;
+absl::StatusOr<StoredPart> OpenSavePart(const pb::JobSpec& job, uint32_t number, ShardId shard) {
+  BlobInfo blob;
+  NJ_RETURN_IF_ERROR(OutwaitStorage("opening a save point", [&]() -> absl::Status {
+    absl::StatusOr<BlobInfo> found = StatBlob(SavePartUrl(job, number, shard));
+    if (found.ok()) blob = *std::move(found);
+    return AssignBlame(job, found.status());
+  }));
+  return StoredPart{blob.size, std::bind_front(ReadRangeOfPart, std::cref(job), blob)};
 }
 
 absl::Status WriteSaveManifest(const pb::JobSpec& job, const pb::SavePointManifest& manifest) {
@@ -69,14 +88,15 @@ absl::StatusOr<pb::SavePointManifest> ReadSaveManifest(const pb::JobSpec& job,
     return message && manifest.ParseFromString(*message) &&
            google::protobuf::util::MessageDifferencer::Equals(manifest.save_point(), save_point);
   };
-  NJ_RETURN_IF_ERROR(ReadChecked(SaveManifestUrl(job, save_point.number()), is_sound).status());
+  const auto read = ReadChecked(SaveManifestUrl(job, save_point.number()), is_sound);
+  NJ_RETURN_IF_ERROR(AssignBlame(job, read.status()));
   return manifest;
 }
 
 absl::Status FindSavePointFiles(const pb::JobSpec& job, const pb::SavePoint& save_point) {
   NJ_ASSIGN_OR_RETURN(const pb::SavePointManifest manifest, ReadSaveManifest(job, save_point));
   return ForEachInParallel(manifest.state().shards_size(), [&](size_t shard) {
-    return StatBlob(SavePartUrl(job, save_point.number(), shard)).status();
+    return AssignBlame(job, StatBlob(SavePartUrl(job, save_point.number(), shard)).status());
   });
 }
 

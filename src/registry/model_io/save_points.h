@@ -1,11 +1,14 @@
 // The files of a job's save points, in parts/ of its --out: see core/master/safety/cuts.h. A chain
 // of jobs shares one JobSpec, and so these names. Every call blocks on storage.
+//
+// The calls that read give DataLoss only if the save point itself is damaged or gone. Any other
+// error may be this machine's alone, as when storage refuses it or it lacks the mount.
 #pragma once
 
 #include <absl/status/statusor.h>
 
 #include "core/protocol/master_state.pb.h"
-#include "core/protocol/ports.h"
+#include "core/protocol/save_points.h"
 #include "job/job.pb.h"
 
 namespace nightjar {
@@ -13,9 +16,8 @@ namespace nightjar {
 // Nothing of the part shows in storage before the file's one Sync.
 absl::StatusOr<std::unique_ptr<AppendFile>> CreateSavePart(const pb::JobSpec& job, uint32_t number,
                                                            ShardId shard);
-// Hands the part to `take` piece by piece, and waits out outages. DataLoss if it is gone.
-absl::Status ReadSavePart(const pb::JobSpec& job, uint32_t number, ShardId shard,
-                          const std::function<absl::Status(ByteView)>& take);
+// It waits out outages, and so do the part's reads. `job` must outlive the result.
+absl::StatusOr<StoredPart> OpenSavePart(const pb::JobSpec& job, uint32_t number, ShardId shard);
 
 absl::Status WriteSaveManifest(const pb::JobSpec& job, const pb::SavePointManifest& manifest);
 // DataLoss if it is damaged, or that of another save point.

@@ -25,6 +25,10 @@ void Probes::See(const pb::Control& message) {
     Hit(Probe::kBackupDropped, replica.has_stalled());
     Hit(Probe::kJoinerCaughtUp, !replica.caught_up().empty());
     Hit(Probe::kCopyFailed, replica.state() == pb::ReplicaReport::FAILED);
+    if (replica.upload().done()) {
+      done_by_backup_.try_emplace({replica.upload().number(), replica.shard()},
+                                  replica.state() == pb::ReplicaReport::BACKUP);
+    }
   }
   for (const pb::ShardConfig& shard : message.placement().shards()) {
     Hit(Probe::kShardDown, !shard.has_primary() && shard.epoch() > 1);
@@ -42,6 +46,13 @@ void Probes::See(const pb::Control& message) {
     } else if (!in_sync.empty() && !server.address().empty()) {
       left_out_.insert(process);
     }
+  }
+}
+
+void Probes::SeeNamedSavePoint(uint32_t number) {
+  for (auto part = done_by_backup_.lower_bound({number, 0});
+       part != done_by_backup_.end() && part->first.first == number; ++part) {
+    Hit(Probe::kPartOutlastedLead, part->second);
   }
 }
 

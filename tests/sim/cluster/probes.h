@@ -38,6 +38,7 @@ enum class Probe {
   kUnevenSavePoint,
   kSavePointInSpan,
   kCutDropped,
+  kPartOutlastedLead,
   kSnapshotTaken,
   kSnapshotRestored,
   kSnapshotStreamed,
@@ -104,6 +105,7 @@ constexpr std::array<const char*, static_cast<size_t>(Probe::kCount)> kProbeName
     "one part of a save point lacked a step of another",
     "a save point was cut inside a span",
     "a cut was dropped",
+    "a save point has a part whose maker had handed over its lead",
     "a snapshot was taken",
     "a snapshot was restored",
     "a snapshot was streamed to a copy",
@@ -148,12 +150,15 @@ class Probes {
   }
   // Notes the paths that a delivered message gives away.
   void See(const pb::Control& message);
+  void SeeNamedSavePoint(uint32_t number);
   bool Reached(size_t probe) const { return reached_[probe]; }
 
  private:
   std::bitset<kProbeNames.size()> reached_;
   std::set<std::pair<uint32_t, uint32_t>> left_out_;  // Servers and attempts.
   std::map<uint32_t, uint64_t> held_at_;              // By task: the first answer.
+  // By cut and shard: whether a backup was the first to report the part as done.
+  std::map<std::pair<uint32_t, uint32_t>, bool> done_by_backup_;
 };
 
 }  // namespace nightjar::sim

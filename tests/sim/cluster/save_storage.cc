@@ -89,17 +89,20 @@ absl::StatusOr<std::unique_ptr<AppendFile>> SaveStorage::CreatePart(uint32_t num
   return std::make_unique<Upload>(*this, number, shard);
 }
 
-absl::Status SaveStorage::ReadPart(uint32_t number, ShardId shard,
-                                   const ServerSetup::TakePiece& take) const {
+absl::StatusOr<StoredPart> SaveStorage::OpenPart(uint32_t number, ShardId shard) const {
   if (!files_.contains(number) || !files_.at(number).parts.contains(shard)) {
     return absl::DataLossError("no such file");
   }
   const ByteView bytes = files_.at(number).parts.at(shard);
-  constexpr size_t kPieceBytes = 999;  // So that pieces end anywhere in a record.
-  for (size_t at = 0; at < bytes.size(); at += kPieceBytes) {
-    NJ_RETURN_IF_ERROR(take(bytes.substr(at, kPieceBytes)));
-  }
-  return absl::OkStatus();
+  const auto read = [bytes](uint64_t begin, uint64_t end,
+                            const StoredPart::TakePiece& take) -> absl::Status {
+    constexpr uint64_t kPieceBytes = 999;  // So that pieces end anywhere in a record.
+    for (; begin < end; begin += kPieceBytes) {
+      NJ_RETURN_IF_ERROR(take(bytes.substr(begin, std::min(kPieceBytes, end - begin))));
+    }
+    return absl::OkStatus();
+  };
+  return StoredPart{bytes.size(), read};
 }
 
 absl::Status SaveStorage::WriteManifest(const pb::SavePointManifest& manifest, Audit& audit) {
@@ -115,7 +118,7 @@ void SaveStorage::Check(const pb::SavePointManifest& manifest, Audit& audit) {
   const uint32_t number = manifest.save_point().number();
   Audit unprobed(world_, scenario);
   ServerSetup setup{.job = scenario.job,
-                    .read_base = std::bind_front(&SaveStorage::ReadPart, this, number),
+                    .open_base = std::bind_front(&SaveStorage::OpenPart, this, number),
                     .create_weights = std::bind_front(CreateAuditedWeights, std::ref(unprobed))};
   *setup.job.mutable_base() = manifest.save_point();
   const ShardMap map(scenario.job);
@@ -161,9 +164,10 @@ void SaveStorage::CheckNamed(const pb::MasterState& stored, Audit& audit) {
     if (heritage == nullptr) return;
     audit.Require(heritage->flaw.empty() || !heritage->maker->history_holds(), kSavePointCheck,
                   "in ", named.number(), ", ", heritage->flaw);
-    audit.Require(IsDamaged(named.number()) || !absl::IsNotFound(Find(named)),
+    audit.Require(IsDamaged(named.number()) || !absl::IsDataLoss(Find(named)),
                   "a save point is kept", named.number(), " is named, and has been removed");
   }
+  for (const uint32_t number : last_named_) audit.probes.SeeNamedSavePoint(number);
   audit.probes.Hit(Probe::kSavePointMade, !stored.summary().save_points().empty());
   audit.probes.Hit(Probe::kCutDropped, !stored.summary().save_point_failure().empty());
 }
@@ -172,7 +176,7 @@ absl::StatusOr<pb::SavePointManifest> SaveStorage::ReadManifest(
     const pb::SavePoint& save_point) const {
   NJ_RETURN_IF_ERROR(Reach());
   const auto files = files_.find(save_point.number());
-  if (files == files_.end() || !files->second.manifest) return absl::NotFoundError("no such file");
+  if (files == files_.end() || !files->second.manifest) return absl::DataLossError("no such file");
   if (files->second.manifest->save_point().SerializeAsString() != save_point.SerializeAsString()) {
     return absl::DataLossError("it is another's");
   }
@@ -184,7 +188,7 @@ absl::Status SaveStorage::Find(const pb::SavePoint& save_point) const {
   const size_t parts = files_.at(save_point.number()).parts.size();
   return std::cmp_equal(parts, manifest.state().shards_size())
              ? absl::OkStatus()
-             : absl::NotFoundError("no such part");
+             : absl::DataLossError("no such part");
 }
 
 void SaveStorage::Remove(const SavePointSweep& sweep) {

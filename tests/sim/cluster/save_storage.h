@@ -15,7 +15,7 @@ class SaveStorage {
 
   // As in ServerSetup.
   absl::StatusOr<std::unique_ptr<AppendFile>> CreatePart(uint32_t number, ShardId shard);
-  absl::Status ReadPart(uint32_t number, ShardId shard, const ServerSetup::TakePiece& take) const;
+  absl::StatusOr<StoredPart> OpenPart(uint32_t number, ShardId shard) const;
 
   // `audit` is that of the job that has made the save point.
   absl::Status WriteManifest(const pb::SavePointManifest& manifest, Audit& audit);

@@ -263,7 +263,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
         .initial_weights = std::bind_front(create, std::cref(job_->scenario.job)),
         .export_part = export_part,
         .create_part = std::bind_front(&SaveStorage::CreatePart, &stage_.saves),
-        .read_base = std::bind_front(&SaveStorage::ReadPart, &stage_.saves, base.number()),
+        .open_base = std::bind_front(&SaveStorage::OpenPart, &stage_.saves, base.number()),
         .free_disk_bytes =
             [seed = job_->scenario.job.seed()] { return seed % 2 == 0 ? 16'000 : UINT64_MAX; },
         .storage_progress = [exported] { return *exported; },

@@ -116,15 +116,14 @@ void Cuts::OrderSnapshots() {
   cut_->save_point.set_job(cluster_.job.id());
   cut_->save_point.set_seconds(cluster_.observed.seconds);
   for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) {
-    cut_->parts.push_back({.term = cluster_.config(shard).term()});
+    cut_->parts.push_back({.maker = cluster_.config(shard).primary()});
     Order(shard, pb::CutOrder::SNAPSHOT);
   }
 }
 
 void Cuts::OnAnswer(ServerId from, pb::CutAnswer answer) {
   if (!cut_ || cut_->stage != Stage::kOrdered || answer.number() != underway() ||
-      answer.shard() >= cut_->parts.size() ||
-      cluster_.config(answer.shard()).primary().server() != from ||
+      answer.shard() >= cut_->parts.size() || cut_->parts[answer.shard()].maker.server() != from ||
       std::ranges::count(cut_->answers, answer.shard(), &pb::CutAnswer::shard) > 0) {
     return;
   }
@@ -148,11 +147,12 @@ void Cuts::FollowParts() {
   for (ShardId shard = 0; shard < cut_->parts.size(); ++shard) {
     Part& part = cut_->parts[shard];
     if (part.done) continue;
-    const pb::ReplicaReport* primary = cluster_.PrimaryReport(shard);
-    if (primary == nullptr || cluster_.config(shard).term() != part.term) {
-      return Drop(absl::StrCat("shard ", shard, " has lost its primary"));
+    const pb::ReplicaReport* maker = cluster_.ReplicaOf(shard, part.maker.server());
+    if (maker == nullptr || !cluster_.IsCurrent(part.maker) ||
+        !Contains(cluster_.config(shard).in_sync(), part.maker)) {
+      return Drop(absl::StrCat("shard ", shard, " has lost the replica that was making its part"));
     }
-    if (const pb::UploadReport& upload = primary->upload(); upload.number() == underway()) {
+    if (const pb::UploadReport& upload = maker->upload(); upload.number() == underway()) {
       if (!upload.error().empty()) return Drop(absl::StrCat("part ", shard, ": ", upload.error()));
       if (std::exchange(part.bytes, upload.bytes()) < upload.bytes()) {
         cut_->advanced = cluster_.clock.now();
@@ -195,12 +195,18 @@ void Cuts::Drop(const std::string& reason) {
   }
   if (cluster_.phase() == pb::JobStatus::RUNNING) state_.NoteDroppedCut(reason);
   const Duration retry = kFirstRetry * (1 << std::min(dropped_in_a_row_++, 20U));
-  End(std::min(retry, *cluster_.continuation.save_every), kLongestRestAfterDrop);
+  // A cut that is spoiled before its uploads has cost little. What training lost meanwhile is more
+  // likely due to the fault that spoiled it.
+  End(std::min(retry, *cluster_.continuation.save_every),
+      cut_->stage >= Stage::kUploading ? kLongestRestAfterDrop : 0s);
 }
 
 void Cuts::Order(ShardId shard, pb::CutOrder::Step step) {
-  const Route primary = cluster_.RouteToPrimary(shard);
-  if (primary.agent != 0) outbox_.OrderCut(primary, shard, cut_->save_point, step);
+  const pb::Member& maker = cut_->parts[shard].maker;
+  const Route route = cluster_.RouteTo(Slot::Server(maker.server()));
+  if (route.agent != 0 && cluster_.IsCurrent(maker)) {
+    outbox_.OrderCut(route, shard, cut_->save_point, step);
+  }
 }
 
 void Cuts::End(Duration least_gap, Duration longest_rest) {

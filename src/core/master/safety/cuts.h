@@ -9,7 +9,7 @@
 //   1. Each primary begins a snapshot, answers with its ledger, and acknowledges no later step.
 //   2. Once all have answered, the master copies its saved state, and releases them.
 //   3. It drops the cut unless FindFlawInCut accepts it.
-//   4. The primaries upload their parts. The master writes the manifest, and then names the save
+//   4. They upload their parts. The master writes the manifest, and then names the save
 //      point in its state.
 //
 // Safety rests on the check alone. A fence, a failover or a lost master can only spoil one cut.
@@ -37,7 +37,8 @@ class Cuts {
  private:
   enum class Stage { kNumbered, kOrdered, kUploading, kWritingManifest };
   struct Part {
-    uint64_t term = 0;  // Of the primary that makes it.
+    pb::Member
+        maker;  // The primary when the cut was ordered. It may hand over once it has answered.
     Reminder reminder;
     uint64_t bytes = 0;
     bool done = false;

@@ -38,7 +38,7 @@ void SavePointKeeper::LookForNewest() {
   host_.FindSavePoint(
       *newest, [this, &search, number = newest->number()](const absl::Status& status) {
         looking_ = search.is_wanted = false;
-        if (absl::IsUnavailable(status)) {
+        if (!status.ok() && !absl::IsDataLoss(status)) {
           next_look_ = cluster_.clock.now() + kSurveyInterval;
           return;
         }
