@@ -5,6 +5,7 @@
 
 It trains without save points, with as many as the job allows itself, and with a shard that is
 deleted after a save point. Each run prints a line, whose held-out loss should match the others'.
+With --resize-to it compares an undisturbed job with one that is resized halfway.
 """
 
 import argparse
@@ -77,18 +78,38 @@ def lose_a_shard(job: Job, progress: float) -> None:
     job.finish("continued")
 
 
+def resize(job: Job, servers: int) -> None:
+    job.wait_for(lambda now: now["progress"] >= 0.5)
+    asked = time.monotonic()
+    command = [str(NIGHTJAR), "resize", "--state", str(job.state), "--servers", str(servers)]
+    subprocess.run(command, capture_output=True, check=True)
+    loaded = time.monotonic() - asked
+    now = job.wait_for(lambda now: now["rows_trained"] > now["save_point"]["rows"])
+    base = now["save_point"]
+    print(
+        f"{servers} servers had loaded {base['bytes'] / 1e6:.0f} MB {loaded:.1f} s after the "
+        f"request, and status showed new rows {base['age_seconds']:.1f} s after the cut."
+    )
+    job.finish("resized")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--loss-at", type=float, default=0.7, help="a share of the job")
+    parser.add_argument("--resize-to", type=int, metavar="SERVERS")
     parser.add_argument("folder", type=Path, help="its subfolder `job` is made and removed")
     parser.add_argument("options", nargs="+", help="for `nightjar train`")
     args = parser.parse_args()
     folder = args.folder / "job"
     for _ in range(args.repeats):
-        for save_every in ("never", "1s"):
-            Job(folder, args.options, save_every).finish(f"--save-every {save_every}")
-    lose_a_shard(Job(folder, args.options, "1s"), args.loss_at)
+        Job(folder, args.options, "never").finish("--save-every never")
+        if args.resize_to:
+            resize(Job(folder, args.options, "never"), args.resize_to)
+        else:
+            Job(folder, args.options, "1s").finish("--save-every 1s")
+    if not args.resize_to:
+        lose_a_shard(Job(folder, args.options, "1s"), args.loss_at)
 
 
 if __name__ == "__main__":

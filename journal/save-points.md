@@ -53,7 +53,21 @@ One of the last size in every minute costs 0.5%. While a save point of 1.29 GB w
 | Three and two of them | 22.7 s, 15.5 s | 63.0, 61.5 | 0.119578, 0.119623 |
 | A shard lost at 7.2 million rows, and continued from 3.0 million | | 84.4 | 0.119686 |
 
-A *thin* replica, which would count with only the changes since a save point, is sound under the eight rules of [`thin.pml`](models/thin.pml). It pays only for shards over 2 GB of which under a quarter changes between save points, and is not built.
+A *thin* replica, which would count with only the changes since a save point, is sound under the eight rules of [`thin.pml`](models/thin.pml). It pays only for shards over 2 GB of which under a quarter changes between save points, and is not built: [see below](#the-verdict-on-the-thin-replica).
+
+## The verdict on the thin replica
+
+`bench/two_replicas_lost.py` freezes two machines of a ring. Here loopback was limited to 145 MB/s, the most that one real machine took from another, by `tc qdisc add dev lo root tbf rate 1160mbit burst 1mb latency 50ms`. All processes shared three cores and one disk, at a load of 160 to 190. Each figure is one run, at f260537d.
+
+| Tables on each machine | Each row pushed once, so that the log is half their size | Pushed four times |
+| --: | --: | --: |
+| 0.3 GB | 3.8 s | 4.8 s |
+| 0.6 GB | 6.4 s | 8.9 s |
+| 1.2 GB | 6.8 s, and 3.3 s without the limit | |
+
+Larger tables did not fit the disk that we had. The stall is about 2.5 s for the verdict, and then the bytes over the link. A shard above 1 GB sends a fresh snapshot, so **8 GB on a machine would stall for about 58 s** (calculated), or 9 s on a link of 10 Gbit/s if the joiner kept up. Without the limit, it took 1.2 GB in about a second. The 30 s are kept up to about 4 GB a machine, and the full night has about 2.
+
+So the first condition for the thin replica holds at 8 GB, but the second holds for no job that we know. Such tables come from nights of billions of rows, and at 60 million rows a second 68 to 94% of a shard changes in a minute. A thin replica would then still stall for 40 to 55 s. It would keep the promise only at about 5 million rows a second or less, and never for `lr`, or after an outage of storage. **It is not worth a second kind of replica.** A job with such tables can [get more servers](resize.md), which shortens the stall in proportion, or keep more replicas.
 
 ## What the checks found
 
@@ -69,3 +83,15 @@ The simulator loads the parts of every save point that the store names. For each
 The simulator at first passed 420 seeds with the master's check removed, because its faults never spoiled a cut that all primaries answered. Its storms now delay one machine's orders in the middle of a cut. That spoils a cut in 7 of 120 seeds, and the simulator fails without the check.
 
 I had expected the hold of acknowledgements to make healthy servers look stalled. No seed replaced one.
+
+## Two later defects
+
+**A hand-over spoiled a save point** on [a real night](where-the-time-goes.md), because the upload belonged to the primary's term. It was exposed for the 11 to 21 s of its upload, and not only for the 2 s of the cut, and the next try came up to a minute later.
+
+| Option | Verdict |
+| --- | --- |
+| Hand-overs wait for the part | It was on main for a while (c91eb11a). A slow machine then leads for up to 20 s longer. |
+| Try again after 5 s | With a hand-over each minute, 30% of the tries would be wasted, and with three a minute 63% (calculated). |
+| **The upload belongs to the replica** | Built. The file holds committed steps, whoever leads later. A cut that is spoiled before its uploads is also tried again after 5 s. |
+
+**A master that storage refused, or that lacked the mount, dropped every save point.** Any error but an outage counted as damage. An error now counts against a save point only if that machine finds the job's list of input in the same folder, and a refusal never does. A continuation's master that cannot tell exits, so another machine tries.

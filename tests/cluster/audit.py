@@ -4,7 +4,7 @@ import random
 from collections import Counter
 from pathlib import Path
 
-from harness import Job
+from harness import Job, Lab
 
 
 class CountedInput:
@@ -31,8 +31,12 @@ class CountedInput:
         return self.options(report_interval_ms=100, **(shape | more))
 
     def check(self, job: Job) -> None:
-        """Waits for the job. Keys are hashes, so it compares the counts in sorted order."""
+        """Waits for the job."""
         report = job.finish()
         assert (report["rows_trained"], report["rows_skipped"]) == (self.rows, 0)
-        counts = sorted(int(line[2]) for line in job.lab.dump(job.out))
+        self.check_model(job.lab, job.out)
+
+    def check_model(self, lab: Lab, model: object) -> None:
+        """Keys are hashes, so it compares the counts in sorted order."""
+        counts = sorted(int(line[2]) for line in lab.dump(model))
         assert counts == sorted([self.rows, *self._counts.values()])

@@ -1,5 +1,6 @@
 """A job writes save points as it trains, and a continuation goes on from the newest sound one."""
 
+import json
 import re
 from urllib.parse import urlsplit
 from urllib.request import urlopen
@@ -7,7 +8,7 @@ from urllib.request import urlopen
 import pytest
 from audit import CountedInput
 from harness import BUILD, ROOT, SANITIZED, wait_until
-from storage_servers import Proxy, start_nginx
+from storage_servers import Proxy, call_s3, start_nginx, start_s3
 from test_continuations import TORCH, Ring, await_continuation
 
 ON_A_RING = {"agents": 4, "save_every": "1s"}
@@ -145,6 +146,26 @@ def test_a_master_that_storage_refuses_keeps_the_save_points(brake, lab, etcd, c
         counted.check(job)
         (entry,) = job.finish()["continuations"]
     assert not refused and entry["save_point"]["number"] >= first["save_point"]["number"]
+
+
+def test_s3_serves_a_continuation_and_a_resize(brake, lab, etcd, counted):
+    bucket = start_s3(lab)
+    ring = Ring(lab, etcd.url)
+    job = lab.train(**counted.slow_options(store=etcd.url, out=f"{bucket}/model", **ON_A_RING))
+    first = await_save_point(job)
+    assert b"-part.snapshot" in call_s3(lab, "GET", f"{bucket}/?list-type=2").stdout
+    ring.wipe(first)
+    await_continuation(job, first)
+    lab.run("resize", "--servers", 6, *job.where)
+    brake.release()
+    assert job.process.wait() == 0, job.process.output
+
+    report = json.loads(call_s3(lab, "GET", f"{bucket}/model/report.json").stdout)
+    lost, resized = report["continuations"]
+    assert lost["save_point"]["rows"] >= first["save_point"]["rows"]
+    assert resized["resized"] == {"from": 3, "to": 6}
+    counted.check_model(lab, f"{bucket}/model")
+    assert b"-save" not in call_s3(lab, "GET", f"{bucket}/?list-type=2").stdout
 
 
 def test_full_storage_stops_only_the_save_points_and_they_make_way_for_the_model(

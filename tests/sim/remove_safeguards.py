@@ -107,7 +107,7 @@ SAFEGUARDS = {
     "sparing of named save points": [
         ("src/core/master/safety/save_point_keeper.cc", "sweep.kept.insert(kept.number());", "")
     ],
-    "part's checksums": [("src/core/replica/save_part.cc", "!IsIntactRecord(record) || ", "")],
+    "part's checksums": [("src/core/replica/save_part.cc", "!IsIntactRecord(*record)", "false")],
     "fence of a continuation's tasks": [
         (
             "src/core/master/state/save_points.cc",

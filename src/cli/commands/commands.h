@@ -48,6 +48,7 @@ void AddRunCommand(CLI::App& app);
 void AddAgentCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddCancelCommand(CLI::App& app);
+void AddResizeCommand(CLI::App& app);
 void AddMasterCommand(CLI::App& app);
 
 void AddGenerateCommand(CLI::App& app);

@@ -84,6 +84,7 @@ int Main(int argc, char** argv) {
   AddAgentCommand(app);
   AddStatusCommand(app);
   AddCancelCommand(app);
+  AddResizeCommand(app);
 
   // Models and data.
   AddModelCommands(app);

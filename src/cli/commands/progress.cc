@@ -89,6 +89,11 @@ void ProgressDisplay::ShowContinuations(const pb::JobRecord& job) {
                                   ? job.continuations(shown_continuations_).continues()
                                   : job.continuation_id();
     const pb::SavePoint* base = NewestSavePoint(shown);
+    if (shown.resizes()) {
+      absl::FPrintF(stderr, "%sJob %s goes on as job %s: %s.\n", terminal_ ? kClearLine : "",
+                    shown.continues(), next, shown.cause());
+      continue;
+    }
     absl::FPrintF(stderr,
                   "%sJob %s has failed: %s. Job %s continues it from %s, and trains %d "
                   "rows again.\n",

@@ -8,10 +8,12 @@
 #include "cli/submit/cluster_lists.h"
 #include "cli/submit/cluster_view.h"
 #include "cli/submit/option_table.h"
+#include "cli/submit/resize.h"
 #include "cluster/records/continuations.h"
 #include "cluster/status/status_json.h"
 #include "cluster/status/status_text.h"
 #include "cluster/store/state_folder.h"
+#include "core/protocol/shard_map.h"
 #include "io/os/files.h"
 #include "registry/model_io/model_folder.h"
 
@@ -29,6 +31,7 @@ struct ClusterArguments {
   std::string job;
   std::string owner = UserName();
   std::string process;
+  uint32_t servers = 0;
   bool json = false;
   bool all = false;
   bool discard = false;
@@ -110,9 +113,9 @@ absl::Status ShowStatus(const ClusterArguments& arguments) {
   return absl::OkStatus();
 }
 
-// The job that a `cancel` without an id means: the owner's running one, or else the suspended one.
-absl::StatusOr<std::string> FindJobToCancel(const ClusterView& view,
-                                            const ClusterArguments& arguments) {
+// The job that a command without an id means: the owner's running one, or else the suspended one.
+absl::StatusOr<std::string> FindOwnJob(const ClusterView& view, const ClusterArguments& arguments,
+                                       const char* command) {
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
   const auto is_anothers = [&](const pb::CurrentJob* job) {
     return !arguments.store.empty() && !job->owner().empty() && job->owner() != arguments.owner;
@@ -136,14 +139,14 @@ absl::StatusOr<std::string> FindJobToCancel(const ClusterView& view,
   const pb::CurrentJob& latest = LatestJob(current);
   return absl::FailedPreconditionError(absl::StrCat(
       "job ", latest.job(), " belongs to ", latest.owner(), ", not to ", arguments.owner,
-      ". To end it all the same, name it: nightjar cancel ", latest.job()));
+      ". To go ahead all the same, name it: nightjar ", command, " ", latest.job()));
 }
 
 absl::Status Cancel(const ClusterArguments& arguments) {
   NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
   std::string job = arguments.job;
   if (job.empty()) {
-    NJ_ASSIGN_OR_RETURN(job, FindJobToCancel(view, arguments));
+    NJ_ASSIGN_OR_RETURN(job, FindOwnJob(view, arguments, "cancel"));
   }
   NJ_ASSIGN_OR_RETURN(const bool waited, view.store().queue().Cancel(job));
   if (waited) {
@@ -170,6 +173,17 @@ absl::Status Cancel(const ClusterArguments& arguments) {
   }
   std::cout << "Cancelled after " << outcome.rows_trained() << " rows.\n";
   return absl::OkStatus();
+}
+
+absl::Status Resize(const ClusterArguments& arguments) {
+  NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
+  std::string job = arguments.job;
+  if (job.empty()) {
+    NJ_ASSIGN_OR_RETURN(job, FindOwnJob(view, arguments, "resize"));
+  }
+  std::optional<StateFolder> local;
+  if (!arguments.state.empty()) local.emplace(arguments.state);
+  return ResizeJob(view, local, job, arguments.servers);
 }
 
 void PrintList(const ClusterArguments& arguments, const nlohmann::ordered_json& list,
@@ -254,6 +268,24 @@ void AddStatusCommand(CLI::App& app) {
   SetAction(command, [arguments] { return ShowStatus(*arguments); });
   AddListCommands(app);
   AddLogsCommand(app);
+}
+
+void AddResizeCommand(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("resize", "Change a running job's number of servers");
+  auto arguments = AddClusterOptions(command);
+  command->add_option("JOB", arguments->job, "An id from `nightjar jobs` (your running job)");
+  command->add_option("--servers", arguments->servers, "How many it is to have")
+      ->required()
+      ->check(CLI::Range(2U, 1U << kSlotBits).description(""))
+      ->type_name("N");
+  command->add_option("--owner", arguments->owner, "Without JOB: whose it must be (your user name)")
+      ->type_name("NAME");
+  command->footer(
+      R"(Training pauses while the tables pass through --out, and nothing is trained again.
+
+Example:
+  nightjar resize --store etcd://10.0.0.1:2379 --servers 24)");
+  SetAction(command, [arguments] { return Resize(*arguments); });
 }
 
 void AddCancelCommand(CLI::App& app) {

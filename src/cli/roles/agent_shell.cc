@@ -126,7 +126,10 @@ class AgentShell : public Node, public AgentHost {
     ChildSetup setup = setup_;
     setup.common.set_logins(job.logins());
     ImportLogins(setup.common.secret(), job.logins());  // To hide them in what its workers print.
-    if (!machine_.whole_cluster()) setup.earlier_cpu_seconds = OwnCpuSeconds();
+    // A local agent starts with its first job, whose cost includes that start.
+    if (!machine_.whole_cluster() || !job.continues().empty()) {
+      setup.earlier_cpu_seconds = OwnCpuSeconds();
+    }
     setup.on_master_listens = [this] { agent_.OnMasterListens(); };
     setup.before_work = [this] { warmer_ = {}; };
     if (!job.code_sha256().empty()) {

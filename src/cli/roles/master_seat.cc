@@ -45,7 +45,8 @@ ContinuationPolicy PolicyOf(const pb::CurrentJob& job, const pb::JobSpec& spec, 
                                                     " continuations without a new save point"),
                                  ", so no continuation takes over. The same command tries again"),
           .is_spent = !MayBeContinued(job, /*advanced=*/false),
-          .save_every = TimeBetweenCuts(job, is_local)};
+          .save_every = TimeBetweenCuts(job, is_local),
+          .may_grow = !is_local};
 }
 
 }  // namespace

@@ -90,6 +90,18 @@ void ForgetSavedReadBack(pb::MasterState& state) {
   }
 }
 
+// A web server may spread files over its hosts by their shards. A job that has shrunk therefore has
+// save points on hosts to which none of its own shards leads.
+pb::JobSpec WithMostServersOfChain(const pb::JobRecord& job) {
+  pb::JobSpec spec = job.spec();
+  for (const pb::Continuation& continuation : job.continuations()) {
+    if (!continuation.resizes()) continue;
+    spec.set_servers(
+        std::max(spec.servers(), std::ranges::max(NewestSavePoint(continuation)->servers())));
+  }
+  return spec;
+}
+
 class MasterShell : public Node, public MasterHost {
  public:
   MasterShell(const pb::Assignment& assignment, JobStore store, JobStore beats,
@@ -175,8 +187,8 @@ class MasterShell : public Node, public MasterHost {
   }
 
   void RemoveSavePoints(const SavePointSweep& sweep, std::function<void()> done) override {
-    const auto remove = [=](const pb::JobSpec& job) {
-      SweepSavePoints(job, sweep);
+    const auto remove = [=, this](const pb::JobSpec& /*job*/) {
+      SweepSavePoints(WithMostServersOfChain(seat_.job_record()), sweep);
       return absl::OkStatus();
     };
     OnSavePoints(kSweepLane, remove, [done = std::move(done)](const absl::Status&) { done(); });
@@ -318,14 +330,19 @@ class MasterShell : public Node, public MasterHost {
     if (master_) AdvertisePage(beat.news);
     // Sparse tables grow, and the scheduler must leave them room.
     if (needs_) *beat.news.mutable_demand() = DemandOf(shape_, *needs_);
-    const auto write = [this, beat] {
-      const auto apply = std::bind_front(&Beat::ApplyTo, beat);
+    const auto resize_to = std::make_shared<uint32_t>();
+    const auto write = [this, beat, resize_to] {
+      const auto apply = [&](pb::CurrentJob& own) {
+        beat.ApplyTo(own);
+        *resize_to = own.resize_to();
+      };
       return beat.continuation ? seat_.Continue(*beat.continuation, apply) : seat_.Beat(apply);
     };
-    InBackground(kBeatLane, write, [this, news = beat.news](const absl::Status& status) {
+    InBackground(kBeatLane, write, [this, resize_to, news = beat.news](const absl::Status& status) {
       Finish(status);
       if (news.ended()) loop_->Stop();
       if (status.ok()) heartbeat_.OnWritten();
+      if (status.ok() && master_) master_->RequestServers(*resize_to);
       if (!news.address().empty() && announced_) std::exchange(announced_, nullptr)();
     });
   }
@@ -362,6 +379,10 @@ class MasterShell : public Node, public MasterHost {
       std::ranges::for_each(*publication.mutable_parts(), ForgetReadBack);
       return published;
     });
+    if (const pb::JobSpec widest = WithMostServersOfChain(job);
+        seated.ok() && status.ok() && widest.servers() > job.spec().servers()) {
+      SweepSavePoints(widest, {.through = UINT32_MAX});
+    }
     return seated.ok() ? status : seated;
   }
 

@@ -123,7 +123,7 @@ absl::StatusOr<pb::JobStatus> ClusterView::Outcome(const pb::CurrentJob& current
 
 absl::StatusOr<pb::PastJob> ClusterView::Summarize(const pb::CurrentJob& ended) const {
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome, Outcome(ended));
-  pb::PastJob past = PastJobOf(ended, ended.job(), StateName(outcome.state()));
+  pb::PastJob past = PastJobOf(ended, ended.job(), StateName(outcome));
   past.set_explanation(outcome.explanation());
   return past;
 }

@@ -15,6 +15,7 @@
 #include "core/protocol/worker_range.h"
 #include "io/os/files.h"
 #include "io/os/loopback.h"
+#include "io/os/machine.h"
 #include "io/os/open_file_limit.h"
 #include "job/shape.h"
 #include "learn/models/model_kind.h"
@@ -178,6 +179,16 @@ absl::Status CheckRoomForWorkers(const pb::JobSpec& job, const Offer& offer) {
 }
 
 }  // namespace
+
+pb::AgentReport OfferOfLocalCluster(const StateFolder& folder) {
+  pb::AgentReport machine = DescribeMachine(folder.root());
+  machine.set_whole_cluster(true);
+  machine.set_runs_servers(true);
+  for (const auto& [job, bytes] : folder.ReplicaBytes()) {
+    (*machine.mutable_replica_bytes())[job] = bytes;
+  }
+  return machine;
+}
 
 absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& request,
                                   const std::function<absl::Status()>& still_wanted) {

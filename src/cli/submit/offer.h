@@ -6,11 +6,14 @@
 #include "cli/submit/defaults.h"
 #include "cli/submit/option_table.h"
 #include "cluster/store/job_store.h"
+#include "cluster/store/state_folder.h"
 
 namespace nightjar {
 
 // A local cluster is one machine with `whole_cluster` set.
 using Offer = std::vector<pb::AgentReport>;
+
+pb::AgentReport OfferOfLocalCluster(const StateFolder& folder);
 
 // Agents may still be starting, so this waits a while for enough of them, and says so on stderr.
 // It gives up as soon as `still_wanted` fails. The offer includes what AddSpentDisk adds.

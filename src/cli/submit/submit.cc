@@ -327,13 +327,7 @@ class Submitter {
           Offer offer, AwaitAgents(store_, request_, [&] { return place_->CheckStillWanted(); }));
       return place_->room().WithinMaxCores(std::move(offer));
     }
-    pb::AgentReport machine = DescribeMachine(local_->root());
-    machine.set_whole_cluster(true);
-    machine.set_runs_servers(true);
-    for (const auto& [job, bytes] : local_->ReplicaBytes()) {
-      (*machine.mutable_replica_bytes())[job] = bytes;
-    }
-    Offer offer{machine};
+    Offer offer{OfferOfLocalCluster(*local_)};
     AddSpentDisk(current_.record, request_, offer);
     return offer;
   }

@@ -1,6 +1,7 @@
 #include "cluster/records/continuations.h"
 
 #include "base/status.h"
+#include "core/protocol/save_points.h"
 
 namespace nightjar {
 
@@ -26,7 +27,12 @@ void StartContinuation(pb::CurrentJob& current, const std::string& ended, const 
   after.set_job(next);
   after.set_first_job(FirstJobOf(*before));
   after.set_continues(ended);
-  after.set_continuations(continuation.advanced() ? 1 : before->continuations() + 1);
+  after.set_continuations(continuation.resizes()    ? 0
+                          : continuation.advanced() ? 1
+                                                    : before->continuations() + 1);
+  const pb::SavePoint* base = NewestSavePoint(continuation);
+  if (base != nullptr && base->resizes() && ServersAfter(*base) == after.resize_to())
+    after.clear_resize_to();
   after.set_agents(continuation.agents());
 
   // Its replicas can never be used again, and the continuation needs their room.

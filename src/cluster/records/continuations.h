@@ -1,7 +1,8 @@
-// A job that has lost a shard fails, and a *continuation* with a new id takes over. The first job
-// and its continuations form a *chain*. They share one JobSpec, whose id is the first job's and
-// names the chain's files and version in --out. Everything else goes by each job's own id: the
-// master's state, the replicas, the keys of connections, the logs and status.
+// A job that has lost a shard or is resized ends, and a *continuation* with a new id takes over.
+// The first job and its continuations form a *chain*. They share one JobSpec, but for its number of
+// servers. Its id is the first job's and names the chain's files and version in --out. Everything
+// else goes by each job's own id: the master's state, the replicas, the keys of connections, the
+// logs and status.
 //
 // One swap of the cluster's record ends a job and starts its continuation, so a chain never has two
 // jobs that run. spec/continuation.pml shows that it then publishes at most once.

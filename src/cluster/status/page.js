@@ -9,7 +9,7 @@ const $ = (id) => document.getElementById(id);
 const compact = new Intl.NumberFormat("en", {notation: "compact", maximumSignificantDigits: 3}).format;
 const words = (name) => name.replaceAll("_", " ");
 const plural = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
-const hasEnded = ({state}) => ["succeeded", "failed", "cancelled"].includes(state);
+const hasEnded = ({state}) => ["succeeded", "failed", "cancelled", "resized"].includes(state);
 const millis = (ms) => `${ms.toPrecision(ms < 1000 ? 3 : 6) * 1} ms`;
 const listed = (objections) => (objections ?? []).map(({check, reason}) => `${check}: ${reason}`).join("; ");
 const toneOf = (replacement) => (replacement.cause === "moved" ? "good" : "bad");
@@ -73,6 +73,7 @@ function drawEnd(status) {
     return say("bad", `Refused by the gate, and kept as version ${version.version}: ${listed(version.refusals)}.`);
   }
   if (outcome === "cancelled") return say("warn", "Cancelled. The same command resumes it.");
+  if (outcome === "resized") return say("good", "Resized: it goes on as a new job.");
   if (outcome === "failed") return say("bad", `Failed: ${status.explanation}.`);
   say("good", version ? `Succeeded: kept as version ${version.version}, and not published.` : "Succeeded.");
 }

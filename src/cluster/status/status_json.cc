@@ -76,6 +76,17 @@ Json SavePointJson(const pb::SavePoint* save_point) {
           {"bytes", save_point->bytes()}};
 }
 
+Json ResizeJson(const pb::JobStatus& status) {
+  if (!status.has_resize() || status.state() > pb::JobStatus::RUNNING) return {};
+  return {{"servers", status.resize().servers()}, {"obstacle", status.resize().obstacle()}};
+}
+
+Json ResizedJson(const pb::Continuation& continuation) {
+  if (!continuation.resizes()) return {};
+  const pb::SavePoint& base = *NewestSavePoint(continuation);
+  return {{"from", ServersBefore(base)}, {"to", ServersAfter(base)}};
+}
+
 Json StepTimesJson(const pb::JobStatus& status) {
   Json buckets = Json::array();
   for (int bucket = 0; bucket < status.step_times_size(); ++bucket) {
@@ -116,13 +127,14 @@ Json CommonJson(const pb::JobStatus& status) {
   }
   Json save_point = SavePointJson(UsableSavePoint(status));
   if (!save_point.is_null()) save_point["age_seconds"] = UnsavedSeconds(status);
-  return {{"state", StateName(status.state())},
+  return {{"state", StateName(status)},
           {"rows_trained", status.rows_trained()},
           {"degraded_shards", status.degraded_shards()},
           {"explanation", status.explanation()},
           {"pace_setter", PaceSetterJson(status)},
           {"save_point", save_point},
           {"save_point_failure", status.save_point_failure()},
+          {"resize", ResizeJson(status)},
           {"short_shards", status.short_shards()},
           {"progress", status.progress()},
           {"rows_skipped", DamagedLines(status)},
@@ -204,6 +216,7 @@ Json ContinuationsJson(const pb::JobRecord& job) {
                     {"continues", continuation.continues()},
                     {"seconds", continuation.seconds()},
                     {"cause", continuation.cause()},
+                    {"resized", ResizedJson(continuation)},
                     {"save_point", SavePointJson(NewestSavePoint(continuation))},
                     {"rows_trained_again", continuation.rows_trained_again()}});
   }

@@ -59,6 +59,12 @@ std::string StateName(pb::JobStatus::State state) {
   return absl::AsciiStrToLower(pb::JobStatus::State_Name(state));
 }
 
+std::string StateName(const pb::JobStatus& status) {
+  const bool is_resized =
+      status.state() == pb::JobStatus::FAILED && status.continuation().resizes();
+  return is_resized ? "resized" : StateName(status.state());
+}
+
 std::string RoleName(const pb::ProcessId& process) {
   return absl::AsciiStrToLower(pb::ProcessId::Role_Name(process.role()));
 }
@@ -117,12 +123,12 @@ std::string ProgressLine(const pb::JobStatus& status) {
   if (status.state() <= pb::JobStatus::RUNNING && status.rows_trained() == 0 &&
       status.progress() == 0) {
     const std::string& why = status.explanation();
-    return absl::StrCat(StateName(status.state()), ": ",
+    return absl::StrCat(StateName(status), ": ",
                         why.empty() ? "the first rows have yet to be counted" : why);
   }
-  std::string line = absl::StrFormat("%s %3.0f%%  %s rows", StateName(status.state()),
-                                     std::floor(status.progress() * 100),
-                                     Abbreviate(static_cast<double>(status.rows_trained())));
+  std::string line =
+      absl::StrFormat("%s %3.0f%%  %s rows", StateName(status), std::floor(status.progress() * 100),
+                      Abbreviate(static_cast<double>(status.rows_trained())));
   const bool running = status.state() == pb::JobStatus::RUNNING;
   if (running && (status.rows_per_second() > 0 || !status.explanation().empty()))
     absl::StrAppend(&line, "  ", Abbreviate(status.rows_per_second()), " rows/s");
@@ -151,6 +157,12 @@ std::string StatusText(const pb::JobStatus& status, const std::string& page_url)
   if (!status.save_point_failure().empty() && status.state() == pb::JobStatus::RUNNING) {
     absl::StrAppend(&text, "The last try at a save point failed: ", status.save_point_failure(),
                     "\n");
+  }
+  if (status.has_resize() && status.state() <= pb::JobStatus::RUNNING) {
+    const std::string& obstacle = status.resize().obstacle();
+    absl::StrAppendFormat(&text, "It is to be resized from %d to %d servers%s%s\n",
+                          status.shards_size(), status.resize().servers(),
+                          obstacle.empty() ? "" : ", but ", obstacle);
   }
   if (status.has_pace_setter()) {
     const pb::PaceSetter& setter = status.pace_setter();

@@ -9,6 +9,8 @@
 namespace nightjar {
 
 std::string StateName(pb::JobStatus::State state);
+// The same, but a job that has ended for a resize is "resized", and not "failed".
+std::string StateName(const pb::JobStatus& status);
 std::string RoleName(const pb::ProcessId& process);
 std::string CauseName(int cause);
 

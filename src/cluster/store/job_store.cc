@@ -10,6 +10,8 @@
 #include "cluster/store/etcd_outage.h"
 #include "cluster/store/record_upgrade.h"
 #include "cluster/store/signed_store.h"
+#include "core/protocol/save_points.h"
+#include "core/table/snapshot_chunk.h"
 #include "io/os/process.h"
 #include "io/os/secret.h"
 
@@ -238,6 +240,10 @@ absl::StatusOr<pb::JobRecord> JobStore::ReadJob(const std::string& job) const {
   if (!stored.record.continuation_id().empty()) {
     NJ_ASSIGN_OR_RETURN(pb::JobRecord first, ReadJob(stored.record.spec().id()));
     first.MergeFrom(stored.record);
+    const pb::SavePoint* base = NewestSavePoint(*first.continuations().rbegin());
+    if (base != nullptr && !base->servers().empty()) {
+      *first.mutable_spec() = WithServers(first.spec(), ServersAfter(*base));
+    }
     return first;
   }
   UpgradeJobRecord(stored.record);

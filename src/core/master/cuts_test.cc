@@ -46,6 +46,15 @@ TEST_F(Cut, APartMustHaveEveryStepThatTheStateTakesForSaved) {
   EXPECT_EQ(Flaw(), "part 0 lacks all saved steps of task 0");
 }
 
+TEST_F(Cut, AResizeNeedsTheSameStepsInEveryPart) {
+  EXPECT_EQ(FindUnevenPart(answers_), "parts 0 and 1 hold different steps of task 0");
+  mark(1).set_steps(12);
+  pb::TaskMark& joiner = *answers_[1].add_marks();
+  EXPECT_EQ(FindUnevenPart(answers_), std::nullopt);
+  joiner.set_steps(1);
+  EXPECT_EQ(FindUnevenPart(answers_), "parts 0 and 1 hold different steps of task 1");
+}
+
 TEST_F(Cut, AFenceSpoilsItOnlyOnceItIsComplete) {
   task().mutable_attempt()->set_number(2);
   task().mutable_attempt()->set_shown(1);

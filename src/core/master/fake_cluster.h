@@ -141,7 +141,7 @@ class FakeCluster : private Network, private MasterHost {
   // Its jobs make no save points. The simulator covers those.
   void WriteManifest(const pb::SavePointManifest&, Done) override { NJ_CHECK(false); }
   void FindSavePoint(const pb::SavePoint&, Done) override { NJ_CHECK(false); }
-  void RemoveSavePoints(const SavePointSweep&, std::function<void()>) override { NJ_CHECK(false); }
+  void RemoveSavePoints(const SavePointSweep&, std::function<void()>) override {}
 
   bool IsNewest(const Process& process) const;
   void Step();

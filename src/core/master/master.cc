@@ -81,6 +81,7 @@ class MasterImpl final : public Master {
   }
 
   void Cancel() override { state_.End(pb::JobStatus::CANCELLED, "the job was cancelled"); }
+  void RequestServers(uint32_t servers) override { cuts_.RequestServers(servers); }
   void Fail(const std::string& cause) override { state_.Fail(cause); }
   void Conclude(const absl::Status& outcome) override {
     state_.End(outcome.ok() ? pb::JobStatus::SUCCEEDED : pb::JobStatus::FAILED,

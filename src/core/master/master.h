@@ -34,6 +34,7 @@ struct ContinuationPolicy {
   // The chain has had its last continuation, unless this job makes a save point.
   bool is_spent = false;
   std::optional<Duration> save_every;  // The least time between cuts. Nothing: there are none.
+  bool may_grow = false;               // It gets more servers by itself if its tables need them.
 };
 
 struct MasterSetup {
@@ -97,6 +98,8 @@ class Master : public Node {
   // `answer` runs after a save that starts after this call; never, if this master is deposed.
   virtual void QueryStatus(std::function<void(const pb::JobStatus&)> answer) = 0;
   virtual void Cancel() = 0;
+  // Asks for a resize: see safety/cuts.h. The request stands until the next call. 0 asks for none.
+  virtual void RequestServers(uint32_t servers) = 0;
   virtual void Fail(const std::string& cause) = 0;
   // Ends the job with the outcome of a publication that its saved state does not know of.
   virtual void Conclude(const absl::Status& outcome) = 0;

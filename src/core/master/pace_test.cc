@@ -36,7 +36,6 @@ class LaggingCluster : public RunningCluster {
   uint64_t snapshot_bytes = 0;
   double lagging_share = 0.6;
   double bytes_of_shard_0 = 1;  // As a multiple of each other shard's.
-  std::optional<pb::UploadReport> upload;
 
  private:
   struct Counter {
@@ -68,7 +67,6 @@ class LaggingCluster : public RunningCluster {
       replica.add_busy_us(busy_[{replica.shard(), server}].Grow(now, load) / 1us);
     }
     replica.set_snapshot_bytes(snapshot_bytes);
-    if (upload) *replica.mutable_upload() = *upload;
     const double bytes = replica.shard() == 0 ? bytes_of_shard_0 : 1;
     replica.set_sent_bytes(sent_[replica.shard()].Grow(now, bytes) / 1us);
   }
@@ -242,16 +240,6 @@ TEST(Steal, NoLeadMovesForNothing) {
   cluster.Steal({1, 1, 1, 1}, 30s);
   cluster.Steal({1, 0.2, 1, 1}, 30s);
   EXPECT_EQ(cluster.Epochs(), epochs);
-}
-
-TEST(Steal, APrimaryFirstFinishesItsPartOfASavePoint) {
-  StolenCluster cluster;
-  cluster.upload.emplace().set_number(1);
-  cluster.Steal({1, 0.2, 1, 1}, 20s);
-  EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 1, 2, 3));
-  cluster.upload->set_done(true);
-  cluster.Steal({1, 0.2, 1, 1}, 2s);
-  EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 2, 2, 3));
 }
 
 TEST(Pace, WorkersThatSeldomReportStillShowWhoseRepliesAreSlow) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <set>
+#include <span>
 
+#include "base/ids.h"
 #include "core/protocol/ports.h"
 #include "core/protocol/status.pb.h"
 
@@ -16,6 +18,28 @@ constexpr Duration kLongestHold = 2s;
 template <typename Message>
 const pb::SavePoint* NewestSavePoint(const Message& message) {
   return message.save_points().empty() ? nullptr : &*message.save_points().rbegin();
+}
+
+// The numbers of servers that the job's chain has had, from the first to the job's own.
+inline std::vector<uint32_t> ServersOfChain(const pb::JobShape& job) {
+  if (job.base().servers().empty()) return {job.servers()};
+  return {job.base().servers().begin(), job.base().servers().end()};
+}
+
+// For a save point that resizes: how many servers the job that made it had.
+inline uint32_t ServersBefore(const pb::SavePoint& save_point) {
+  return save_point.servers(save_point.servers_size() - 2);
+}
+// For a save point of a chain that has been resized: how many a job that starts from it has.
+inline uint32_t ServersAfter(const pb::SavePoint& save_point) {
+  return *save_point.servers().rbegin();
+}
+
+// Which shard keeps the bytes that steps give under this id: see StepTrailer::kept. Only workers
+// can tell those bytes apart, so a resize passes all of a shard's on to one shard.
+inline ShardId KeeperOf(uint64_t id, std::span<const uint32_t> servers_of_chain) {
+  for (const uint32_t servers : servers_of_chain) id %= servers;
+  return static_cast<uint32_t>(id);
 }
 
 // A part in storage.

@@ -6,6 +6,7 @@
 #include "base/thread_name.h"
 #include "core/protocol/save_points.h"
 #include "core/protocol/utf8.h"
+#include "core/replica/dealt_part.h"
 #include "core/replica/save_part.h"
 
 namespace nightjar {
@@ -38,7 +39,6 @@ void PartMaker::OnOrder(ConnectionId master, const pb::CutOrder& order) {
     report_.set_number(number);
     if (order.step() != pb::CutOrder::SNAPSHOT) return Abandon("it has no snapshot of that cut");
     part_ = std::make_shared<Part>(Part{order.save_point(), master, context_.now});
-    context_.report_soon = true;  // So that the master leaves the lead here meanwhile.
     return TryToBegin();
   }
   if (!part_ || order.step() == pb::CutOrder::SNAPSHOT) return;
@@ -108,6 +108,8 @@ void PartMaker::WriteOn() {
     const StoppableStorage stoppable(upload.stop.get_token());
     if (!upload.file) {
       NJ_ASSIGN_OR_RETURN(upload.file, setup.create_part(save_point.number(), shard));
+      if (save_point.resizes())
+        upload.file = DealPart(setup, save_point, shard, std::move(upload.file));
       const Bytes header = PartHeaderRecord(save_point, shard);
       NJ_RETURN_IF_ERROR(upload.file->Append(std::array{header.view()}));
     }

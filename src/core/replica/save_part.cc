@@ -3,11 +3,12 @@
 #include <absl/strings/str_format.h>
 
 #include "core/replica/checkpoint_loader.h"
+#include "core/replica/dealt_part.h"
 
 namespace nightjar {
 namespace {
 
-absl::StatusOr<ReplicaState> ReadBase(const ServerSetup& setup, ShardId shard) {
+absl::StatusOr<ReplicaState> ReadOwnPart(const ServerSetup& setup, ShardId shard) {
   const Bytes header = PartHeaderRecord(setup.job.base(), shard);
   CheckpointLoader loader(setup, shard);
   bool has_header = false;
@@ -20,9 +21,14 @@ absl::StatusOr<ReplicaState> ReadBase(const ServerSetup& setup, ShardId shard) {
   NJ_ASSIGN_OR_RETURN(const StoredPart part, setup.open_base(shard));
   NJ_RETURN_IF_ERROR(ReadRecordsOfPart(part, 0, part.size, take_record));
   if (!is_whole()) return absl::DataLossError("it is cut short");
-  ReplicaState state{.ledger = std::move(loader.state()->ledger),
-                     .weights = std::move(loader.state()->weights)};
-  state.ledger.Inherit();
+  return ReplicaState{.ledger = std::move(loader.state()->ledger),
+                      .weights = std::move(loader.state()->weights)};
+}
+
+absl::StatusOr<ReplicaState> ReadBase(const ServerSetup& setup, ShardId shard) {
+  if (setup.job.base().resizes()) return GatherDealtParts(setup, shard);
+  absl::StatusOr<ReplicaState> state = ReadOwnPart(setup, shard);
+  NJ_RETURN_IF_ERROR(BlamePart(setup.job.base(), shard, state.status()));
   return state;
 }
 
@@ -54,14 +60,18 @@ absl::Status ReadRecordsOfPart(const StoredPart& part, uint64_t begin, uint64_t 
   return partial.empty() ? absl::OkStatus() : absl::DataLossError("it is cut short");
 }
 
+absl::Status BlamePart(const pb::SavePoint& save_point, ShardId part, const absl::Status& read) {
+  if (read.ok()) return read;
+  return {read.code(), absl::StrFormat("part %d of save point %d cannot be read: %s", part,
+                                       save_point.number(), read.message())};
+}
+
 absl::StatusOr<ReplicaState> LoadBase(const ServerSetup& setup, ShardId shard) {
   absl::StatusOr<ReplicaState> state = ReadBase(setup, shard);
   // The bytes may have been damaged on their way.
   if (absl::IsDataLoss(state.status())) state = ReadBase(setup, shard);
-  if (state.ok()) return state;
-  return absl::Status(state.status().code(),
-                      absl::StrFormat("part %d of save point %d cannot be read: %s", shard,
-                                      setup.job.base().number(), state.status().message()));
+  if (state.ok()) state->ledger.Inherit();
+  return state;
 }
 
 }  // namespace nightjar

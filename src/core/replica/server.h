@@ -11,6 +11,7 @@
 #include "core/protocol/save_points.h"
 #include "core/protocol/shard_map.h"
 #include "core/replica/sync_note.h"
+#include "core/table/snapshot_chunk.h"
 #include "core/table/weights.h"
 
 namespace nightjar {
@@ -49,6 +50,7 @@ struct ServerLimits {
   // A shard with one replica stops the job until it is copied. Above this size, its stored files
   // could take over 30 s where a fresh snapshot would not.
   uint64_t large_snapshot_bytes = uint64_t{1} << 30;
+  size_t held_dealt_bytes = size_t{32} << 20;  // For each part of a resize: see dealt_part.h.
   // A piece larger than the window would be acknowledged less often than the window promises.
   size_t PieceBytes() const { return std::min(snapshot_piece_bytes, unacknowledged_bytes); }
 };
@@ -82,6 +84,8 @@ struct ServerSetup {
   std::function<Time()> storage_progress = [] { return Time(); };
   // Makes the empty weights into which a snapshot is restored.
   std::function<decltype(Weights::Create)> create_weights = Weights::Create;
+  // Divides the chunks of such weights' snapshots, for a resize.
+  std::function<decltype(DealChunk)> deal_chunk = DealChunk;
 
   // Outlives the process.
   std::function<SyncNote&(ShardId)> sync_note;

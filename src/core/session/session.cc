@@ -100,7 +100,8 @@ class SessionImpl final : public Session {
   uint64_t resumed_span_rows() const override { return resume_.span_rows; }
 
   bool CanCommit() const override {
-    return joined_ && outbox_.steps.size() < kMaxUnsavedSteps && unsaved_bytes_ < kMaxUnsavedBytes;
+    return joined_ && !Pauses() && outbox_.steps.size() < kMaxUnsavedSteps &&
+           unsaved_bytes_ < kMaxUnsavedBytes;
   }
 
   void SetOwnParser(bool own) override { own_parser_ = own; }
@@ -334,6 +335,10 @@ class SessionImpl final : public Session {
 
   bool Done() const { return joined_ && finished_ && outbox_.steps.empty() && failure_.empty(); }
 
+  // A pause is for making the ledgers equal, so it lets a step be redone.
+  bool Pauses() const { return pause_ != 0 && Redo(next_step()) == nullptr; }
+  bool HasPaused() const { return joined_ && Pauses() && outbox_.steps.empty(); }
+
   // The oldest read that the caller may be waiting for, or null.
   const Read* PendingRead() const {
     for (const auto& [id, open] : outbox_.reads) {
@@ -545,6 +550,11 @@ class SessionImpl final : public Session {
     if (message.has_dismiss()) end_ = {message.dismiss().reason(), message.dismiss().job_ended()};
     if (!message.has_placement()) return;
     links_.OnPlacement(now, message.placement());
+    const uint32_t pause = message.placement().pause();
+    if (std::exchange(pause_, pause) != pause && pause != 0) {
+      HurrySaves();
+      master_.ReportSoon();
+    }
     // To recover a shard that is down, the master needs to know which steps it had acknowledged.
     const auto down = [](const pb::ShardConfig& config) { return !config.has_primary(); };
     if (joined_ && std::ranges::any_of(message.placement().shards(), down)) master_.ReportSoon();
@@ -609,7 +619,7 @@ class SessionImpl final : public Session {
       unsaved_bytes_ -= step.bytes;
       outbox_.steps.pop_front();
       ++outbox_.saved_steps;
-      if (Done()) master_.ReportSoon();
+      if (Done() || HasPaused()) master_.ReportSoon();
     }
   }
 
@@ -645,6 +655,7 @@ class SessionImpl final : public Session {
     report.set_waited_ms(ToMilliseconds(waited_));
     for (const Duration wait : sole_waits_) report.add_sole_wait_ms(ToMilliseconds(wait));
     report.set_done(Done());
+    if (HasPaused()) report.set_paused_for(pause_);
     report.set_failure(failure_);
     report.set_may_be_local(may_be_local_);
     report.set_input_refused(input_refused_);
@@ -661,6 +672,7 @@ class SessionImpl final : public Session {
 
   std::map<ShardId, pb::Welcome> welcomes_;  // Until every shard has sent one.
   bool joined_ = false;
+  uint32_t pause_ = 0;  // As in Placement.
   StepNumber seeking_steps_ = 0;
   uint64_t worked_steps_ = 0;
   uint64_t timed_steps_ = 0;  // Those of them that `start_` covers.

@@ -69,6 +69,7 @@ class Session : public Node {
   // How many rows of this attempt's first span the fast lane has before its first step.
   virtual uint64_t resumed_span_rows() const = 0;
   // False while too much is unsaved.
+  // It is also false while the master pauses the job, which may begin after any frame.
   virtual bool CanCommit() const = 0;
   // Lets a step begin at the next split: see BeginsNextSplit.
   virtual void SetOwnParser(bool own) = 0;

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/vectorize.h"
+#include "core/protocol/save_points.h"
 #include "core/session/repeated_keys.h"
 #include "core/table/coarse_push.h"
 #include "core/table/row_kernels.h"
@@ -61,6 +62,10 @@ NJ_VECTORIZED void Place(std::span<const float> values, const uint32_t* places, 
 }  // namespace
 
 StepBuilder::StepBuilder(const pb::JobShape& job) : job_(job) { Restart(); }
+
+void StepBuilder::Keep(uint64_t id, ByteView record) {
+  kept_[KeeperOf(id, ServersOfChain(job_))] += record;
+}
 
 absl::Status StepBuilder::Push(const RoutedKeys& keys, std::span<const float> values,
                                Encoding encoding) {

@@ -20,7 +20,7 @@ class StepBuilder {
   void SetCounters(const StepCounters& counters) { counters_ = counters; }
   void AddKeyedCounters(ByteView serialized) { keyed_counters_ += serialized; }
   // `id` picks the shard, so that a record goes to the same one in every epoch and every attempt.
-  void Keep(uint64_t id, ByteView record) { kept_[id % kept_.size()] += record; }
+  void Keep(uint64_t id, ByteView record);
 
   std::vector<MatrixId> Ticked() const;    // Ascending.
   bool pushed() const { return pushed_; }  // At least one value.

@@ -138,6 +138,11 @@ class EmbeddingTable final : public Table {
   void PrepareForDelta() override {}
 
   absl::Status Restore(const RowBlock& block) override {
+    if (block.content == kListedCounts && block.rows.values.size() == block.rows.keys.size() &&
+        IdCounts::IsPossible(block.rows)) {
+      counts_.Import(block.rows);
+      return absl::OkStatus();
+    }
     if (block.content == kCountLines ? counts_.Restore(block.rows)
                                      : block.content == kEmbeddingRows && RestoreRows(block.rows)) {
       return absl::OkStatus();

@@ -358,32 +358,55 @@ bool IdCounts::Restore(const RowBatch& lines) {
   return words.empty();
 }
 
+void IdCounts::ListPage(const Page& page, int most_bits, std::vector<Key>& keys,
+                        std::vector<uint8_t>& values) const {
+  Entry counted[kPageEntries];
+  std::vector<Entry> entries(counted, counted + page.ListCounted(counted));
+  for (Entry& entry : entries) {
+    const int bits = std::min(BitsOfEntry(entry), most_bits);
+    entry = MakeCountEntry(CodeOfEntry(entry), bits, entry & kCountMask);
+  }
+  std::vector<Entry> scratch;
+  SortEntries(entries, scratch);
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    const Entry marked = *entry & ~kCountMask;
+    uint32_t count = 0;
+    for (; entry != entries.end() && (*entry & ~kCountMask) == marked; ++entry) {
+      count = std::max(count, *entry & kCountMask);
+    }
+    const uint64_t order =
+        OrderOfCode(page.header.first | uint64_t{marked} << 32 >> page.header.depth);
+    keys.push_back(KeyAtPosition(order));
+    values.push_back(static_cast<uint8_t>(count + FadesOf(order, age_)));
+  }
+}
+
+// A page says in its header which codes it has, so it can be restored under any number.
+bool IdCounts::ListLines(const Slice& slice, const RowBatch& lines, std::vector<Key>& keys,
+                         std::vector<uint8_t>& values) {
+  constexpr size_t kLines = sizeof(Page) / kCacheLine;
+  std::vector<Key> numbers(lines.keys.size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  IdCounts pages(slice);
+  if (numbers.empty() || lines.keys[0] % kLines != 0 || numbers.size() % kLines != 0 ||
+      !pages.Restore({lines.matrix, numbers, lines.values})) {
+    return false;
+  }
+  keys.clear();
+  values.clear();
+  for (size_t page = 0; page < numbers.size() / kLines; ++page) {
+    pages.ListPage(pages.PageAt(page), kMostEntryBits, keys, values);
+  }
+  return true;
+}
+
 absl::Status IdCounts::Export(const RowVisitor& visit) const {
   std::vector<Key> keys;
   std::vector<uint8_t> values;
-  std::vector<Entry> entries;
-  std::vector<Entry> scratch;
   for (size_t i = 0; i < directory_.size();) {
     const Page& page = PageAt(directory_[i].page);
-    const auto depth = static_cast<int>(page.header.depth);
-    Entry counted[kPageEntries];
-    entries.assign(counted, counted + page.ListCounted(counted));
-    for (Entry& entry : entries) {
-      const int bits = std::min(BitsOfEntry(entry), kExportedEntryBits);
-      entry = MakeCountEntry(CodeOfEntry(entry), bits, entry & kCountMask);
-    }
-    SortEntries(entries, scratch);
-    for (auto entry = entries.begin(); entry != entries.end();) {
-      const Entry marked = *entry & ~kCountMask;
-      uint32_t count = 0;
-      for (; entry != entries.end() && (*entry & ~kCountMask) == marked; ++entry) {
-        count = std::max(count, *entry & kCountMask);
-      }
-      const uint64_t order = OrderOfCode(page.header.first | uint64_t{marked} << 32 >> depth);
-      keys.push_back(KeyAtPosition(order));
-      values.push_back(static_cast<uint8_t>(count + FadesOf(order, age_)));
-    }
-    i += size_t{1} << (directory_bits_ - depth);
+    ListPage(page, kExportedEntryBits, keys, values);
+    i += size_t{1} << (directory_bits_ - static_cast<int>(page.header.depth));
     if (i < directory_.size() && keys.size() + kFullPage <= RowsPerBlock(sizeof(Key))) continue;
     NJ_RETURN_IF_ERROR(visit({matrix_, keys, AsBytes<uint8_t>(values)}));
     keys.clear();

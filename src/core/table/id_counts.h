@@ -46,6 +46,10 @@ class IdCounts {
   // bits of the id's hash, slot first, and then a 1. The value is the count plus the slot's fades
   // so far, modulo 256. So a row stays the same from job to job until its id occurs, or it goes.
   absl::Status Export(const RowVisitor& visit) const;
+  // Lists whole pages of a snapshot's lines in that form, but with every bit that is known. False
+  // if they are malformed.
+  static bool ListLines(const Slice& slice, const RowBatch& lines, std::vector<Key>& keys,
+                        std::vector<uint8_t>& values);
   static bool IsPossible(const RowBatch& rows);
   void Import(const RowBatch& rows);
 
@@ -79,6 +83,8 @@ class IdCounts {
   void AddPages(size_t pages);
   void Enter(uint32_t page);
   void Split(uint32_t page);
+  void ListPage(const Page& page, int most_bits, std::vector<Key>& keys,
+                std::vector<uint8_t>& values) const;
   void ImportOne(Code code, int known_bits, uint32_t count);
 
   const MatrixId matrix_;

@@ -129,12 +129,18 @@ uint64_t StepsInDenseWindow(const pb::JobShape& job) {
 }
 
 void DealBands(uint32_t shards, google::protobuf::RepeatedPtrField<pb::MatrixSpec>& matrices) {
+  for (pb::MatrixSpec& matrix : matrices) {
+    if (UsesAdam(matrix)) matrix.set_band_bits(kBandBits);
+  }
+  SpreadBands(shards, matrices);
+}
+
+void SpreadBands(uint32_t shards, google::protobuf::RepeatedPtrField<pb::MatrixSpec>& matrices) {
   pb::JobShape job;
   job.set_servers(shards);
   std::vector<uint64_t> weights(shards);
   for (pb::MatrixSpec& matrix : matrices) {
-    if (!UsesAdam(matrix)) continue;
-    matrix.set_band_bits(kBandBits);
+    if (!HasBands(matrix)) continue;
     matrix.set_first_shard(std::ranges::min_element(weights) - weights.begin());
     for (ShardId shard = 0; shard < shards; ++shard) {
       weights[shard] += ShardMap(job).RowsIn(matrix, shard) * matrix.width();

@@ -77,6 +77,8 @@ uint64_t StepsInDenseWindow(const pb::JobShape& job);
 
 // Cuts the matrices that UsesAdam into bands, and spreads those evenly over the shards.
 void DealBands(uint32_t shards, google::protobuf::RepeatedPtrField<pb::MatrixSpec>& matrices);
+// Only the second half, for matrices that have their bands.
+void SpreadBands(uint32_t shards, google::protobuf::RepeatedPtrField<pb::MatrixSpec>& matrices);
 
 // Refuses shapes and learning settings that no shard could hold or compute with.
 absl::Status CheckMatrices(const pb::JobShape& job);

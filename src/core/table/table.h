@@ -39,7 +39,8 @@ constexpr uint8_t kRowState = 16;
 constexpr uint8_t kWindowSums = 17;
 constexpr uint8_t kClosedRows = 18;  // The state of AdaGrad, without the open window.
 constexpr uint8_t kEmbeddingRows = 20;
-constexpr uint8_t kCountLines = 22;  // See id_counts.h.
+constexpr uint8_t kCountLines = 22;    // See id_counts.h.
+constexpr uint8_t kListedCounts = 23;  // As Plane::kCounts, in a dealt chunk.
 
 // How many keys ahead of its work a table asks for memory.
 constexpr size_t kPrefetchKeys = 128;

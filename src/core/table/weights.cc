@@ -8,6 +8,7 @@
 #include "core/table/arithmetic.h"
 #include "core/table/noise.h"
 #include "core/table/rowwise_adagrad.h"
+#include "core/table/snapshot_chunk.h"
 #include "core/table/snapshot_upgrade.h"
 #include "core/table/table.h"
 #include "core/table/zeroed_memory.h"
@@ -15,20 +16,12 @@
 namespace nightjar {
 namespace {
 
-constexpr uint32_t kSnapshotVersion = 1;
 constexpr size_t kChunkBytes = size_t{512}
                                << 10;  // With its last block, it fits one message to a joiner.
 constexpr int kBlocksPerChunk = 16;    // Bounds the time of a call that finds few rows to write.
 constexpr uint64_t kLeastRowsToDefer = 1 << 20;  // Fewer stay in cache anyway.
 // In all matrices. A backup that takes over first spends about a tenth of a second on this many.
 constexpr uint64_t kMostUnindexedRows = 8 << 20;
-
-// If a matrix has a schedule, the number of rows applied follows, in 8 bytes.
-struct ChunkHeader {
-  uint32_t version = kSnapshotVersion;
-  uint32_t number = 0;
-  uint64_t window_fill = 0;
-};
 
 Slice SliceOf(const pb::JobShape& job, MatrixId matrix, ShardId shard) {
   const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
@@ -228,11 +221,12 @@ class ShardWeights final : public Weights {
   absl::Status Restore(ByteView chunk) override {
     ByteReader reader(chunk);
     const auto header = reader.Take<ChunkHeader>();
-    if (header && header->version != kSnapshotVersion) {
+    if (header && header->version != ChunkHeader::kVersion) {
       return absl::UnimplementedError(
           absl::StrCat("unknown version ", header->version, " of the weights in a snapshot"));
     }
-    if (!header || header->number != restored_chunks_++) {
+    if (!header ||
+        (header->number != ChunkHeader::kDealt && header->number != restored_chunks_++)) {
       return absl::DataLossError("a chunk of a snapshot is missing");
     }
     window_fill_ = header->window_fill;

@@ -373,24 +373,34 @@ const std::string& Task::column_averages() const { return state_->column_average
 
 StepNumber Task::Commit(const StepSummary& summary) {
   Worker& worker = *state_->worker;
-  worker.Await([](const Session& session) { return !session.end() && session.CanCommit(); });
   const std::string unfed = state_->has_feed ? "" : TallySplitsBegunBy(worker, summary);
-  const absl::StatusOr<StepNumber> number =
-      worker.Use([&](Session& session) -> absl::StatusOr<StepNumber> {
-        session.SetOwnParser(!state_->has_feed);
-        NJ_RETURN_IF_ERROR(session.CheckStep(state_->step, summary));
-        state_->step.AddKeyedCounters(unfed);
-        LabelSums labels;
-        for (FedSteps& fed = *state_->fed; !fed.empty() && fed.front().end <= summary.cursor.end;
-             fed.pop_front()) {
-          state_->step.AddKeyedCounters(fed.front().tallies);
-          AddLabels(fed.front().labels, labels);
-        }
-        if (state_->final_losses) state_->final_losses->Add(summary, labels);
-        state_->step.SetCounters(AsCounters(std::exchange(state_->labels, {}).value_or(labels)));
-        NJ_RETURN_IF_ERROR(session.Commit(state_->step, summary));
-        return session.next_step() - 1;
-      });
+  const auto commit = [&](Session& session) -> absl::StatusOr<StepNumber> {
+    session.SetOwnParser(!state_->has_feed);
+    NJ_RETURN_IF_ERROR(session.CheckStep(state_->step, summary));
+    state_->step.AddKeyedCounters(unfed);
+    LabelSums labels;
+    for (FedSteps& fed = *state_->fed; !fed.empty() && fed.front().end <= summary.cursor.end;
+         fed.pop_front()) {
+      state_->step.AddKeyedCounters(fed.front().tallies);
+      AddLabels(fed.front().labels, labels);
+    }
+    if (state_->final_losses) state_->final_losses->Add(summary, labels);
+    state_->step.SetCounters(AsCounters(std::exchange(state_->labels, {}).value_or(labels)));
+    NJ_RETURN_IF_ERROR(session.Commit(state_->step, summary));
+    return session.next_step() - 1;
+  };
+  const auto can_commit = [](const Session& session) {
+    return !session.end() && session.CanCommit();
+  };
+  absl::StatusOr<StepNumber> number;
+  // The master may pause the job just after the wait.
+  for (bool has_tried = false; !has_tried;) {
+    worker.Await(can_commit);
+    worker.Use([&](Session& session) {
+      has_tried = session.CanCommit();
+      if (has_tried) number = commit(session);
+    });
+  }
   // The master must hear of a failure before the exception ends the process.
   if (absl::IsFailedPrecondition(number.status()))
     worker.Fail(std::string(number.status().message()));

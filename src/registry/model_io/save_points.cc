@@ -39,14 +39,15 @@ absl::Status AssignBlame(const pb::JobSpec& job, const absl::Status& read) {
 
 absl::Status ReadRangeOfPart(const pb::JobSpec& job, const BlobInfo& blob, uint64_t begin,
                              uint64_t end, const StoredPart::TakePiece& take) {
-  std::string piece(std::min<uint64_t>(kPieceBytes, end - begin), '\0');
+  std::string piece;
   absl::Status taken;
   // A try goes on from where the last one failed.
   const auto read = [&]() -> absl::Status {
     NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob, begin, end));
-    while (taken.ok()) {
+    while (taken.ok() && begin < end) {
+      piece.resize(std::min<uint64_t>(kPieceBytes, end - begin));
       NJ_ASSIGN_OR_RETURN(const size_t bytes, ReadFully(*reader, piece));
-      if (bytes == 0) break;
+      if (bytes == 0) return absl::DataLossError("it is cut short");
       taken = take({piece.data(), bytes});
       begin += bytes;
     }
@@ -68,8 +69,8 @@ absl::StatusOr<std::unique_ptr<AppendFile>> CreateSavePart(const pb::JobSpec& jo
 absl::StatusOr<StoredPart> OpenSavePart(const pb::JobSpec& job, uint32_t number, ShardId shard) {
   BlobInfo blob;
   NJ_RETURN_IF_ERROR(OutwaitStorage("opening a save point", [&]() -> absl::Status {
-    absl::StatusOr<BlobInfo> found = StatBlob(SavePartUrl(job, number, shard));
-    if (found.ok()) blob = *std::move(found);
+    const absl::StatusOr<BlobInfo> found = StatBlob(SavePartUrl(job, number, shard));
+    if (found.ok()) blob = *found;
     return AssignBlame(job, found.status());
   }));
   return StoredPart{blob.size, std::bind_front(ReadRangeOfPart, std::cref(job), blob)};

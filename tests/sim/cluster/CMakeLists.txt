@@ -13,6 +13,7 @@ add_open_test(simulation SlowSteps.DISABLED_ALongRunCostsNoWorker MovedForSlowSt
 if(NIGHTJAR_SANITIZE)
   add_test(NAME simulation COMMAND simulate --seeds 150)
   add_test(NAME simulation_elastic COMMAND simulate --seeds 30 --elastic)
+  add_test(NAME simulation_resizes COMMAND simulate --seeds 10 --weather resizes)
   add_test(NAME simulation_two_jobs COMMAND simulate --seeds 20 --two-jobs)
 else()
   # A seed is mostly small messages that come and go: this allocator saves a seventh of its time.
@@ -33,6 +34,8 @@ else()
   add_test(NAME simulation_lost_rings COMMAND simulate --seeds 500 --weather lost-rings --demand-probes)
   add_test(NAME simulation_lost_elastic_rings COMMAND simulate --seeds 100 --weather lost-rings --elastic)
   add_test(NAME simulation_ring_lost_before_start COMMAND simulate --seed 1370 --weather lost-rings)
+  add_test(NAME simulation_resizes COMMAND simulate --seeds 400 --weather resizes --demand-probes)
+  add_test(NAME simulation_elastic_resizes COMMAND simulate --seeds 100 --weather resizes --elastic)
   add_test(NAME simulation_patience COMMAND simulate --seeds 300 --weather patience)
   # Expected to fail: see docs/known-issues.md.
   add_test(NAME simulation_slow_repair_open COMMAND simulation_test --gtest_also_run_disabled_tests

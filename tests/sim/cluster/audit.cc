@@ -38,7 +38,8 @@ Audit::Audit(World& world, const Scenario& scenario)
       scenario_(scenario),
       tasks_(scenario.most_tasks(), {.lines = std::vector<Line>(ShardMap(scenario.job).shards())}),
       digests_(ShardMap(scenario.job).shards()),
-      owed_(ShardMap(scenario.job).shards()),
+      owed_(ShardMap(scenario.job).shards(),
+            std::vector<float>(scenario.job.matrices(kFloatMatrix).rows())),
       unsummed_steps_(owed_.size()) {
   for (TaskIndex task = 0; task < numbered_tasks_; ++task) {
     tasks_[task].wanted = true;
@@ -57,8 +58,14 @@ void Audit::Inherit(const Heritage& heritage) {
     task.ran_blind = before.ran_blind;
     if (TaskIn(heritage.state, id).stage() == pb::JOINED) task.missed = before.missed;
     for (ShardId shard = 0; shard < task.lines.size(); ++shard) {
-      task.lines[shard] = {heritage.steps[shard][id], before.lines[shard].applied};
+      task.lines[shard].acknowledged = heritage.steps[shard][id];
       task.lines[shard].applied.resize(heritage.steps[shard][id]);
+    }
+    for (uint32_t column = 0; column < scenario_.columns; ++column) {
+      std::vector<AttemptNumber>& versions = task.inherited.emplace_back();
+      while (versions.size() < heritage.steps[scenario_.ShardOfColumn(column)][id]) {
+        versions.push_back(heritage.maker->VersionOf(id, versions.size(), column));
+      }
     }
   }
 }
@@ -198,16 +205,32 @@ StepNumber Audit::SavedSteps(TaskIndex task) const {
   return std::ranges::min_element(tasks_[task].lines, {}, &Line::acknowledged)->acknowledged;
 }
 
+StepNumber Audit::MostAppliedSteps(TaskIndex task) const {
+  size_t most = 0;
+  for (const Line& line : tasks_[task].lines) most = std::max(most, line.applied.size());
+  return most;
+}
+
+// The attempt whose push the column holds. Before a resize, the column may have been in another
+// shard.
+AttemptNumber Audit::VersionOf(TaskIndex id, StepNumber step, uint32_t column) const {
+  const Task& task = tasks_[id];
+  const bool is_inherited = !task.inherited.empty() && step < task.inherited[column].size();
+  const std::vector<AttemptNumber>& versions =
+      is_inherited ? task.inherited[column] : task.lines[scenario_.ShardOfColumn(column)].applied;
+  return step < versions.size() ? versions[step] : AttemptNumber();
+}
+
 // The row must be the sum of the task's first pushes, each in the version that the shard keeps.
-void Audit::CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tally& tally) {
-  const std::vector<AttemptNumber>& applied = tasks_[task].lines[shard].applied;
+void Audit::CheckTally(TaskIndex task, MatrixId matrix, uint32_t column, const Tally& tally) {
+  const ShardId shard = scenario_.ShardOfColumn(column);
   Tally expected;
   constexpr int64_t kMostTicks = 100'000;  // Or a garbled row would hang the check, not fail it.
   for (; expected.ticks < std::min(tally.ticks, kMostTicks); ++expected.ticks) {
     const TaskClock clock = FirstClock(task, matrix) + expected.ticks;
     const StepNumber step = clock * scenario_.periods[matrix] - MissedBy(task);
     expected.stamps += Stamp(task, matrix, expected.ticks);
-    expected.attempts += step < applied.size() ? applied[step] : AttemptNumber();
+    expected.attempts += VersionOf(task, step, column);
   }
   Require(tally.stamps == expected.stamps, "exactly once", "shard ", shard, " holds ", tally.ticks,
           " pushes of task ", task, " to matrix ", matrix, ", and not the first of each clock");
@@ -217,9 +240,9 @@ void Audit::CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tal
 
 void Audit::Read(MatrixId matrix, TaskClock clock, Key key, const Tally& tally) {
   if (!history_holds_) return;
-  const TaskIndex writer = key / ShardMap(scenario_.job).shards();
+  const TaskIndex writer = key / scenario_.columns;
   const ShardId shard = key % ShardMap(scenario_.job).shards();
-  CheckTally(writer, matrix, shard, tally);
+  CheckTally(writer, matrix, key % scenario_.columns, tally);
   const TaskClock ticks = FirstClock(writer, matrix) + static_cast<TaskClock>(tally.ticks);
   if (ticks + scenario_.job.staleness() >= clock) return;
   Task& task = tasks_[writer];
@@ -267,8 +290,8 @@ void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<co
   NoteRounded(shard, step);
   if (!step.empty() && step.back().matrix < kFirstTally) return;  // Merged pushes, not a step.
   const auto section = std::ranges::find(step, kFirstTally, &Section::matrix);
-  NJ_CHECK(section != step.end() && section->count == 1);
-  NoteStep(shard, AsSpan<uint32_t>(section->keys)[0], FirstTally(*section));
+  NJ_CHECK(section != step.end() && section->count == scenario_.columns / scenario_.job.servers());
+  NoteStep(shard, AsSpan<uint32_t>(section->keys)[0] / section->count, FirstTally(*section));
 }
 
 void Audit::NoteStep(ShardId shard, TaskIndex id, const Tally& tally) {
@@ -337,14 +360,16 @@ std::string Audit::Export(ShardId shard, const Weights& weights) {
   Part& part = parts_[name];
   const auto keep = [&](const RowBatch& rows) {
     for (size_t i = 0; i < rows.keys.size(); ++i) {
+      const pb::MatrixSpec& spec = scenario_.job.matrices(static_cast<int>(rows.matrix));
+      const Key key = ShardMap(scenario_.job).GlobalKey(spec, shard, rows.keys[i]);
       if (rows.matrix == kRecordMatrix && scenario_.job.has_spans()) {
-        part.lanes[rows.keys[i]] = AsSpan<LaneCounts>(rows.values)[i];
+        part.lanes[key] = AsSpan<LaneCounts>(rows.values)[i];
       } else if (rows.matrix == kRecordMatrix) {
-        part.records[rows.keys[i]] = AsSpan<int64_t>(rows.values)[i];
+        part.records[key] = AsSpan<int64_t>(rows.values)[i];
       } else if (rows.matrix == scenario_.embeddings()) {
-        part.admitted.insert(rows.keys[i]);
+        part.admitted.insert(key);
       } else if (rows.matrix >= kFirstTally) {
-        part.tallies[{rows.matrix, rows.keys[i]}] = AsSpan<Tally>(rows.values)[i];
+        part.tallies[{rows.matrix, key}] = AsSpan<Tally>(rows.values)[i];
       }
     }
     return absl::OkStatus();
@@ -409,9 +434,11 @@ void Audit::CheckRecords(const std::vector<const Part*>& parts, const pb::JobSta
 }
 
 void Audit::CheckLanes(const std::vector<const Part*>& parts, Key record, int64_t expected) {
-  for (ShardId shard = 0; shard < parts.size(); ++shard) {
+  for (uint32_t column = 0; column < scenario_.columns; ++column) {
+    const ShardId shard = scenario_.ShardOfColumn(column);
     const auto& held = parts[shard]->lanes;
-    const LaneCounts counts = held.contains(record) ? held.at(record) : LaneCounts();
+    const Key key = record * scenario_.columns + column;
+    const LaneCounts counts = held.contains(key) ? held.at(key) : LaneCounts();
     Require(counts.fast == expected && counts.slow == expected, "model is exact", "at shard ",
             shard, ", record ", record, " reached the fast lane ", counts.fast,
             " times and the slow one ", counts.slow, " times, not ", expected);
@@ -436,15 +463,17 @@ void Audit::CheckAdmitted(const std::vector<const Part*>& parts) {
 }
 
 void Audit::CheckTallies(TaskIndex task, const std::vector<const Part*>& parts) {
-  const auto tally_at = [&](ShardId shard, MatrixId matrix) {
-    const auto found = parts[shard]->tallies.find({matrix, task});
-    return found == parts[shard]->tallies.end() ? Tally() : found->second;
+  const auto tally_at = [&](uint32_t column, MatrixId matrix) {
+    const auto& tallies = parts[scenario_.ShardOfColumn(column)]->tallies;
+    const auto found = tallies.find({matrix, scenario_.TallyKey(task, column)});
+    return found == tallies.end() ? Tally() : found->second;
   };
   const StepNumber steps = tally_at(0, kFirstTally).ticks;
-  for (ShardId shard = 0; shard < parts.size(); ++shard) {
+  for (uint32_t column = 0; column < scenario_.columns; ++column) {
+    const ShardId shard = scenario_.ShardOfColumn(column);
     for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
-      const Tally tally = tally_at(shard, matrix);
-      CheckTally(task, matrix, shard, tally);
+      const Tally tally = tally_at(column, matrix);
+      CheckTally(task, matrix, column, tally);
       Require(FirstClock(task, matrix) + static_cast<TaskClock>(tally.ticks) ==
                   scenario_.ClockAt(matrix, MissedBy(task) + steps),
               "model is exact", "shards 0 and ", shard, " end task ", task, " at different steps");

@@ -1,7 +1,6 @@
 // Checks the promises against what workers, status queries, replicas and exported parts show.
 #pragma once
 
-#include <array>
 #include <map>
 #include <set>
 
@@ -34,6 +33,7 @@ class Audit {
     const Audit* maker = nullptr;
     pb::MasterState state;
     std::vector<std::vector<StepNumber>> steps;  // [shard][task]
+    bool has_open_span = false;
     std::string flaw;
   };
 
@@ -92,7 +92,8 @@ class Audit {
   void Published(const pb::JobResults& publication);
   bool published() const { return published_; }
 
-  StepNumber SavedSteps(TaskIndex task) const;  // Acknowledged by every shard.
+  StepNumber SavedSteps(TaskIndex task) const;        // Acknowledged by every shard.
+  StepNumber MostAppliedSteps(TaskIndex task) const;  // By any shard.
   // A task that has not been numbered, or was retired before it joined, has nothing to do either.
   bool HasFinished(TaskIndex task) const { return tasks_[task].finished || !tasks_[task].wanted; }
   bool IsLeaving(TaskIndex task) const { return tasks_[task].leaving; }
@@ -118,6 +119,8 @@ class Audit {
     std::optional<StepNumber> missed;      // The steps that others took before it joined.
     std::map<MatrixId, TaskClock> needed;  // By reads that were answered before that was known.
     std::vector<Line> lines;
+    // [column][step] In place of Line::applied, for the steps of a save point.
+    std::vector<std::vector<AttemptNumber>> inherited;
     std::map<std::pair<AttemptNumber, StepNumber>, std::pair<Key, float>> rounded;
     std::map<MatrixId, TaskClock> last_clocks;  // A read went ahead as if it had retired at these.
   };
@@ -130,7 +133,7 @@ class Audit {
     std::map<Key, int64_t> records;
     std::map<Key, LaneCounts> lanes;  // In place of `records`, in a job with spans.
     std::set<Key> admitted;
-    std::map<std::pair<MatrixId, TaskIndex>, Tally> tallies;
+    std::map<std::pair<MatrixId, Key>, Tally> tallies;
   };
 
   bool MayBeReplaced(const pb::ProcessId& slot, AttemptNumber attempt, const Place& place) const;
@@ -141,7 +144,8 @@ class Audit {
   void RaiseAttempt(TaskIndex task, AttemptNumber attempt);
   void NoteStep(ShardId shard, TaskIndex id, const Tally& tally);
   void NoteRounded(ShardId shard, std::span<const Section> sections);
-  void CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tally& tally);
+  void CheckTally(TaskIndex task, MatrixId matrix, uint32_t column, const Tally& tally);
+  AttemptNumber VersionOf(TaskIndex task, StepNumber step, uint32_t column) const;
   void CheckRise(const char* role, const pb::ProcessStatus& now, const pb::ProcessStatus& before);
   void CheckRecords(const std::vector<const Part*>& parts, const pb::JobStatus& status);
   void CheckLanes(const std::vector<const Part*>& parts, Key record, int64_t expected);
@@ -160,7 +164,7 @@ class Audit {
   uint32_t numbered_tasks_ = LeastWorkers(scenario_.job);
   std::vector<std::vector<uint64_t>> digests_;  // [shard][index]
   // [shard][row] The rounded pushes of applied steps, less what has reached the weights.
-  std::vector<std::array<float, kFloatRowsPerShard>> owed_;
+  std::vector<std::vector<float>> owed_;
   std::vector<uint64_t> unsummed_steps_;  // By shard: applied, and in no dense window so far.
   std::map<std::pair<int, uint32_t>, std::map<AttemptNumber, Place>> started_;
   std::set<std::string> struck_;

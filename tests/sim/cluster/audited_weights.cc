@@ -7,6 +7,11 @@
 namespace nightjar::sim {
 namespace {
 
+struct History {
+  uint64_t steps = 0;
+  uint64_t digest = 0;
+};
+
 class AuditedWeights : public Weights {
  public:
   AuditedWeights(const pb::JobShape& job, ShardId shard, Audit& audit)
@@ -99,11 +104,6 @@ class AuditedWeights : public Weights {
   }
 
  private:
-  struct History {
-    uint64_t steps = 0;
-    uint64_t digest = 0;
-  };
-
   void Mix(ByteView bytes) {
     history_.digest = Mix64(history_.digest + std::hash<ByteView>()(bytes));
   }
@@ -164,6 +164,22 @@ class AuditedWeights : public Weights {
 std::unique_ptr<Weights> CreateAuditedWeights(Audit& audit, const pb::JobShape& job,
                                               ShardId shard) {
   return std::make_unique<AuditedWeights>(job, shard, audit);
+}
+
+// The new shards begin new histories, which they find at the start of part 0.
+absl::StatusOr<std::vector<Bytes>> DealAuditedChunk(const pb::JobShape& job, ShardId shard,
+                                                    const pb::JobShape& resized, ByteView chunk) {
+  // A real chunk may be as short as a history, but its window holds fewer rows than a digest
+  // spells.
+  const ChunkHeader header = *ByteReader(chunk).Take<ChunkHeader>();
+  if (header.version == ChunkHeader::kVersion && header.window_fill <= UINT32_MAX) {
+    return DealChunk(job, shard, resized, chunk);
+  }
+  std::vector<Bytes> histories(resized.servers());
+  for (Bytes& history : histories) {
+    if (shard == 0) history.Put(History());
+  }
+  return histories;
 }
 
 }  // namespace nightjar::sim

@@ -54,11 +54,36 @@ void Chain::CheckBase(const pb::Continuation& continuation) {
                      named > number && saved.base_failure().empty());
   }
   const bool advanced = base != nullptr && base->job() == continuation.continues();
-  in_a_row_ = advanced ? 1 : in_a_row_ + 1;
+  in_a_row_ = continuation.resizes() ? 0 : advanced ? 1 : in_a_row_ + 1;
   audit.probes.Hit(Probe::kContinuedFromSavePoint, base != nullptr);
   audit.probes.Hit(Probe::kDamagedBaseGivenUp, !saved.base_failure().empty());
   audit.probes.Hit(Probe::kLostWhileLoading,
                    !last_job().origin.save_points().empty() && !saved.opened() && HasLostShard());
+}
+
+void Chain::CheckResize(const pb::Continuation& continuation, const Scenario& next) {
+  Audit& audit = stage_.audit;
+  const StagedJob& before = last_job();
+  const uint32_t servers = before.scenario.job.servers();
+  if (!continuation.resizes()) {
+    const bool was_resized = before.origin.resizes();
+    audit.probes.Hit(Probe::kResizeUndone, was_resized && next.job.servers() != servers);
+    audit.probes.Hit(Probe::kContinuedAfterResize, was_resized && next.job.servers() == servers);
+    return;
+  }
+  audit.probes.Hit(next.job.servers() > servers ? Probe::kResizedUp : Probe::kResizedDown);
+  audit.probes.Hit(Probe::kResizedAgain, next.job.base().servers_size() > 2);
+  audit.probes.Hit(Probe::kResizedAfterLoss, inherited_request_);
+  const Audit::Heritage* heritage = stage_.saves.HeritageOf(next.job.base());
+  if (heritage == nullptr || !before.audit.history_holds()) return;
+  audit.probes.Hit(Probe::kResizedInSpan, heritage->has_open_span);
+  constexpr char kCheck[] = "a resize loses no work";
+  audit.Require(continuation.rows_trained_again() == 0, kCheck, continuation.rows_trained_again(),
+                " rows are trained again");
+  for (TaskIndex task = 0; task < heritage->steps[0].size(); ++task) {
+    audit.Require(before.audit.MostAppliedSteps(task) == heritage->steps[0][task], kCheck, "task ",
+                  task, " has taken steps since the cut");
+  }
 }
 
 void Chain::Continue(const pb::Continuation& continuation) {
@@ -71,8 +96,8 @@ void Chain::Continue(const pb::Continuation& continuation) {
   audit.Require(!before.audit.published() || !audit.history_holds(), "a chain publishes once", id,
                 " has published, and is continued");
   // No fault but the loss of a machine lasts as long as the default patience.
-  audit.Require(HasLostShard() || HasDamagedBase() || stage_.scenario.continuation.after ||
-                    !audit.history_holds(),
+  audit.Require(continuation.resizes() || HasLostShard() || HasDamagedBase() ||
+                    stage_.scenario.continuation.after || !audit.history_holds(),
                 "only a lost shard is given up", continuation.cause());
   CheckBase(continuation);
   audit.probes.Hit(Probe::kContinued);
@@ -80,9 +105,10 @@ void Chain::Continue(const pb::Continuation& continuation) {
   audit.probes.Hit(Probe::kContinuedInExport,
                    last_masters().SavedState().summary().milestones().trained() > 0);
 
-  Scenario scenario = before.scenario;
+  Scenario scenario = stage_.scenario.StartingFrom(NewestSavePoint(continuation));
+  CheckResize(continuation, scenario);
   scenario.job.set_id(id + "+");
-  const uint32_t first_folder = before.first_folder + ShardMap(scenario.job).servers();
+  const uint32_t first_folder = before.first_folder + ShardMap(before.scenario.job).servers();
   OtherJob& next = stage_.continuations.emplace_back(
       stage_.world, std::move(scenario), stage_.audit, first_folder, before.name_suffix + "+");
   next.job.origin = continuation;
@@ -91,6 +117,7 @@ void Chain::Continue(const pb::Continuation& continuation) {
   }
   masters_.emplace_back(stage_, next.job, machines_).TakeAgeFrom(first_);
   StartContinuation(stage_.store.current.job, id, next.scenario.job.id(), continuation);
+  inherited_request_ = !continuation.resizes() && stage_.store.current.job.resize_to() != 0;
   if (masters_.size() == 1) ForwardViolations();
 }
 

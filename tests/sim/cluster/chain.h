@@ -25,12 +25,14 @@ class Chain {
   bool HasLostShard() const;
   bool HasDamagedBase() const;
   void CheckBase(const pb::Continuation& continuation);
+  void CheckResize(const pb::Continuation& continuation, const Scenario& next);
 
   Stage& stage_;
   std::deque<Machine>& machines_;
   Masters& first_;
   std::deque<Masters> masters_;
-  uint32_t in_a_row_ = 0;  // Continuations since the last save point.
+  bool inherited_request_ = false;  // The last job began with a request for a resize.
+  uint32_t in_a_row_ = 0;           // Continuations since the last save point.
 };
 
 }  // namespace nightjar::sim

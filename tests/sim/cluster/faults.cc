@@ -37,6 +37,8 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
   if (stage_.scenario.weather == Weather::kCalm || stage_.scenario.weather == Weather::kPatience ||
       stage_.scenario.damage)
     return;
+  // Without faults, a resize's pause must not get any process replaced.
+  if (stage_.scenario.weather == Weather::kResizes && random_.OneIn(4)) return;
   stage_.on_giving_up = std::bind_front(&Faults::OnGivingUp, this);
   stage_.on_published = std::bind_front(&Faults::OnPublished, this);
   if (stage_.scenario.weather != Weather::kMasterFaults) {
@@ -47,7 +49,7 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
                   &Faults::SwapDisk, &Faults::DestroyMachine, &Faults::CutFromMaster,
                   &Faults::SlowDisk, &Faults::SlowLink, &Faults::Drain, &Faults::Hang});
   }
-  if (stage_.scenario.two_jobs || stage_.scenario.weather == Weather::kLostRings) {
+  if (stage_.scenario.two_jobs || stage_.scenario.ExpectsContinuations()) {
     // These spare the last good disks of the first job only.
     for (const Fault fault :
          {&Faults::FailDisk, &Faults::FlipByte, &Faults::SwapDisk, &Faults::DestroyMachine}) {

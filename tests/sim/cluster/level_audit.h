@@ -18,10 +18,15 @@ class LevelAudit {
   std::string Violation(const Scenario& scenario) const {
     if (!scenario.keeps_sample) return "";
     std::map<Key, uint32_t> counts;
+    std::map<Key, ShardId> keepers;
     for (const auto& [shard, versions] : samples_) {
       if (versions.size() > 1) return "a shard gave two different samples";
       const Bytes sample(*versions.begin());
-      for (const Key record : AsSpan<Key>(sample.view())) ++counts[record];
+      for (const Key record : AsSpan<Key>(sample.view())) {
+        ++counts[record];
+        if (keepers.try_emplace(record, shard).first->second != shard)
+          return "two shards keep a row";
+      }
     }
     bool any = false;
     for (Key record = 0; record < scenario.records; ++record) {

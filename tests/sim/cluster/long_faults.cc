@@ -53,39 +53,79 @@ void TakeOneMachineAway(Stage& stage, std::deque<Machine>& machines) {
   }
 }
 
+// Waits a while for the continuation.
+void LoseRing(Stage& stage, std::deque<Machine>& machines, const Chain& chain) {
+  World& world = stage.world;
+  Random& random = world.random();
+  const ShardMap map(chain.last_job().scenario.job);
+  const size_t continued = stage.continuations.size();
+  const pb::JobStatus status = DescribeJob(chain.last_masters().SavedState());
+  for (const pb::SavePoint& kept : status.save_points()) {
+    if (!random.OneIn(4)) continue;
+    stage.saves.Damage(kept.number());
+    // Servers that have yet to load it will fail.
+    for (const Machine& machine : machines) {
+      if (!chain.last_masters().SavedState().opened()) stage.audit.Struck(machine.id());
+    }
+  }
+  if (!status.save_points().empty() && random.OneIn(4)) stage.saves.GoAway(random.Between(0s, 20s));
+  std::set<std::string> ring;
+  for (const ServerId server : map.ServersOf(random.Below(map.shards()))) {
+    ring.insert(status.servers(static_cast<int>(server)).host());
+  }
+  for (Machine& machine : machines) {
+    if (!ring.contains(machine.host()) && !random.OneIn(5)) continue;
+    world.Trace("== machine ", machine.id(), " is destroyed");
+    machine.Destroy();
+    world.After(random.Between(0s, random.OneOf<Duration>({1s, 30s, 100s})),
+                [&machine] { machine.Boot(); });
+  }
+  world.RunUntil([&] { return chain.HasStopped() || stage.continuations.size() > continued; },
+                 4 * kPromise);
+}
+
+void RequestServers(Stage& stage, uint32_t servers) {
+  stage.world.Trace("== the job is asked to have ", servers, " servers");
+  FindEndOfChain(stage.store.current.job, stage.scenario.job.id())->set_resize_to(servers);
+  ++stage.store.current.version;
+}
+
 }  // namespace
 
 void LoseRings(Stage& stage, std::deque<Machine>& machines, const Chain& chain) {
-  World& world = stage.world;
-  Random& random = world.random();
-  const ShardMap map(stage.scenario.job);
+  Random& random = stage.world.random();
   for (uint32_t left = random.OneOf({1U, 1U, 2U, kMostContinuations + 1}); left > 0; --left) {
     if (!AwaitAnyMoment(stage, chain)) return;
+    LoseRing(stage, machines, chain);
+  }
+}
+
+void ResizeOften(Stage& stage, std::deque<Machine>& machines, const Chain& chain) {
+  World& world = stage.world;
+  Random& random = world.random();
+  for (uint64_t left = random.Between(1, 4); left > 0 && !chain.HasStopped(); --left) {
+    const pb::JobShape& job = chain.last_job().scenario.job;
+    uint32_t servers = 0;
+    while (servers < job.replicas() || servers == job.servers())
+      servers = random.Pick(kResizedServers);
     const size_t continued = stage.continuations.size();
-    const pb::JobStatus status = DescribeJob(chain.last_masters().SavedState());
-    for (const pb::SavePoint& kept : status.save_points()) {
-      if (!random.OneIn(4)) continue;
-      stage.saves.Damage(kept.number());
-      // Servers that have yet to load it will fail.
-      for (const Machine& machine : machines) {
-        if (!chain.last_masters().SavedState().opened()) stage.audit.Struck(machine.id());
-      }
+    const auto has_ended = [&] {
+      return chain.HasStopped() || stage.continuations.size() > continued;
+    };
+    const auto has_begun = [&] {
+      return has_ended() || chain.last_masters().last_answer().rows_trained() > 0;
+    };
+    if (!random.OneIn(4)) world.RunUntil(has_begun, kPromise);
+    world.RunFor(random.Between(0s, 10 * stage.scenario.step_time));
+    RequestServers(stage, servers);
+    if (random.OneIn(6)) stage.saves.GoAway(random.Between(0s, 20s));
+    if (random.OneIn(3)) {
+      if (random.OneIn(2)) world.RunUntil(has_ended, kPromise);
+      world.RunFor(random.Between(0s, 2s));
+      if (chain.HasStopped() || !chain.last_job().saved.state) continue;
+      random.OneIn(5) ? RequestServers(stage, 0) : LoseRing(stage, machines, chain);
     }
-    if (!status.save_points().empty() && random.OneIn(4))
-      stage.saves.GoAway(random.Between(0s, 20s));
-    std::set<std::string> ring;
-    for (const ServerId server : map.ServersOf(random.Below(map.shards()))) {
-      ring.insert(status.servers(static_cast<int>(server)).host());
-    }
-    for (Machine& machine : machines) {
-      if (!ring.contains(machine.host()) && !random.OneIn(5)) continue;
-      world.Trace("== machine ", machine.id(), " is destroyed");
-      machine.Destroy();
-      world.After(random.Between(0s, random.OneOf<Duration>({1s, 30s, 100s})),
-                  [&machine] { machine.Boot(); });
-    }
-    world.RunUntil([&] { return chain.HasStopped() || stage.continuations.size() > continued; },
-                   4 * kPromise);
+    world.RunUntil(has_ended, kPromise);
   }
 }
 

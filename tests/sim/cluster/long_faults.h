@@ -11,4 +11,7 @@ void LoseRings(Stage& stage, std::deque<Machine>& machines, const Chain& chain);
 // Pauses any number of machines for 40 s, several times, or takes one away for over five minutes.
 void TryPatience(Stage& stage, std::deque<Machine>& machines, const Chain& chain);
 
+// Asks for other numbers of servers. Meanwhile storage may be away, or a ring may be lost.
+void ResizeOften(Stage& stage, std::deque<Machine>& machines, const Chain& chain);
+
 }  // namespace nightjar::sim

@@ -156,7 +156,8 @@ void AddTrialOptions(CLI::App& app, Overrides& overrides) {
 }
 
 std::pair<Probe, Probe> DemandedProbes(const Overrides& overrides) {
-  if (overrides.weather == Weather::kLostRings) return {Probe::kContinued, Probe::kCount};
+  if (overrides.weather == Weather::kLostRings) return {Probe::kContinued, Probe::kResizedUp};
+  if (overrides.weather == Weather::kResizes) return {Probe::kResizedUp, Probe::kCount};
   if (overrides.weather == Weather::kLasting)
     return {Probe::kSettledDespiteDamage, Probe::kContinued};
   if (overrides.two_jobs) return {Probe::kJobsSideBySide, Probe::kSettledDespiteDamage};
@@ -188,7 +189,7 @@ int Main(int argc, char** argv) {
       {"storm", Weather::kStorm},       {"beyond", Weather::kBeyondPromise},
       {"rollback", Weather::kRollback}, {"one-loss", Weather::kOneLoss},
       {"lasting", Weather::kLasting},   {"lost-rings", Weather::kLostRings},
-      {"patience", Weather::kPatience}};
+      {"patience", Weather::kPatience}, {"resizes", Weather::kResizes}};
   app.add_option("--weather", options.overrides.weather, "Which faults")
       ->transform(CLI::CheckedTransformer(weathers));
   const std::map<std::string, LastingDamage> damages = {

@@ -182,6 +182,7 @@ class Masters::Host : public Node, public MasterHost {
     pb::CurrentJob* own = RenewClaim(current.job, job_.scenario.job.id(), attempt_);
     if (own == nullptr) return Resign();
     beat.ApplyTo(*own);
+    if (master_) master_->RequestServers(own->resize_to());
     if (beat.continuation) stage_.start_continuation(*beat.continuation);
     ++current.version;
     heartbeat_.OnWritten();
@@ -235,6 +236,8 @@ class Masters::Host : public Node, public MasterHost {
         NJ_CHECK(stored.ParseFromString(state));
         if (IsElastic(job.scenario.job)) job.audit.Stored(stored);
         stage.saves.CheckNamed(stored, job.audit);
+        stage.audit.probes.Hit(Probe::kResizeDropped,
+                               stored.summary().resize().obstacle().starts_with("the last try"));
         masters.losses_.OnStored(std::move(stored), decided_after);
       }
       if (stage.scenario.weather != Weather::kCalm && random.OneIn(100)) {

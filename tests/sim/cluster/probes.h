@@ -74,6 +74,14 @@ enum class Probe {
   kDamagedBaseGivenUp,
   kStruckInSwap,
   kChainSpent,
+  kResizedUp,  // From here on, only where jobs are resized.
+  kResizedDown,
+  kResizedAgain,
+  kResizedInSpan,
+  kResizedAfterLoss,
+  kResizeDropped,
+  kResizeUndone,
+  kContinuedAfterResize,
   kCount,
 };
 
@@ -141,6 +149,14 @@ constexpr std::array<const char*, static_cast<size_t>(Probe::kCount)> kProbeName
     "a continuation gave up its damaged save point",
     "a master was killed or paused as it started a continuation",
     "a job lost a shard after the last continuation",
+    "a job got more servers",
+    "a job got fewer servers",
+    "a resized job was resized again",
+    "a job was resized inside a span",
+    "a continuation made the resize that was asked of its predecessor",
+    "a try at a resize was dropped",
+    "damage to a save point undid a resize",
+    "a resized job lost a ring, and kept its number of servers",
 };
 
 class Probes {

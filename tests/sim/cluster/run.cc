@@ -50,6 +50,8 @@ class Run {
       stage_.workers_hurry = true;
     } else if (stage_.scenario.weather == Weather::kLostRings) {
       LoseRings(stage_, machines_, chain_);
+    } else if (stage_.scenario.weather == Weather::kResizes) {
+      ResizeOften(stage_, machines_, chain_);
     } else if (stage_.scenario.weather == Weather::kPatience) {
       TryPatience(stage_, machines_, chain_);
     } else {
@@ -59,7 +61,7 @@ class Run {
     faults.Heal();
     if (two_jobs_) {
       two_jobs_->DemandSuccess();
-    } else if (stage_.scenario.weather == Weather::kLostRings) {
+    } else if (stage_.scenario.ExpectsContinuations()) {
       chain_.DemandSuccess();
     } else {
       stage_.audit.history_holds() ? DemandSuccess(faults) : DemandAnEndOrAReason();

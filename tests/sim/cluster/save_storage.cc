@@ -11,14 +11,21 @@ namespace {
 
 constexpr char kSavePointCheck[] = "a save point is exact";
 
-// How often each record has been trained, as far as this shard counts it. With spans, that is the
+// How often each record has been trained, as far as this column counts it. With spans, that is the
 // slow lane, which moves the cursor.
-std::map<Key, int64_t> CountTrained(const pb::JobShape& job, const Weights& weights) {
+std::map<Key, int64_t> CountTrained(const Scenario& scenario, uint32_t column,
+                                    const Weights& weights) {
   std::map<Key, int64_t> counts;
+  const pb::JobShape& job = scenario.job;
   const auto count = [&](const RowBatch& rows) {
     for (size_t i = 0; i < rows.keys.size(); ++i) {
-      counts[rows.keys[i]] = job.has_spans() ? AsSpan<LaneCounts>(rows.values)[i].slow
-                                             : AsSpan<int64_t>(rows.values)[i];
+      const Key key = ShardMap(job).GlobalKey(job.matrices(kRecordMatrix),
+                                              scenario.ShardOfColumn(column), rows.keys[i]);
+      if (!job.has_spans()) {
+        counts[key] = AsSpan<int64_t>(rows.values)[i];
+      } else if (key % scenario.columns == column) {
+        counts[key / scenario.columns] = AsSpan<LaneCounts>(rows.values)[i].slow;
+      }
     }
     return absl::OkStatus();
   };
@@ -53,6 +60,22 @@ void AddUntrained(const Scenario& scenario, const pb::MasterState& state, const 
        ++split) {
     add(split, 0);
   }
+}
+
+std::optional<std::string> FindWrongCount(const Scenario& scenario, const pb::MasterState& state,
+                                          uint32_t column, const ReplicaState& part) {
+  const pb::JobShape& job = scenario.job;
+  const ShardId shard = scenario.ShardOfColumn(column);
+  std::map<Key, int64_t> counts = CountTrained(scenario, column, *part.weights);
+  AddUntrained(scenario, state, part.ledger, counts);
+  for (Key record = 0; record < scenario.records; ++record) {
+    const bool is_here =
+        job.has_spans() || ShardMap(job).ShardOf(job.matrices(kRecordMatrix), record) == shard;
+    if (!is_here || counts[record] == (IsDamaged(record) ? 0 : job.epochs())) continue;
+    return absl::StrCat("record ", record, " would reach shard ", shard, " ", counts[record],
+                        " times");
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -114,13 +137,12 @@ absl::Status SaveStorage::WriteManifest(const pb::SavePointManifest& manifest, A
 
 // It uses the parts' weights and the worker's own rule for resuming, and nothing of FindFlawInCut.
 void SaveStorage::Check(const pb::SavePointManifest& manifest, Audit& audit) {
-  const Scenario& scenario = audit.scenario();
+  const Scenario scenario = audit.scenario().StartingFrom(&manifest.save_point());
   const uint32_t number = manifest.save_point().number();
   Audit unprobed(world_, scenario);
   ServerSetup setup{.job = scenario.job,
                     .open_base = std::bind_front(&SaveStorage::OpenPart, this, number),
                     .create_weights = std::bind_front(CreateAuditedWeights, std::ref(unprobed))};
-  *setup.job.mutable_base() = manifest.save_point();
   const ShardMap map(scenario.job);
   Audit::Heritage heritage{.maker = &audit, .state = manifest.state()};
   std::vector<std::vector<pb::Welcome>> welcomes(manifest.state().tasks_size());
@@ -134,23 +156,18 @@ void SaveStorage::Check(const pb::SavePointManifest& manifest, Audit& audit) {
       welcomes[task].push_back(is_known ? part->ledger.Describe(task) : pb::Welcome());
       steps[task] = welcomes[task].back().steps();
     }
-    std::map<Key, int64_t> counts = CountTrained(scenario.job, *part->weights);
-    AddUntrained(scenario, manifest.state(), part->ledger, counts);
-    for (Key record = 0; record < scenario.records; ++record) {
-      const bool is_here = scenario.job.has_spans() ||
-                           map.ShardOf(scenario.job.matrices(kRecordMatrix), record) == shard;
-      if (!is_here || counts[record] == (sim::IsDamaged(record) ? 0 : scenario.job.epochs()))
-        continue;
-      heritage.flaw = absl::StrCat("record ", record, " would reach shard ", shard, " ",
-                                   counts[record], " times");
+    for (uint32_t column = shard.value(); column < scenario.columns; column += map.shards()) {
+      if (const auto flaw = FindWrongCount(scenario, manifest.state(), column, *part))
+        heritage.flaw = *flaw;
     }
   }
   for (const std::vector<pb::Welcome>& of_task : welcomes) {
     const absl::StatusOr<ResumePoint> point = FindResumePoint(scenario.job, of_task);
     if (!point.ok()) heritage.flaw = std::string(point.status().message());
     audit.probes.Hit(Probe::kUnevenSavePoint, point.ok() && !point->redo.empty());
-    audit.probes.Hit(Probe::kSavePointInSpan, point.ok() && point->span_rows > 0);
+    heritage.has_open_span |= point.ok() && point->span_rows > 0;
   }
+  audit.probes.Hit(Probe::kSavePointInSpan, heritage.has_open_span);
   heritages_[manifest.save_point().SerializeAsString()] = std::move(heritage);
 }
 

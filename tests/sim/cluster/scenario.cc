@@ -21,6 +21,10 @@ pb::MatrixSpec& AddMatrix(pb::JobShape& job, uint64_t rows, uint32_t width) {
   return matrix;
 }
 
+uint32_t ColumnsOf(const pb::JobShape& job, const Overrides& overrides) {
+  return overrides.weather == Weather::kResizes ? 2 * kResizedServers.back() : job.servers();
+}
+
 pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
   pb::JobShape job;
   job.set_id("simulated");
@@ -30,6 +34,8 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
   job.set_workers(overrides.workers.value_or(random.Between(1, 5)));
   job.set_servers(overrides.servers.value_or(
       random.Between(2, overrides.weather == Weather::kLasting ? 7 : 5)));
+  const bool is_resized = overrides.weather == Weather::kResizes;
+  if (is_resized) job.set_servers(random.Pick(kResizedServers));
   job.set_replicas(job.servers() == 2 || random.OneIn(3) ? 2 : 3);
   job.set_small_rings(overrides.trial || job.seed() % 7 != 0);
   job.set_staleness(random.OneOf({0, 0, 1, 2, 5}));
@@ -50,7 +56,8 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
   }
 
   AddMatrix(job, /*rows=*/0, /*width=*/1);
-  pb::MatrixSpec& floats = AddMatrix(job, uint64_t{kFloatRowsPerShard} * ShardMap(job).shards(), 1);
+  const uint32_t most_shards = is_resized ? kResizedServers.back() : job.servers();
+  pb::MatrixSpec& floats = AddMatrix(job, uint64_t{kFloatRowsPerShard} * most_shards, 1);
   floats.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
   floats.set_learning_rate(0.1F);
   floats.set_beta(1);
@@ -72,7 +79,7 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
   }
   const uint64_t tasks = job.workers() * (overrides.elastic ? kTasksOfSeat : 1);
   while (job.matrices_size() < matrices) {
-    AddMatrix(job, tasks * ShardMap(job).shards(), kTallyWidth);
+    AddMatrix(job, tasks * ColumnsOf(job, overrides), kTallyWidth);
   }
   return job;
 }
@@ -89,10 +96,10 @@ void AddEmbeddingTable(pb::JobShape& job) {
   matrix.mutable_schedule()->set_rising_rows(50 * job.window_rows());
 }
 
-void UseSpans(pb::JobShape& job, uint64_t records) {
+void UseSpans(pb::JobShape& job, uint64_t rows) {
   job.set_has_spans(true);
   pb::MatrixSpec& counts = *job.mutable_matrices(kRecordMatrix);
-  counts.set_rows(records * ShardMap(job).shards());
+  counts.set_rows(rows);
   counts.set_width(kLaneCountsWidth);
 }
 
@@ -106,6 +113,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
       join(overrides.join) {
   Random random(~seed);
   job = ChooseJob(random, overrides);
+  columns = ColumnsOf(job, overrides);
   keeps_sample = !job.custom_worker() && job.seed() % 2 == 0;
   for (int matrix = 0; matrix < job.matrices_size(); ++matrix) {
     periods.push_back(matrix <= static_cast<int>(kFirstTally) ? 1 : random.Between(2, 5));
@@ -125,9 +133,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   final_check = overrides.final_check;
   if (final_check)
     plan.scoring = {{.split = Pack(Records{.end = 7}), .closes = true, .reruns = true}};
-  for (uint32_t shard = 0; keeps_sample && shard < job.servers(); ++shard) {
-    plan.scoring.push_back({.split = Pack(Records{.kept_by = shard}), .settles = true});
-  }
+  OrderSamples();
   step_time = random.OneOf<Duration>({2ms, 50ms, 200ms, 400ms});
   // A few workers may take turns, and a very long job's own steps can then outlast the limit.
   if (!trial) {
@@ -140,7 +146,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
                                        : draw < 5 ? Weather::kBeyondPromise
                                                   : Weather::kStorm);
   continuation.allowed = job.seed() % 17 > 3 || weather >= Weather::kLostRings;
-  if (weather == Weather::kLostRings && job.seed() % 17 < 8) continuation.after = 10s;
+  if (ExpectsContinuations() && job.seed() % 17 < 8) continuation.after = 10s;
   if (continuation.allowed && !trial && weather != Weather::kLasting && job.seed() % 29 < 22) {
     continuation.save_every = std::array<Duration, 3>{100ms, 1s, 4s}[job.seed() % 29 % 3];
   }
@@ -152,7 +158,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   world.socket_bytes = random.OneOf({0, 4096, 1 << 20});
   store_delay = random.OneOf<Duration>({1ms, 10ms, 40ms});
 
-  one_machine = job.workers() < 100 && random.OneIn(6) && weather != Weather::kLostRings;
+  one_machine = job.workers() < 100 && random.OneIn(6) && !ExpectsContinuations();
   server_machines = one_machine ? 1 : job.servers() + random.Between(0, 2);
   const bool shared = one_machine || (job.workers() < 100 && random.OneIn(2));
   worker_machines = shared ? 0 : random.Between(job.workers() * 3 / 4 + 1, job.workers() + 2);
@@ -165,7 +171,9 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   limits.keys_in_one_poll = random.OneOf({1, 100'000});
   limits.sums_worth_an_entry = random.OneOf({1, 128 << 10});
   // The audit finds each step by its tally, which must stay in it.
-  if (job.seed() % 2 == 0) limits.least_keys_to_sum = 2;
+  if (job.seed() % 2 == 0)
+    limits.least_keys_to_sum = columns == job.servers() ? 2 : columns / 2 + 1;
+  if (job.seed() % 3 != 0) limits.held_dealt_bytes = job.seed() % 3 == 1 ? 0 : 2000;
   if (job.seed() % 3 != 0) limits.least_bytes_to_forward = job.seed() % 3 == 1 ? 0 : 200;
   if (job.seed() % 5 < 2) limits.large_request_bytes = job.seed() % 5 == 0 ? 1 : 200;
   if (job.seed() % 4 == 0) limits.most_summed_bytes = 100;
@@ -178,7 +186,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   // The audit expects exact counts, and among many more ids some would share one.
   if (!trial && records < 3000 && Mix64(job.seed()) % 3 == 0) AddEmbeddingTable(job);
   if (!trial && !job.custom_worker() && job.workers() < 100 && Mix64(job.seed()) % 2 == 0) {
-    UseSpans(job, records);
+    UseSpans(job, records * columns);
   }
   if (!trial && weather >= Weather::kStorm && job.seed() % 11 < 2) domains = 2 + job.seed() % 11;
   shards_grow = !trial && weather >= Weather::kStorm && job.workers() < 100 && job.seed() % 13 < 2;
@@ -202,6 +210,22 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
       random.OneOf({kTightRoom, kTightRoom, kTightRoom, kSharedMachines, kCuts, kCuts, kCutRack,
                     kUnmounted, kStaggeredReturns, kSlowCopies, kSlowCopies}));
   SetUpForDamage(*this, random);
+}
+
+void Scenario::OrderSamples() {
+  std::erase_if(plan.scoring, [](const WorkPlan::Scoring& order) { return order.settles; });
+  for (uint32_t shard = 0; keeps_sample && shard < job.servers(); ++shard) {
+    plan.scoring.push_back({.split = Pack(Records{.kept_by = shard}), .settles = true});
+  }
+}
+
+Scenario Scenario::StartingFrom(const pb::SavePoint* base) const {
+  Scenario next = *this;
+  if (base == nullptr) return next;
+  if (!base->servers().empty()) next.job = WithServers(job, ServersAfter(*base));
+  *next.job.mutable_base() = *base;
+  next.OrderSamples();
+  return next;
 }
 
 // Mostly there is room for both jobs. Otherwise one waits, or is suspended.
@@ -274,8 +298,8 @@ void Scenario::SetUpTrial(const Overrides& overrides) {
 
 std::string Scenario::Describe() const {
   constexpr std::array kWeathers = {
-      "calm",           "master faults", "storm",   "beyond the promise", "rollback", "one loss",
-      "lasting damage", "lost rings",    "patience"};
+      "calm",     "master faults",  "storm",      "beyond the promise", "rollback",
+      "one loss", "lasting damage", "lost rings", "patience",           "resizes"};
   return absl::StrFormat(
       "%s; %d workers, %d servers, %d copies, %d matrices, staleness %d; %d+%d machines; "
       "%d records in %d splits, %d epochs, %d lanes; steps of %d ms; reports every %d ms; network "

@@ -1,6 +1,7 @@
 // What a seed decides before its run starts: the job, the machines and the kind of faults.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <utility>
 
@@ -24,6 +25,7 @@ enum class Weather {
   kLasting,    // The job must go on before its LastingDamage is healed. Likewise.
   kLostRings,  // A storm in which whole shards are lost. A continuation must succeed. Likewise.
   kPatience,   // Pauses of 40 s on any machines, or one long absence. No job may give up. Likewise.
+  kResizes,    // The job is resized, mostly in a storm, and may lose a ring meanwhile. Likewise.
 };
 
 // See lasting_damage.cc.
@@ -89,7 +91,7 @@ struct Overrides {
 };
 
 // Matrix 0 counts how often each input record was trained, and matrix 1 takes gradients.
-// The rest are tallies, with a row for each task in every shard.
+// The rest are tallies, with a row for each task in every column: see Scenario::columns.
 constexpr MatrixId kRecordMatrix = 0;
 constexpr MatrixId kFloatMatrix = 1;
 constexpr MatrixId kFirstTally = 2;  // Ticks in every step, like the two before it.
@@ -108,7 +110,7 @@ inline int64_t Stamp(TaskIndex task, MatrixId matrix, TaskClock clock) {
   return static_cast<int64_t>(Mix64(Mix64(task * 1000 + matrix) + clock) >> 32);
 }
 
-// In a job with spans, every shard of matrix 0 has such a row for every record.
+// In a job with spans, every column of matrix 0 has such a row for every record.
 struct LaneCounts {
   int64_t slow = 0;
   int64_t fast = 0;
@@ -118,6 +120,8 @@ struct LaneCounts {
 constexpr uint32_t kLaneCountsWidth = sizeof(LaneCounts) / sizeof(int64_t);
 
 inline bool IsDamaged(Key record) { return record % 11 == 5; }
+
+constexpr std::array<uint32_t, 4> kResizedServers = {2, 3, 4, 6};
 
 struct Scenario {
   Scenario(uint64_t seed, const Overrides& overrides);
@@ -134,11 +138,10 @@ struct Scenario {
   bool has_embeddings() const { return std::cmp_less(matrices(), job.matrices_size()); }
   MatrixId embeddings() const { return matrices(); }
   Key IdOf(Key record) const { return record % (records / 3 + 1); }
-  Key TallyKey(TaskIndex task, ShardId shard) const {
-    return Key{task} * ShardMap(job).shards() + shard;
-  }
+  Key TallyKey(TaskIndex task, uint32_t column) const { return Key{task} * columns + column; }
+  ShardId ShardOfColumn(uint32_t column) const { return column % job.servers(); }
   // Each has a row in the tallies.
-  uint32_t most_tasks() const { return job.matrices(kFirstTally).rows() / ShardMap(job).shards(); }
+  uint32_t most_tasks() const { return job.matrices(kFirstTally).rows() / columns; }
   uint32_t machines() const { return server_machines + worker_machines + master_machines; }
   bool RunsOnlyMasters(MachineId id) const { return id >= server_machines + worker_machines; }
   // An elastic job needs only one of the workers' machines.
@@ -155,8 +158,16 @@ struct Scenario {
   bool shifts_parts() const { return job.seed() % 6 != 4; }
   // Another job, for the same machines and weather.
   Scenario ChooseSecondJob() const;
+  // That of a continuation that starts from this save point, or from the beginning if it is null.
+  Scenario StartingFrom(const pb::SavePoint* base) const;
+  bool ExpectsContinuations() const {
+    return weather == Weather::kLostRings || weather == Weather::kResizes;
+  }
 
   pb::JobShape job;
+  // Every step pushes to a row of each column, and so to every shard. Each shard is one column,
+  // unless the job is resized: all of kResizedServers then divide their number.
+  uint32_t columns = 0;
   // Steps give the shards their records to keep, from which the model is settled.
   bool keeps_sample = false;
   bool final_check = false;
@@ -198,6 +209,7 @@ struct Scenario {
   bool weights_have_threads = false;
 
  private:
+  void OrderSamples();
   void SpreadReplicas(Random& random);
   void ShareCluster(Random& random);
   void SetUpTrial(const Overrides& overrides);

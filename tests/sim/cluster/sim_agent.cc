@@ -153,8 +153,8 @@ class SimAgent : public Node, public AgentHost, public Launcher {
               ? &machine_.TakeFolder(job_->first_folder + id.id(), id.attempt(), process)
               : nullptr;
       std::tie(child->link, child->own_end) = Connection::Pair(stage_.world, self_, process);
-      const auto run = [this, child, id, disk, base = launch.job().base()] {
-        disk != nullptr ? RunServer(*child, id, base, *disk) : RunWorker(*child, id);
+      const auto run = [this, child, id, disk] {
+        disk != nullptr ? RunServer(*child, id, *disk) : RunWorker(*child, id);
       };
       process.Post(run, stage_.world.random().Around(10ms));
     }
@@ -243,7 +243,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     };
   }
 
-  void RunServer(Child& child, const pb::ProcessId& id, const pb::SavePoint& base, SimDisk& disk) {
+  void RunServer(Child& child, const pb::ProcessId& id, SimDisk& disk) {
     Process& process = *child.process;
     const auto create = std::bind_front(CreateAuditedWeights, std::ref(job_->audit));
     const auto exported = std::make_shared<Time>();
@@ -254,6 +254,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
       if (shifts) audit.level.Shifted(shard.settlement);
       return audit.Export(shard.id, shard.weights);
     };
+    const pb::SavePoint& base = job_->scenario.job.base();
     ServerSetup setup{
         .job = job_->scenario.job,
         .id = id.id(),
@@ -268,13 +269,13 @@ class SimAgent : public Node, public AgentHost, public Launcher {
             [seed = job_->scenario.job.seed()] { return seed % 2 == 0 ? 16'000 : UINT64_MAX; },
         .storage_progress = [exported] { return *exported; },
         .create_weights = create,
+        .deal_chunk = DealAuditedChunk,
         .sync_note = [notes = sync_notes_,
                       server = job_->first_folder + id.id()](ShardId shard) -> SyncNote& {
           return (*notes)[{server, shard}];
         },
         .initial_weights_are_stored = job_->scenario.has_parent,
         .limits = job_->scenario.limits};
-    if (base.number() > 0) *setup.job.mutable_base() = base;
     if (stage_.saves.IsDamaged(base.number())) stage_.audit.Struck(process);
     // Now and then a successor cannot read the model that the job started from. If a server's
     // successors all lacked it, the job would rightly fail.

@@ -325,12 +325,11 @@ void Workload::PushRecords(const PlannedStep& planned) {
     hash = Mix64(Mix64(Mix64(hash) + end.split) + end.record);
   }
   const auto span = static_cast<int64_t>(hash >> 32);
-  const uint32_t shards = ShardMap(scenario_.job).shards();
   std::vector<Key> keys;
   std::vector<int64_t> values;
   for (const Key record : records) {
-    for (ShardId shard = 0; shard < shards; ++shard) {
-      keys.push_back(record * shards + shard);
+    for (uint32_t column = 0; column < scenario_.columns; ++column) {
+      keys.push_back(record * scenario_.columns + column);
       values.insert(values.end(), {fast ? 0 : 1, fast ? 1 : 0, fast ? -span : span});
     }
   }
@@ -393,8 +392,8 @@ void Workload::Commit(const PlannedStep& planned) {
     if (!scenario_.Ticks(matrix, missed_ + step)) continue;
     std::vector<Key> keys;
     std::vector<int64_t> values;
-    for (ShardId shard = 0; shard < ShardMap(scenario_.job).shards(); ++shard) {
-      keys.push_back(scenario_.TallyKey(task_, shard));
+    for (uint32_t column = 0; column < scenario_.columns; ++column) {
+      keys.push_back(scenario_.TallyKey(task_, column));
       values.insert(
           values.end(),
           {1, Stamp(task_, matrix, clock - scenario_.ClockAt(matrix, missed_)), attempt_});

@@ -84,11 +84,6 @@ bool IsReadyBackup(const Cluster& cluster, ShardId shard, const pb::Member& memb
          Contains(cluster.config(shard).in_sync(), member);
 }
 
-// A hand-over would then spoil the save point.
-bool MakesPart(const pb::ReplicaReport& primary) {
-  return primary.has_upload() && !primary.upload().done() && primary.upload().error().empty();
-}
-
 bool WorkersAreHeldBack(const Cluster& cluster) {
   double waiting = 0;
   double training = 0;
@@ -135,7 +130,7 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
   if (report == nullptr || !report->serving()) return config.primary();
   const pb::Member* heir = LessStrainedBackup(cluster, shard, in_sync);
-  if (heir != nullptr && !MakesPart(*report)) return *heir;
+  if (heir != nullptr) return *heir;
   const bool ready =
       IsReadyBackup(cluster, shard, best) && !doubts(best).silent && !doubts(best).draining;
   const bool draining = doubts(config.primary()).draining;
@@ -145,8 +140,7 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   const bool evens_load = cluster.map.spread()
                               ? doubts(config.primary()).crowded && !doubts(best).crowded
                               : best.server() == cluster.map.PreferredPrimary(shard);
-  const bool preferred =
-      evens_load && !doubts(best).in_trouble && !doubts(best).strained && !MakesPart(*report);
+  const bool preferred = evens_load && !doubts(best).in_trouble && !doubts(best).strained;
   const bool exporting = cluster.phase() == pb::JobStatus::EXPORTING;
   const bool hangs = ExportShouldMove(cluster, shard) && !doubts(best).export_hangs;
   return ready && (draining || unreadable || hangs || ((slow || preferred) && !exporting))

@@ -301,6 +301,10 @@ std::string ExplainStall(const Cluster& cluster) {
     return absl::StrFormat("the servers are ready, and %d of %d workers have started",
                            cluster.workers.size() - coming, cluster.workers.size());
   }
+  if (cluster.draft.pause() != 0) {
+    return absl::StrFormat("training pauses while the tables are saved for %d servers",
+                           cluster.draft.summary().resize().servers());
+  }
   if (coming > 0) return "";
   const std::string straggler = Straggler(cluster);
   return straggler.empty() ? Standstill(cluster) : straggler;

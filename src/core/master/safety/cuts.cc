@@ -20,6 +20,8 @@ constexpr Duration kLongestRestAfterDrop = 1min;
 constexpr Duration kFirstRetry = 5s;
 // A web server gets a part in one request, which shows no progress until it ends.
 constexpr Duration kLongestUploadStall = 30min;
+// Training waits for the uploads of a resize, so they get only this many times the try's patience.
+constexpr int kUploadsPatience = 3;
 
 uint64_t CountSteps(const pb::MasterState& state) {
   uint64_t steps = 0;
@@ -53,22 +55,60 @@ std::optional<std::string> FindFlawInCut(const pb::JobShape& job, const pb::Mast
   return std::nullopt;
 }
 
+std::optional<std::string> FindUnevenPart(std::span<const pb::CutAnswer> answers) {
+  const auto steps = [](const pb::CutAnswer& answer, int task) {
+    return task < answer.marks_size() ? answer.marks(task).steps() : 0;
+  };
+  const pb::CutAnswer& first = answers.front();
+  for (const pb::CutAnswer& answer : answers) {
+    for (int task = 0; task < std::max(first.marks_size(), answer.marks_size()); ++task) {
+      if (steps(answer, task) == steps(first, task)) continue;
+      return absl::StrCat("parts ", first.shard(), " and ", answer.shard(),
+                          " hold different steps of task ", task);
+    }
+  }
+  return std::nullopt;
+}
+
 void Cuts::Review() {
   if (!cut_) {
     if (!rest_began_ && cluster_.phase() == pb::JobStatus::RUNNING &&
         cluster_.observed.rows_counted_at > 0)
       rest_began_ = TakeReading();
-    if (!IsDue()) return;
-    cut_ = Cut{};
-    cut_->save_point.set_number(state_.NumberCut());
+    const uint32_t new_servers = resizer_.ChooseTry();
+    if (new_servers > 0 ? cluster_.StoreIsTrusted() && ShardsAreReady() : IsDue())
+      Begin(new_servers);
     return;
   }
-  if (cut_->stage == Stage::kWritingManifest) return;
+  if (cut_->stage == Stage::kWritingManifest && !resizes()) return;
   // The export needs the servers, the network and the room in storage.
   if (cluster_.phase() != pb::JobStatus::RUNNING) return Drop("training has ended");
-  if (cut_->stage != Stage::kNumbered) return FollowParts();
+  if (resizes() && resizer_.IsCalledOff()) return Drop("it was called off");
+  if (cut_->stage == Stage::kOrdered || cut_->stage == Stage::kUploading) return FollowParts();
   // Once the number is saved, no other master can write files under it.
-  if (cluster_.saved().cuts() == underway() && ShardsAreReady()) OrderSnapshots();
+  if (cut_->stage == Stage::kNumbered && cluster_.saved().cuts() == underway() &&
+      ShardsAreReady() && (!resizes() || resizer_.AllTasksHavePaused())) {
+    return OrderSnapshots();
+  }
+  if (resizes() && cluster_.clock.Since(cut_->advanced) >= resizer_.Patience()) {
+    Drop(cut_->stage == Stage::kNumbered ? "a task or a shard did not come to rest"
+                                         : "storage has not taken its manifest");
+  }
+}
+
+// `new_servers` is 0 but for a resize.
+void Cuts::Begin(uint32_t new_servers) {
+  cut_ = Cut{.advanced = cluster_.clock.now()};
+  pb::SavePoint& save_point = cut_->save_point;
+  save_point.set_number(state_.NumberCut());
+  *save_point.mutable_servers() = cluster_.job.base().servers();
+  if (new_servers == 0) return;
+  const std::vector<uint32_t> earlier = ServersOfChain(cluster_.job);
+  save_point.mutable_servers()->Assign(earlier.begin(), earlier.end());
+  save_point.add_servers(new_servers);
+  save_point.set_resizes(true);
+  state_.SetPause(save_point.number());
+  state_.NoteResizeObstacle("");
 }
 
 Cuts::Reading Cuts::TakeReading() const {
@@ -135,6 +175,8 @@ void Cuts::OnAnswer(ServerId from, pb::CutAnswer answer) {
 void Cuts::Check() {
   cut_->state = StateForSavePoint(cluster_.saved());
   if (const auto flaw = FindFlawInCut(cluster_.job, cut_->state, cut_->answers)) return Drop(*flaw);
+  if (const auto flaw = resizes() ? FindUnevenPart(cut_->answers) : std::nullopt)
+    return Drop(*flaw);
   cut_->save_point.set_rows(
       std::ranges::min_element(cut_->answers, {}, &pb::CutAnswer::rows)->rows());
   cut_->answers.clear();
@@ -164,24 +206,34 @@ void Cuts::FollowParts() {
     }
   }
   if (is_uploading && std::ranges::all_of(cut_->parts, &Part::done)) return WriteManifest();
-  if (cluster_.clock.Since(cut_->advanced) >= (is_uploading ? kLongestUploadStall : kStallLimit)) {
+  const Duration upload_stall =
+      resizes() ? kUploadsPatience * resizer_.Patience() : kLongestUploadStall;
+  if (cluster_.clock.Since(cut_->advanced) >= (is_uploading ? upload_stall : kStallLimit)) {
     Drop(is_uploading ? "its uploads get nowhere" : "a primary has not answered");
   }
 }
 
 void Cuts::WriteManifest() {
   cut_->stage = Stage::kWritingManifest;
+  cut_->advanced = cluster_.clock.now();
   pb::SavePoint& save_point = cut_->save_point;
   for (const Part& part : cut_->parts) save_point.set_bytes(save_point.bytes() + part.bytes);
   pb::SavePointManifest manifest;
   *manifest.mutable_save_point() = save_point;
   *manifest.mutable_state() = cut_->state;
-  host_.WriteManifest(manifest, [this](const absl::Status& status) {
+  host_.WriteManifest(manifest, [this, number = underway()](const absl::Status& status) {
+    if (number != underway()) return;  // A resize may be dropped meanwhile.
     if (!status.ok()) return Drop(absl::StrCat("its manifest: ", status.message()));
+    if (const auto obstacle = resizes() ? resizer_.FindObstacle() : std::nullopt)
+      return Drop(*obstacle);
     spdlog::info("save point {} has {} rows in {} bytes, took {:.1f} s, and cost about {:.1f} s",
                  underway(), cut_->save_point.rows(), cut_->save_point.bytes(),
                  cluster_.observed.seconds - cut_->save_point.seconds(), SecondsLost());
     state_.AddSavePoint(cut_->save_point);
+    if (resizes()) {
+      resizer_.Complete();
+      return cut_.reset();
+    }
     steps_in_last_ = CountSteps(cut_->state);
     dropped_in_a_row_ = 0;
     End(*cluster_.continuation.save_every, kLongestRest);
@@ -192,6 +244,11 @@ void Cuts::Drop(const std::string& reason) {
   spdlog::info("cut {} makes no save point: {}", underway(), reason);
   for (ShardId shard = 0; shard < cut_->parts.size(); ++shard) {
     if (!cut_->parts[shard].done) Order(shard, pb::CutOrder::DROP);
+  }
+  if (resizes()) {
+    resizer_.OnFailed(reason);
+    rest_began_ = TakeReading();
+    return cut_.reset();
   }
   if (cluster_.phase() == pb::JobStatus::RUNNING) state_.NoteDroppedCut(reason);
   const Duration retry = kFirstRetry * (1 << std::min(dropped_in_a_row_++, 20U));

@@ -13,15 +13,23 @@
 //      point in its state.
 //
 // Safety rests on the check alone. A fence, a failover or a lost master can only spoil one cut.
+//
+// A job is resized by a cut too. Ledgers that differ cannot be merged, so the workers first pause,
+// and the check also demands that all parts hold the same steps. The parts are dealt to the new
+// shards, and a continuation with the new number of servers starts from them. The pause lasts until
+// then, so nothing is trained again. If the cut is dropped, the workers go on.
 #pragma once
 
 #include "core/master/safety/fences.h"
+#include "core/master/safety/resizer.h"
 
 namespace nightjar {
 
 // Why a continuation could not resume from these ledgers and this state. Nothing if it could.
 std::optional<std::string> FindFlawInCut(const pb::JobShape& job, const pb::MasterState& state,
                                          std::span<const pb::CutAnswer> answers);
+// What a resize needs besides: why these ledgers cannot stand for each other. Nothing if they can.
+std::optional<std::string> FindUnevenPart(std::span<const pb::CutAnswer> answers);
 
 class Cuts {
  public:
@@ -31,6 +39,7 @@ class Cuts {
   // Takes the cut under way one stage further, or numbers the next one if that is due.
   void Review();
   void OnAnswer(ServerId from, pb::CutAnswer answer);
+  void RequestServers(uint32_t servers) { resizer_.Request(servers); }
   // The number of the cut under way, or 0.
   uint32_t underway() const { return cut_ ? cut_->save_point.number() : 0; }
 
@@ -62,6 +71,8 @@ class Cuts {
   double SecondsLost() const;
   bool IsDue() const;
   bool ShardsAreReady() const;
+  void Begin(uint32_t new_servers);
+  bool resizes() const { return cut_->save_point.resizes(); }
   void OrderSnapshots();
   void Check();
   void FollowParts();
@@ -74,6 +85,7 @@ class Cuts {
   const Cluster& cluster_ = state_.view();
   Outbox& outbox_;
   MasterHost& host_;
+  Resizer resizer_{state_};
   std::optional<Cut> cut_;
   uint32_t dropped_in_a_row_ = 0;
   std::optional<Reading> rest_began_;  // Training has gone on without a cut since then.

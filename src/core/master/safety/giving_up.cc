@@ -141,6 +141,12 @@ void GiveUp(StateEditor& state, const std::string& cause) {
   state.search().is_wanted = true;
 }
 
+void YieldToResizedJob(StateEditor& state, const std::string& cause) {
+  pb::Continuation continuation = PlanContinuation(state.view(), cause);
+  continuation.set_resizes(true);
+  state.GiveUp(std::move(continuation));
+}
+
 bool ReviewBase(StateEditor& state) {
   const Cluster& cluster = state.view();
   for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {

@@ -19,6 +19,9 @@ bool MayGiveUp(const Cluster& cluster);
 // the continuation would have no room, or storage does not answer for its save point.
 void GiveUp(StateEditor& state, const std::string& cause);
 
+// Ends the job, whose newest save point resizes it, so that a continuation starts from that.
+void YieldToResizedJob(StateEditor& state, const std::string& cause);
+
 // Gives up if the save point that the job starts from is damaged, so that a continuation starts
 // from the one before. Returns false from then on, and the job must do nothing else.
 bool ReviewBase(StateEditor& state);

@@ -5,8 +5,11 @@
 namespace nightjar {
 namespace {
 
+bool IsBlank(const pb::Placement& placement) {
+  return placement.servers().empty() && placement.shards().empty();
+}
+
 SharedBytes Serialize(pb::Placement placement) {
-  if (placement.servers().empty() && placement.shards().empty()) return nullptr;
   pb::Control message;
   *message.mutable_placement() = std::move(placement);
   return Share(Bytes(message.SerializeAsString()));
@@ -66,8 +69,11 @@ void Outbox::RefreshPlacement() {
     *changes.add_shards() = before = config;
     for (const ServerId server : map.ServersOf(config.shard())) concerned_[server] = true;
   }
-  changes_ = Serialize(std::move(changes));
-  primary_changes_ = Serialize(std::move(primary_changes));
+  const bool is_same_pause = std::exchange(pause_, saved_->pause()) == saved_->pause();
+  primary_changes.set_pause(pause_);
+  changes_ = IsBlank(changes) ? nullptr : Serialize(std::move(changes));
+  primary_changes_ =
+      IsBlank(primary_changes) && is_same_pause ? nullptr : Serialize(std::move(primary_changes));
   whole_ = nullptr;
 }
 
@@ -82,6 +88,7 @@ void Outbox::SendWholePlacement(const Route& to) {
     pb::Placement placement;
     for (ServerId id = 0; id < addresses_.size(); ++id) AddServer(id, placement);
     for (const pb::ShardState& shard : saved_->shards()) *placement.add_shards() = shard.config();
+    placement.set_pause(pause_);
     whole_ = Serialize(std::move(placement));
   }
   Send(to, {}, whole_);

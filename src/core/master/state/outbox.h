@@ -16,7 +16,8 @@ class Outbox {
 
   // Compares the saved placement with the one at the last call, for the two calls that follow.
   void RefreshPlacement();
-  // A worker gets only those that move a primary, and a server none unless its own shards have one.
+  // A worker gets only those that move a primary or concern a pause, and a server none unless its
+  // own shards have one.
   void SendPlacementChanges(const Route& to);
   void SendWholePlacement(const Route& to);
 
@@ -58,6 +59,7 @@ class Outbox {
   // The placement at the last refresh.
   std::vector<pb::ShardConfig> configs_;
   std::vector<std::pair<AttemptNumber, std::string>> addresses_;
+  uint32_t pause_ = 0;
   SharedBytes changes_;
   std::vector<bool> concerned_;  // By server: whether any of them touches its shards.
   SharedBytes primary_changes_;

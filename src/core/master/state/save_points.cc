@@ -37,8 +37,12 @@ void ResumeFromSavePoint(const pb::SavePointManifest& manifest, pb::MasterState&
   for (pb::TaskState& task : *kept.mutable_tasks()) {
     *task.mutable_attempt() = AttemptAfterSavePoint(task);
   }
-  for (int id = 0; id < std::min(state.shards_size(), kept.shards_size()); ++id) {
-    state.mutable_shards(id)->set_bytes(kept.shards(id).bytes());
+  uint64_t bytes = 0;
+  for (const pb::ShardState& shard : kept.shards()) bytes += shard.bytes();
+  for (int id = 0; id < state.shards_size(); ++id) {
+    const bool is_same = state.shards_size() == kept.shards_size();
+    state.mutable_shards(id)->set_bytes(is_same ? kept.shards(id).bytes()
+                                                : bytes / state.shards_size());
   }
   kept.clear_shards();
   auto& history = *kept.mutable_summary()->mutable_history();

@@ -163,6 +163,21 @@ void StateEditor::DropSavePoint(uint32_t number) {
   store_.SaveSoon();
 }
 
+void StateEditor::SetPause(uint32_t cut) {
+  draft_.set_pause(cut);
+  store_.SaveSoon();
+}
+
+void StateEditor::NoteResize(uint32_t servers) {
+  if (summary().resize().servers() == servers) return;
+  summary().clear_resize();
+  if (servers > 0) summary().mutable_resize()->set_servers(servers);
+}
+
+void StateEditor::NoteResizeObstacle(const std::string& obstacle) {
+  if (summary().has_resize()) summary().mutable_resize()->set_obstacle(Shorten(AsUtf8(obstacle)));
+}
+
 void StateEditor::LoseBase(const std::string& cause) {
   draft_.set_base_failure(AsUtf8(cause));
   store_.SaveSoon();

@@ -56,6 +56,11 @@ class StateEditor {
   void DropSavePoint(uint32_t number);
   void LoseBase(const std::string& cause);
   SavePointSearch& search() { return observed_.search; }
+  // Has the workers pause for the cut with this number. 0 lets them go on.
+  void SetPause(uint32_t cut);
+  // For status. No servers means that no resize is wanted.
+  void NoteResize(uint32_t servers);
+  void NoteResizeObstacle(const std::string& obstacle);
 
   // Attempts.
 

@@ -124,6 +124,8 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
   if (setup.saved && state.summary().run() == setup.run && !HasEnded(state.summary().state())) {
     NoteLostMaster(setup, *state.mutable_summary());
   }
+  state.clear_pause();  // Its cut has ended with the last master.
+  state.mutable_summary()->clear_resize();
   state.mutable_summary()->set_run(setup.run);
   state.mutable_summary()->set_squared_loss(setup.job.squared_loss());
   *state.mutable_summary()->mutable_outputs() = setup.job.outputs();

@@ -1,0 +1,69 @@
+# Resizing a running job
+
+## The problem
+
+A job's number of servers was fixed when it was submitted. A table that grew beyond its estimate ran its servers out of memory, even beside idle machines, and the cure was larger machines or `--fresh`. Machines that came later could not help a job whose servers set its pace.
+
+A [continuation](continuations.md) already starts a job on other machines from a [save point](save-points.md). But that keeps the shards, because its parts hold different steps, and only each shard's own ledger says which. Rows of two such parts cannot lie under one ledger. [`cut.pml`](../spec/cut.pml) shows a row that is then trained twice, or not at all (`NO_EVEN_CHECK`).
+
+## Making the ledgers equal
+
+| Option | What it needs | Verdict |
+| --- | --- | --- |
+| Close all grants, let the tasks finish their splits and retire, export, and warm-start a continuation (the plan) | An export omits Adam's moments and open windows, and an import ages and expires rows, so both need a second mode. Totals, tallies and the schedule's rows need a new carrier. A task holds up to 15 s of splits, or one archive of any length, while its servers fill up. Programs would run their ends, and a worker without input never finishes. | Not built |
+| Kill the workers, and have the primaries fill each other's gaps | A shard never sees another's share of a step. | Impossible |
+| Primaries refuse steps beyond a number that the master collects | Two rounds, and a new way to refuse a step in the replicas. | Not built |
+| **Workers pause, and an ordinary cut follows** | One number in the placement, one in a worker's report, and one more check of the cut. | Built |
+
+The plan had rejected equal ledgers, because an open span's rows have reached only one lane, so they give no set of finished rows. But nothing needs such a set. The ledgers go on, open spans included, and so does all that a save point already carries. No model has any code for a resize.
+
+- **A paused worker still redoes steps.** Otherwise the successor of one that died in mid-step would leave the parts uneven for good (`REST_BEFORE_REDO`).
+- **The pause comes with the servers' addresses,** so a successor cannot commit before it hears of it (`SUCCESSOR_GOES_ON`).
+- **Safety rests on the check alone.** A step that slipped past the cut would only be trained again.
+- **A pause has a limit.** A redone step may need a read that waits for a paused task, and storage may be away. So a try that gets nowhere is dropped, and the job trains for twice as long as it stood still.
+- **The pause lasts through the upload.** Training on meanwhile would take no longer, since that work would be discarded. But it would discard acknowledged updates, and let a full table grow.
+
+## Dealing the rows
+
+| Option | Bytes read by all new replicas | Verdict |
+| --- | --- | --- |
+| Ordinary parts, which each new replica filters | `lr` deals keys in turn, so from 64 to 65 servers each of 195 replicas reads all 32 GB: 6.2 TB (calculated). `deep` needs one or two parts for its embeddings, and whole further ones for a few bands of its network. | Rejected |
+| A file for each pair of shards, as a [warm start](export-and-import.md) writes | Three times the model. But it takes up to 10,000 files, each with an upload's buffers, and new rules for finding and removing them. | Rejected |
+| **One file for each old shard, with extents for each new one and an index** | Three times the model: 96 GB. | Built |
+
+The dealer works on a snapshot's blocks, which have a key and a value for each row, so it knows no table. It holds at most 32 MiB, and writes the longest run first. Two things are not rows:
+
+- **Counts of ids** lie in pages whose layout depends on the shard's slots. They are listed as in an export, but with all 24 bits of each entry, where an export keeps 22. So a resize merges no counts.
+- **The level sample** is bytes that only workers can tell apart, and a row's copies from several epochs must meet in one shard. So an old shard's bytes all go to one new shard, and workers find it by taking the remainder by each of the chain's numbers of servers in turn. The price is that a job cannot shrink below a third of its first size.
+
+The number of servers belongs to the save point, and a job has that of its base. So a fall back to an older save point needs no rule of its own.
+
+## Growing by itself
+
+The master already moves a server off a machine that it outgrows. A resize is for the case that no placement would do. The trigger is 20% of headroom on top of the 25% that sizing allows, which is two thirds of the memory. That share is a guess, and not measured. A table that adds half its size between two reports and a pause still runs out.
+
+It never fires for tables within their plan, since a job that was accepted at 95% of its machines would otherwise be resized at once. Growth is taken to be at most proportional to the rows, so a job near its end is left alone.
+
+## What it costs
+
+`bench/save_points.py --resize-to N` trains `deep` on three servers, undisturbed and with a resize halfway. These ran on three cores and one disk of a heavily loaded machine, so the parts came from the page cache.
+
+| Input | Servers | Saved | From the cut to new rows | Held-out loss, undisturbed | Resized |
+| --- | --- | --: | --: | --- | --- |
+| 10 million rows of `generate ads`, `--min-count 1` | 3 to 6 | 729 MB, in 1.2 s | 3.2 s | 0.119614 | 0.119594 |
+| 6 million of `generate users`, four runs each | 3 to 5 | 14 MB | 0.7 to 1.5 s | 0.15468 (0.15438 to 0.15489) | 0.15477 (0.15437 to 0.15499) |
+
+The difference of 0.06% is less than its standard error of 0.12%. No resize was run on real machines. There, a save point of 36 GB took 15 s, and [a continuation loaded 34 GB in 12 s](where-the-time-goes.md#the-night-with-faults-at-1a12758a), so we expect a pause of about 30 s, where the plan allowed 70.
+
+## What the checks found
+
+`simulate --weather resizes` resizes a job up to four times, between 2, 3, 4 and 6 servers, in storms, with lost rings and damaged parts. Its workers count every record and step in twelve columns, so the audit follows each through every dealing. It also demands that no shard has applied a step beyond the cut.
+
+| Where | My mistake | The cure |
+| --- | --- | --- |
+| Real processes | I took the end that `OpenBlob` is given for a limit. It is a hint, so every dealt part seemed damaged. The simulator's storage did stop there, and passed 1,200 seeds. The fall back worked. | The reader stops by itself. |
+| Real processes | A job that had shrunk left a part on a web host to which only a former shard's name leads. | It sweeps with the chain's largest number of servers. |
+| Reading the client | A pause could arrive between a worker's wait and its commit, which asserts that it may. | It looks again under the lock. |
+| A unit test | I expected no count to be lost among 300,000 ids. An undisturbed table loses 35 of the first 10,000 to shared entries too. | The test compares with that table. |
+| Real processes | I expected equal fingerprints. Their digests and sampled rows are, but any restarted worker leaves out the sampled runs of 16 rows that cross its place: 37 of 18,000 hashes. | The test trains a copy of the input, which must be known. |
+| Real processes | I expected every model's loss to be equal. `lr` agrees to eight digits, but two undisturbed runs of `fm` or `deep` on 20,000 rows differ by up to 0.7%. | A unit test demands equal bits of every kind of table. |

@@ -1,0 +1,61 @@
+#include "core/master/judgement/growth.h"
+
+#include "core/master/sizing.h"
+#include "core/table/snapshot_chunk.h"
+
+namespace nightjar {
+namespace {
+
+// The job grows while its tables can still become this much larger, since they go on growing until
+// it has paused.
+constexpr double kLeastHeadroom = 1.2;
+// It takes the fewest servers that leave the first of these that any number does. A smaller gain is
+// not worth the pause.
+constexpr std::array kWantedHeadrooms = {4.0, 2.0, 1.5};
+
+// Workers keep the memory that they have.
+bool HasRoomForGrownTables(const Cluster& cluster, uint32_t servers, double growth) {
+  const pb::JobShape job = WithServers(cluster.job, servers);
+  const auto& shards = cluster.draft.shards();
+  const auto largest = std::ranges::max_element(shards, {}, &pb::ShardState::bytes)->bytes();
+  const Needs needs(
+      job, static_cast<uint64_t>(growth * static_cast<double>(largest) * shards.size() / servers));
+  uint64_t room = 0;
+  for (const MachineView& machine : cluster.machines) {
+    if (!cluster.Responsive(machine) || machine.report.draining()) continue;
+    if (machine.report.whole_cluster()) return true;
+    if (!machine.report.runs_servers()) continue;
+    const uint64_t memory = machine.report.memory_bytes();
+    const uint64_t free =
+        memory - std::min<uint64_t>(memory, machine.workers * needs.worker_memory);
+    room += std::min<uint64_t>({needs.ServersOn(machine.report), MostServersOnAMachine(job),
+                                free / std::max<uint64_t>(needs.server_memory, 1)});
+  }
+  return room >= ShardMap(job).servers();
+}
+
+}  // namespace
+
+bool HasRoomOnServers(const Cluster& cluster, uint32_t servers) {
+  return HasRoomForGrownTables(cluster, servers, 1);
+}
+
+uint32_t ServersForGrowth(const Cluster& cluster) {
+  // Tables that keep to their plan had their room checked when the job was submitted.
+  if (Needs(cluster.job, cluster.draft).server_memory <= Needs(cluster.job).server_memory) return 0;
+  // New ids get rarer as a job goes on, so tables grow at most in proportion to the rows.
+  const double progress = cluster.draft.summary().progress();
+  const double most_growth = progress > 0 ? 1 / progress : kWantedHeadrooms[0];
+  const uint32_t present = cluster.job.servers();
+  if (HasRoomForGrownTables(cluster, present, std::min(most_growth, kLeastHeadroom))) return 0;
+  // More than two servers for each machine would hardly fill them better.
+  const auto most = static_cast<uint32_t>(2 * cluster.machines.size());
+  for (const double headroom : kWantedHeadrooms) {
+    for (uint32_t servers = present + 1; servers <= most; servers += 1 + servers / 32) {
+      if (HasRoomForGrownTables(cluster, servers, std::min(most_growth, headroom))) return servers;
+    }
+  }
+  return 0;
+}
+
+}  // namespace nightjar
