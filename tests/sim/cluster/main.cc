@@ -131,6 +131,7 @@ void AddTrialOptions(CLI::App& app, Overrides& overrides) {
                                                {"small-ring", Trial::kSmallRing},
                                                {"lost-before-start", Trial::kLostBeforeStart},
                                                {"drains", Trial::kDrains},
+                                               {"ring-notice", Trial::kRingNotice},
                                                {"preemption", Trial::kPreemption},
                                                {"scale", Trial::kScale}};
   CLI::Option* trial = app.add_option("--trial", overrides.trial, "A script, where work has costs")

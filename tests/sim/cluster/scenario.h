@@ -63,6 +63,7 @@ enum class Trial {
   kSmallRing,
   kLostBeforeStart,
   kDrains,
+  kRingNotice,
   kPreemption,
   kScale
 };

@@ -63,6 +63,8 @@ class TrialRun {
         return LostBeforeStart();
       case Trial::kDrains:
         return Drains();
+      case Trial::kRingNotice:
+        return RingNotice();
       case Trial::kPreemption:
         return Preemption();
       case Trial::kScale:
@@ -518,6 +520,30 @@ class TrialRun {
     world_.RunFor(world_.random().OneIn(2) ? 0s : world_.random().Between(0s, 20ms));
     other.Destroy();
     ShowRecovery("the other replica's machine is lost during a drain");
+  }
+
+  // All servers' machines get notice, and go for good as soon as each shard has a replica in sync
+  // on another.
+  void RingNotice() {
+    StartTraining();
+    std::vector<Machine*> doomed;
+    for (ServerId id = 0; id < scenario_.job.servers(); ++id)
+      doomed.push_back(&MachineOfServer(id));
+    for (Machine* machine : doomed) {
+      stage_.audit.Struck(machine->id());
+      machine->GiveNotice();
+    }
+    const auto is_safe = [](const pb::ShardState& shard) {
+      return std::ranges::any_of(shard.config().in_sync(),
+                                 [](const pb::Member& member) { return member.attempt() > 1; });
+    };
+    const auto all_are_safe = [&] {
+      const pb::MasterState saved = masters_.SavedState();
+      return std::ranges::all_of(saved.shards(), is_safe);
+    };
+    Show("seconds until each shard has a new replica", SecondsUntil(all_are_safe), 5);
+    for (Machine* machine : doomed) machine->Destroy();
+    ShowRecovery("the machines with notice are gone");
   }
 
   // The longest that any task, a lost one too, goes without saving a step in the coming span.
