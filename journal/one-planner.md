@@ -33,7 +33,40 @@ Workers are all alike, so the search moves only servers, and counts the room tha
 
 ## Results
 
-The first version, against f260537d, on 5,400 seeds of `--weather lasting` from 5000000: both passed all, and recovered alike. Healthy attempts were moved 2,330 times in place of 4,304.
+The old planners (2d934c88) and the new one ran the same seeds: `simulate --weather lasting --damage KIND --seed 6000000`, and the default weathers. Both passed every seed. Each cell has the old figure and then the new.
+
+| Damage | Seeds | Mean recovery, s | Slowest, s | Healthy attempts moved | All attempts replaced |
+| --- | --: | --- | --- | --- | --- |
+| `tight-room` | 1,000 | 3.17, 3.14 | 11.1, 11.5 | 309, 298 | 2,478, 2,467 |
+| `shared-machines` | 1,000 | 2.71, 2.71 | 7.2, 7.2 | 388, 356 | 3,250, 3,216 |
+| `cuts` | 1,000 | 4.95, 4.96 | 18.9, 18.9 | 224, 221 | 1,473, 1,470 |
+| `cut-rack` | 1,000 | 5.58, 5.60 | 15.0, 15.0 | 1,092, 768 | 2,402, 2,068 |
+| `unmounted` | 1,000 | 4.39, 4.33 | 15.7, 15.7 | 2,581, 689 | 6,769, 3,239 |
+| `staggered-returns` | 200 | 8.82, 8.82 | 14.3, 14.3 | 1, 1 | 591, 591 |
+| `slow-copies` | 200 | 8.69, 8.72 | 17.0, 17.0 | 138, 140 | 490, 492 |
+| **All lasting damage** | 5,400 | **4.50, 4.49** | 18.9, 18.9 | **4,733, 2,473** | 17,453, 13,543 |
+| Default weathers | 3,000 | 0.82, 0.82 | 21.0, 22.0 | 1,248, 1,222 | 15,809, 15,857 |
+
+So the seeds show half as many moves, and recoveries that are no shorter: those are mostly the time to detect a fault, which placement does not touch. The new planner stalls less only in the staged cases, where the old one stood still for as long as we watched:
+
+| Case | Old | New | By which part |
+| --- | --- | --- | --- |
+| A machine that has trained keeps killing its task | Stands still | Under 10 s | One rule for a slot that keeps failing |
+| A moved task hangs, and the master is replaced | Over 55 s | Under 25 s | The stored marks |
+| Eight machines must be cleared, or two that share a shard | Stands still | Goes on | The search |
+| One kill after a move for a third replica | It is away for 300 s | Under 70 s | The backoff |
+| A task crashes once where it trained, and then on machines without the input | The job fails | Goes on | Two crashes must be on proven machines |
+
+We kept it for those, and for the moves. The first version searched for room once a second, and was 23 ms slower than the old one on `tight-room`. It now also searches at the moment when a slot's wait ends.
+
+21,000 new seeds from 71000000 passed, over eight kinds of job and weather. A job that a77cfe63 had interrupted resumed, and trained exactly its 10 million rows.
+
+The master's processor time is the same within the noise of a busy machine:
+
+| | Old | New |
+| --- | --- | --- |
+| `--trial faulted-night` on 1,000 machines: median and range of eight runs, in percent of a core | 0.43 (0.26 to 0.59) | 0.47 (0.29 to 0.63) |
+| `Rebalance.DISABLED_TenThousandMachines`: two runs, in seconds | 4.5, 4.0 | 4.1, 4.1 |
 
 ## When a whole ring gets notice
 
@@ -45,11 +78,13 @@ Servers left in the order of their numbers, each once its shards had two other r
 | 4 | 2 | 1 |
 | 5 | 2 | 1 |
 
-**A ring of three gains nothing, and it is the usual ring.** A server has one attempt at a time, so one that moves is no longer a source. With k of three servers moved, 3 − k links send and k receive, and the lesser of those is one for k = 1 and for k = 2. Moving a second server would only stop the job. So 0.8 GB on links of 25 MB/s still need 32 s, and a shorter notice ends in a continuation. Three pairs of machines could do it in 11 s, but only if an attempt could go on serving while its successor copies. That changes the replicas' protocol, and was not built.
+`simulate --trial ring-notice` destroys the old machines at that moment, and the job must go on.
+
+**A ring of three gains nothing, and it is the usual ring.** A server has one attempt at a time, so one that moves is no longer a source. With k of three servers moved, 3 − k links send and k receive, and the lesser of those is one for k = 1 and for k = 2. This is arithmetic, and was not measured. Moving a second server would only stop the job. So 0.8 GB on links of 25 MB/s still need 32 s, and a shorter notice ends in a continuation. Three pairs of machines could do it in 11 s, but only if an attempt could go on serving while its successor copies. That changes the replicas' protocol, and was not built.
 
 ## Wrong guesses
 
-- **That 1,300 lines would go.** The master instead grew by about 150. The estimate counted the planners as copies of each other. But most of their lines are preferences that a test or a user asks for, such as domains, shelter, crowding, the first layout and the forecasts for slow machines. Only the three ways of making room and the rankings were duplicates.
+- **That 1,300 lines would go.** The master instead grew by about 150. The estimate counted the planners as copies of each other. But most of their lines are preferences that a test or a user asks for, such as domains, shelter, crowding, the first layout and the forecasts for slow machines. Only the three ways of making room and the rankings were duplicates, and the worksheet and the health record took what those saved. `layout`, `seats` and `relief` remain as they were: the first is a step of the planner, and the other two still choose their own machines.
 - **That the first kill after a move for a third replica could be put down to chance.** Where the machine does kill every worker, that costs one more start, which `MoveForSpare` forbids. The move is still undone at once, and tried again after one minute in place of five.
 - **That any failure on an unproven machine speaks against all of them.** A worker that hangs on a long step then left idle machines for crowded ones, and pushed healthy workers out. A hang counts only if the task was healthy until it moved.
 - **That a task's complaints about servers always count.** Two tasks moved for a third replica to two machines behind a cut, and together outvoted the servers, which were replaced for three minutes. The old planner escaped in that test only by putting both on one machine. Such a task no longer counts against servers.
