@@ -70,6 +70,8 @@ The rows of `generate ads`, with a conversion and a value added, on three cores 
 
 The limit was 15%, so this is at it or just over, and wants measuring again on a quiet machine. The losses themselves take 0.2%, and the two further units 1%. The largest part is the level sample, whose rows now keep their slopes and have their own updates taken out. Its size does not grow with the job. Finding the slopes of folded columns took 7% of the smaller job until that loop was vectorized, and 1.6% after. Much of the rest did not stand out from the profile's noise.
 
+Measured again at f260537d, on 10 million rows, one output took 45.7, 41.8 and 40.4 CPU-seconds, and three took 44.7, 46.0 and 46.0. That is 7% more by the means, and 14% between the best run of one output and the worst of three. The machine was busy again, and it has no counters of instructions or cycles.
+
 A job with one output lists none, and takes the same kernels as before. Its added work is one copy of each pass's slopes, and a few loops of length one or zero.
 
 ## Labels that have not arrived

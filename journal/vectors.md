@@ -47,3 +47,9 @@ Lists of whole numbers are never taken for vectors, so a quantized one needs `--
 ## A bug that the tests found
 
 A packed list leaves out its empty items. So a vector with one missing number came out one short from Python, from a request and in Parquet's sample, while text and Parquet's rows had it right.
+
+## A week, and jobs without vectors
+
+The level table keeps a few sampled rows, in 48 KB, and a vector of 256 numbers leaves room for only 11. We feared for the calibration. Over six nights of 50,000 such rows it was 0.990 to 1.019, while the AUC rose from 0.697 to 0.734. Wider vectors were not tried.
+
+In a profile of 2 million rows of `generate ads`, the functions of `deep` that changed took under 0.1% of the samples together, their earlier work included. The parsers look for vectors once for each batch.

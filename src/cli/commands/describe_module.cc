@@ -7,6 +7,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "cli/roles/filtered_log.h"
@@ -29,9 +30,10 @@ struct ModuleAnswer {
   std::string initial_values;
 };
 
-// The program's own output goes to our errors.
+// The program's own output goes to our errors. NotFound if it shows no sign of being a module.
 absl::StatusOr<ModuleAnswer> AskProgram(const JobRequest& request, uint64_t seed) {
   const std::vector<std::string>& program = request.program;
+  if (program.empty()) return absl::NotFoundError(kNeedsTables);
   const Descriptor file(memfd_create("module", MFD_CLOEXEC));
   if (!file) return absl::ErrnoToStatus(errno, "cannot make a file for the program's answer");
   const std::string path = absl::StrCat("/proc/", getpid(), "/fd/", file.get());
@@ -63,12 +65,12 @@ absl::StatusOr<ModuleAnswer> AskProgram(const JobRequest& request, uint64_t seed
     return absl::InvalidArgumentError(HidePasswords(answer));
   }
   if (status != 0) {
-    return absl::InvalidArgumentError(
+    return absl::NotFoundError(
         absl::StrCat("the program ended with ", DescribeExit(status),
                      " when it was asked for its PyTorch module. Any other custom worker needs "
                      "[[matrix]] tables in its job file"));
   }
-  if (answer.empty()) return absl::InvalidArgumentError(kNeedsTables);
+  if (answer.empty()) return absl::NotFoundError(kNeedsTables);
   const auto take_line = [&] {
     std::string line = answer.substr(0, answer.find('\n') + 1);
     answer.erase(0, line.size());
@@ -82,18 +84,27 @@ absl::StatusOr<ModuleAnswer> AskProgram(const JobRequest& request, uint64_t seed
 }  // namespace
 
 absl::Status DescribeModule(JobRequest& request) {
-  if (request.program.empty()) return absl::InvalidArgumentError(kNeedsTables);
-  NJ_ASSIGN_OR_RETURN(ModuleAnswer answer,
-                      AskProgram(request, request.job.seed.value_or(kDefaultSeed)));
   JobOptions& job = request.job;
+  absl::StatusOr<ModuleAnswer> asked = AskProgram(request, job.seed.value_or(kDefaultSeed));
+  if (absl::IsNotFound(asked.status())) {
+    const bool is_plain = job.init_tables.empty() && job.input.outputs().empty();
+    if (job.started_tables.empty() || !is_plain)
+      return absl::InvalidArgumentError(asked.status().message());
+    // Tables with only a name and a `from` also suit a custom worker whose rows have one value.
+    std::cerr << "The program described no PyTorch module, so it is run as a custom worker.\n";
+    job.model = pb::JobSpec::CUSTOM;
+    job.matrix_tables = job.started_tables;
+    return absl::OkStatus();
+  }
+  NJ_ASSIGN_OR_RETURN(ModuleAnswer answer, std::move(asked));
   if (job.data.empty()) return absl::InvalidArgumentError("--data is required");
   if (!google::protobuf::util::JsonStringToMessage(answer.description, &job.module).ok()) {
     return absl::InvalidArgumentError(
         "the program's description of its module is unreadable: its Python package must be of the "
         "same release as this command");
   }
-  job.construct_module = [asked = request](uint64_t seed) -> absl::StatusOr<std::string> {
-    NJ_ASSIGN_OR_RETURN(ModuleAnswer again, AskProgram(asked, seed));
+  job.construct_module = [same = request](uint64_t seed) -> absl::StatusOr<std::string> {
+    NJ_ASSIGN_OR_RETURN(ModuleAnswer again, AskProgram(same, seed));
     return std::move(again.initial_values);
   };
   job.initial_values = std::move(answer.initial_values);

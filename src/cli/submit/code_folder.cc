@@ -44,13 +44,13 @@ class CodePacker {
     const JobOptions& job = request.job;
     const pb::StoreAccess& access = request.store_access;
     for (const std::string& path :
-         {job.out, job.init, request.state, request.metrics_file, access.key(), access.login(),
-          SharedSecretFile(request.secret_file).string()}) {
+         {job.out, job.init, job.init_tables, request.state, request.metrics_file, access.key(),
+          access.login(), SharedSecretFile(request.secret_file).string()}) {
       LeaveOut(path);
     }
     for (const std::string& path : job.data) LeaveOutInput(path);
     for (const std::string& path : job.eval) LeaveOutInput(path);
-    for (const MatrixOptions& table : job.matrix_tables) LeaveOutInput(table.from);
+    for (const MatrixOptions& table : job.started_tables) LeaveOutInput(table.from);
   }
 
   absl::StatusOr<pb::CodeArchive> Pack(const std::vector<std::string>& command) {

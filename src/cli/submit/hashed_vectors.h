@@ -7,7 +7,7 @@
 namespace nightjar {
 
 // Refuses a column that plainly holds vectors, and that no option gives a type. It only warns if
-// the series has hashed that column before. `previous` is null on a first night.
+// the series has hashed that column before. `previous` has no columns on a first night.
 absl::Status CheckNoVectorIsHashed(const JobOptions& options, const pb::InputSpec* previous,
                                    const InputSurvey& train);
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "cli/submit/borrowed_tables.h"
 #include "cli/submit/hashed_vectors.h"
 #include "cli/submit/held_out_readings.h"
 #include "cli/submit/label_options.h"
@@ -276,28 +277,32 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   if (!traits.has_day_levels && (!options.input.event_time().empty() || options.input.day() > 0)) {
     return absl::InvalidArgumentError("--event-time and --day are for --model lr, fm and deep");
   }
+  const bool is_warm = !options.init.empty();
   pb::JobSpec previous;
-  if (!options.init.empty()) {
+  NJ_ASSIGN_OR_RETURN(const std::optional<pb::InputSpec> lent, EncodingsOfLender(options));
+  if (lent) hints.previous = &*lent;
+  if (is_warm) {
     NJ_ASSIGN_OR_RETURN(previous, ReadModelJob(options.init));
     hints.previous = &previous.input();
   }
   const bool overlaps = std::ranges::count(options.accept, "overlap") > 0;
   pb::InputSpec spec = options.input;
-  if (hints.previous != nullptr) NJ_RETURN_IF_ERROR(InheritRepeats(previous.input(), spec));
-  if (hints.previous != nullptr) NJ_RETURN_IF_ERROR(InheritOutputs(previous.input(), spec));
+  if (is_warm) NJ_RETURN_IF_ERROR(InheritRepeats(previous.input(), spec));
+  if (is_warm) NJ_RETURN_IF_ERROR(InheritOutputs(previous.input(), spec));
   const std::vector<std::string> dropped =
       overlaps ? IgnoreDroppedColumns(previous.input(), spec) : std::vector<std::string>();
   NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
-  NJ_RETURN_IF_ERROR(CheckNoVectorIsHashed(options, hints.previous, train));
+  NJ_RETURN_IF_ERROR(CheckNoVectorIsHashed(options, &previous.input(), train));
   const bool accepts_placeholders = std::ranges::any_of(
       options.accept,
       [](const std::string& check) { return check == "calibration" || check == "all"; });
   if (train.estimated_rows > 0) NJ_RETURN_IF_ERROR(MeasureOutputs(train, accepts_placeholders));
-  if (IsAmount(OutputOf(spec, 0)) && hints.previous == nullptr) {
+  if (IsAmount(OutputOf(spec, 0)) && !is_warm) {
     // The survey has had no scale to read the first label with.
     *spec.mutable_outputs() = train.spec.outputs();
     NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
   }
+  if (lent) train.spec.clear_absent();
   for (const std::string& name : dropped) {
     if (std::ranges::count(train.spec.unused_columns(), FoldName(name), FoldName) == 0) continue;
     spdlog::warn(

@@ -187,7 +187,10 @@ absl::StatusOr<JobFile> ReadJobTable(const toml::table& root) {
     const std::string name = OptionName(key);
     if (name == "matrix" || (name == "matrices" && node.is_array())) {
       NJ_ASSIGN_OR_RETURN(file.matrices, ReadMatrices(node));
+      file.only_starts_tables = true;
       for (const toml::node& table : *node.as_array()) {
+        file.only_starts_tables &=
+            table.as_table()->size() == 2 && table.as_table()->contains("from");
         for (const auto& entry : *table.as_table()) {
           const std::string given = OptionName(entry.first);
           for (const char* custom :

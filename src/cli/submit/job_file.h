@@ -13,6 +13,7 @@ struct JobFile {
   std::string matrices_toml;
   std::optional<std::string> text_without_secrets;  // If it has the key `secret`.
   std::string custom_key;  // A key of a [[matrix]] that only a custom worker obeys, if any.
+  bool only_starts_tables = false;  // Each [[matrix]] has a name and a `from`, and no other key.
 };
 
 // Unknown keys are errors.

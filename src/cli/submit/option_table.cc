@@ -271,6 +271,9 @@ std::vector<OptionInfo> MakeTable() {
        Text([](JobRequest& r) { return &r.job.init; })},
       {"Model", "only-new", "", "Train only the finished files of --data that --init has not had",
        kFlag, SetOnlyNew},
+      {"Model", "init-tables", "MODEL",
+       "deep and modules: a new series starts with this model's embeddings", kPath,
+       Text([](JobRequest& r) { return &r.job.init_tables; })},
       {"Model", "keep", "N", "Earlier versions to keep in --out (as before; at first 7)", kValue,
        Whole(&O::keep, 0, 1000)},
       {"Model", "no-delta", "", "Write the whole model, and not only what a warm start has changed",
@@ -456,6 +459,8 @@ absl::Status CheckModel(const JobOptions& job) {
   NJ_RETURN_IF_ERROR(Require(!job.out.empty(), "--out is required"));
   NJ_RETURN_IF_ERROR(Require(job.matrix_tables.empty() || !(job.weights || job.matrices),
                              "give either [[matrix]] tables or --weights and --matrices"));
+  NJ_RETURN_IF_ERROR(Require(job.init_tables.empty() || KindOf(job.model).traits().has_network,
+                             "--init-tables is for --model deep and PyTorch modules"));
   NJ_RETURN_IF_ERROR(Require(KindOf(job.model).traits().score || job.eval.empty(),
                              "counts cannot be scored: leave out --eval"));
   return Require(!(job.max_loss || job.no_worse) || !job.eval.empty(),
@@ -544,6 +549,7 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   const fs::path here = fs::current_path();
   for (MatrixOptions& table : request.job.matrix_tables) {
     table.from = ResolvePath((here / job_file).parent_path(), table.from);
+    if (!table.from.empty()) request.job.started_tables.push_back(table);
   }
   for (const OptionInfo& option : OptionTable()) {
     const bool typed = command_line.contains(option.name);
@@ -575,15 +581,21 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   if (!given("max-damaged") && !given("weight") && !given("trials")) {
     request.job.input.set_max_damaged_share(0.01);
   }
+  const bool may_have_network =
+      worker_kind == WorkerKind::kCustom || request.job.model == pb::JobSpec::DEEP;
+  if (may_have_network && file.only_starts_tables) request.job.matrix_tables.clear();
   if (worker_kind == WorkerKind::kCustom) {
     NJ_RETURN_IF_ERROR(Require(!given("model"), "a custom worker takes no --model"));
     request.job.model =
         request.job.matrix_tables.empty() ? pb::JobSpec::TORCH : pb::JobSpec::CUSTOM;
   } else if (worker_kind == WorkerKind::kBuiltIn && !job_file.empty() &&
              !request.job.matrix_tables.empty()) {
-    NJ_RETURN_IF_ERROR(
-        Require(file.custom_key.empty(),
-                absl::StrCat("'", file.custom_key, "' in a [[matrix]] is only for `run`").c_str()));
+    NJ_RETURN_IF_ERROR(Require(
+        file.custom_key.empty(),
+        absl::StrCat(
+            "'", file.custom_key, "' in a [[matrix]] is only for `run`",
+            file.custom_key == "from" ? ", or for --model deep with no other key than 'name'" : "")
+            .c_str()));
   }
   if (!given("format")) {
     NJ_ASSIGN_OR_RETURN(const bool parquet, IsParquetInput(request.job.data, request.job.only_new));

@@ -26,6 +26,10 @@ struct JobOptions : ModelChoices {
   pb::JobSpec::Model model = pb::JobSpec::LR;  // MF when the format is `ratings`, unless given.
   std::string out;
   std::string init;
+  std::string init_tables;  // It counts only without `init`: see borrowed_tables.h.
+  // The [[matrix]] tables that have a `from`. For `deep` and modules they say nothing else, and are
+  // not among `matrix_tables`.
+  std::vector<MatrixOptions> started_tables;
   std::string initial_values;  // Of `module`: see registry/model_io/initial_values.h.
   // Gives those of a new process, under any seed.
   std::function<absl::StatusOr<std::string>(uint64_t seed)> construct_module;

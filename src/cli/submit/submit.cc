@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "cli/submit/borrowed_tables.h"
 #include "cli/submit/cluster_view.h"
 #include "cli/submit/input_options.h"
 #include "cli/submit/job_identity.h"
@@ -183,7 +184,8 @@ class Submitter {
     NJ_RETURN_IF_ERROR(CheckOutHoldsOnlyAModel(request_.job.out));
     NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, FindHolder());
     if (holder) return Submission{Submission::kHeld, *holder};
-    NJ_ASSIGN_OR_RETURN(vectors_, OpenVectors(request_.job, input_->train.spec));
+    NJ_RETURN_IF_ERROR(TakeWidthOfLender(request_.job));
+    NJ_ASSIGN_OR_RETURN(vectors_, OpenVectors(request_.job, input_->train));
     return std::nullopt;
   }
 
@@ -568,7 +570,7 @@ class Submitter {
   const KeptHeads heads_;
   std::optional<Input> input_;
   std::optional<NightlyInput> night_;
-  std::vector<VectorSource> vectors_;
+  InitialRows vectors_;
 };
 
 // Submits to agents. The request is examined at once, so that a mistake shows before a wait of

@@ -9,7 +9,7 @@
 #include "data/input/plan/listing.h"
 #include "io/blob/parallel.h"
 #include "registry/model_io/job_files.h"
-#include "registry/model_io/part_file.h"
+#include "registry/model_io/version_rows.h"
 
 namespace nightjar {
 namespace {
@@ -28,8 +28,8 @@ uint64_t DigestOfVectorFiles(std::span<const BlobInfo> files) {
   return digest;
 }
 
-int PlaceOfMatrix(const pb::JobSpec& job, const VectorSource& source) {
-  return static_cast<int>(std::ranges::find(job.matrices(), source.matrix, &pb::MatrixSpec::name) -
+int PlaceOfMatrix(const pb::JobSpec& job, const std::string& name) {
+  return static_cast<int>(std::ranges::find(job.matrices(), name, &pb::MatrixSpec::name) -
                           job.matrices().begin());
 }
 
@@ -74,12 +74,32 @@ class VectorDealer {
         groups.push_back({&file, std::exchange(first, end), end});
       }
     }
-    const int matrix = PlaceOfMatrix(job_, source);
+    const int matrix = PlaceOfMatrix(job_, source.matrix);
     NJ_RETURN_IF_ERROR(ForEachInParallel(groups.size(), [&](size_t i) {
       return DealRows(matrix, *groups[i].file, groups[i].first, groups[i].end);
     }));
     const std::optional<Key> repeated = TakeRepeatedKey();
     return repeated ? RefuseRepeatedKey(source, *repeated) : absl::OkStatus();
+  }
+
+  // A model lists an embedding table's rows by slot, so each shard's lie side by side. The counts
+  // of ids without a row are left behind, since the new series has its own --min-count.
+  absl::Status Copy(const BorrowedTables& tables) {
+    if (tables.names.empty()) return absl::OkStatus();
+    return ForEachInParallel(shares_.size(), [&](size_t shard) -> absl::Status {
+      const auto copy = [&](Plane plane, RowBatch rows) {
+        const std::string& name = tables.index.job().matrices(static_cast<int>(rows.matrix)).name();
+        if (plane == Plane::kCounts || std::ranges::count(tables.names, name) == 0)
+          return absl::OkStatus();
+        rows.matrix = PlaceOfMatrix(job_, name);
+        return shares_[shard].writer->Add(plane, rows);
+      };
+      for (const PartKind kind : kPartKinds) {
+        VersionRows rows(tables.index, kind, InModelFolder(tables.model));
+        NJ_RETURN_IF_ERROR(rows.VisitSlots(SlotRange::Of(shard, map_.shards()), copy));
+      }
+      return absl::OkStatus();
+    });
   }
 
   absl::StatusOr<std::vector<PartFile>> Commit() {
@@ -154,12 +174,24 @@ class VectorDealer {
   std::vector<Share> shares_;
 };
 
+// ReadPartFile would refuse an embedding table's rows that are in no order.
+absl::Status ImportUnorderedRows(const PartFile& file, const pb::JobSpec& job, ShardId shard,
+                                 Weights& weights) {
+  NJ_ASSIGN_OR_RETURN(const auto blocks, OpenHead(file, nullptr, shard));
+  while (true) {
+    NJ_ASSIGN_OR_RETURN(const std::optional<RowBlock> block, blocks->Next());
+    if (!block) return absl::OkStatus();
+    NJ_RETURN_IF_ERROR(CheckBlock(job, shard, *block, /*is_delta=*/false));
+    NJ_RETURN_IF_ERROR(weights.Import(static_cast<Plane>(block->content), block->rows));
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<VectorSource> VectorSource::Open(const std::string& path,
-                                                const pb::MatrixSpec& matrix,
+                                                const StartedMatrix& matrix,
                                                 const pb::InputSpec& input) {
-  VectorSource source{.matrix = matrix.name()};
+  VectorSource source{.matrix = matrix.spec.name()};
   const auto open = [&]() -> absl::Status {
     NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> blobs, ListInput({path}, Repeats::kRefused));
     source.digest = DigestOfVectorFiles(blobs);
@@ -175,7 +207,7 @@ absl::StatusOr<VectorSource> VectorSource::Open(const std::string& path,
     if (source.files.empty()) return absl::OkStatus();
     return source.files[0].Read(0, 1, [](auto...) { return absl::OkStatus(); });
   };
-  NJ_RETURN_IF_ERROR(AboutVectorsOf(matrix.name(), open()));
+  NJ_RETURN_IF_ERROR(AboutVectorsOf(matrix.spec.name(), open()));
   return source;
 }
 
@@ -184,22 +216,32 @@ absl::StatusOr<uint64_t> VectorSource::DigestOf(const std::string& path) {
   return DigestOfVectorFiles(blobs);
 }
 
-void ExpectVectors(std::span<const VectorSource> sources, pb::JobSpec& job) {
-  for (const VectorSource& source : sources) {
-    pb::MatrixSpec& matrix = *job.mutable_matrices(PlaceOfMatrix(job, source));
-    if (IsSparse(matrix)) matrix.set_expected_rows(source.rows);
+void ExpectVectors(const InitialRows& rows, pb::JobSpec& job) {
+  for (const VectorSource& source : rows.files) {
+    pb::MatrixSpec& matrix = *job.mutable_matrices(PlaceOfMatrix(job, source.matrix));
+    if (IsSparse(matrix)) matrix.set_expected_rows(std::max(matrix.expected_rows(), source.rows));
+  }
+  const pb::JobSpec& lender = rows.tables.index.job();
+  for (const std::string& name : rows.tables.names) {
+    const pb::MatrixSpec& old = lender.matrices(PlaceOfMatrix(lender, name));
+    pb::MatrixSpec& matrix = *job.mutable_matrices(PlaceOfMatrix(job, name));
+    matrix.set_expected_rows(std::max(matrix.expected_rows(), old.expected_rows()));
+    matrix.set_age(old.age());  // The rows keep their stamps.
   }
 }
 
-absl::Status WriteInitialVectors(std::span<const VectorSource> sources, pb::JobSpec& job) {
-  if (sources.empty()) return absl::OkStatus();
+absl::Status WriteInitialVectors(const InitialRows& rows, pb::JobSpec& job) {
+  if (rows.files.empty() && rows.tables.names.empty()) return absl::OkStatus();
   VectorDealer dealer(job);
   NJ_RETURN_IF_ERROR(dealer.Open());
   pb::InitialVectors& vectors = *job.mutable_vectors();
-  for (const VectorSource& source : sources) {
+  for (const VectorSource& source : rows.files) {
     NJ_RETURN_IF_ERROR(AboutVectorsOf(source.matrix, dealer.Deal(source)));
     (*vectors.mutable_sources())[source.matrix] = source.digest;
   }
+  NJ_RETURN_IF_ERROR(dealer.Copy(rows.tables));
+  vectors.set_tables_job(rows.tables.index.job().id());
+  vectors.mutable_tables()->Add(rows.tables.names.begin(), rows.tables.names.end());
   NJ_ASSIGN_OR_RETURN(const std::vector<PartFile> files, dealer.Commit());
   for (const PartFile& file : files) {
     vectors.add_bytes(file.bytes);
@@ -213,14 +255,7 @@ absl::Status ImportInitialVectors(const pb::JobSpec& job, ShardId shard, Weights
   const auto place = static_cast<int>(shard);
   const PartFile file{InitialVectorsUrl(job, shard), job.vectors().bytes(place),
                       job.vectors().checksums(place)};
-  // These rows are in no order, which the reader would refuse in an embedding table.
-  pb::JobSpec unordered = job;
-  for (pb::MatrixSpec& matrix : *unordered.mutable_matrices()) {
-    if (IsEmbedding(matrix)) matrix.set_rule(pb::MatrixSpec::FLOAT_SUM);
-  }
-  absl::Status read = ReadPartFile(file, unordered, shard, [&](Plane plane, const RowBatch& rows) {
-    return weights.Import(plane, rows);
-  });
+  absl::Status read = ImportUnorderedRows(file, job, shard, weights);
   if (!absl::IsDataLoss(read)) return read;
   return absl::DataLossError(absl::StrCat("the job's copy of its vectors is lost: ", read.message(),
                                           "; start the job again with --fresh"));

@@ -284,6 +284,9 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
                {"replacements", Json::parse(report.replacements)},
                {"eval", report.eval ? Json::parse(ToJson(*report.eval)) : Json()}};
   if (job.has_expected_job()) json["continues"] = true;
+  if (!job.vectors().tables().empty()) {
+    json["init_tables"] = {{"job", job.vectors().tables_job()}, {"tables", job.vectors().tables()}};
+  }
   if (job.has_keep()) json["keep"] = job.keep();
   // A job of release 0.5.0 has the command's arguments and the params' values, which stay out too.
   if (!job.code().command().empty()) {

@@ -54,16 +54,16 @@ absl::StatusOr<uint32_t> FindVectorField(const ParquetFile& file, const pb::Matr
 }
 
 // The feature column whose raw values the file has in place of keys.
-absl::StatusOr<int> FindRawColumn(const ParquetFile& file, const pb::MatrixSpec& matrix,
+absl::StatusOr<int> FindRawColumn(const ParquetFile& file, const StartedMatrix& matrix,
                                   const pb::InputSpec& input) {
   std::vector<int> found;
   for (int column = 0; column < PlainColumns(input); ++column) {
-    if (FieldNamed(file, input.columns(column))) found.push_back(column);
+    if (matrix.keys[column] && FieldNamed(file, input.columns(column))) found.push_back(column);
   }
   if (found.empty()) {
     return absl::InvalidArgumentError(
         "it needs a column named 'key', or one of raw values that is named as a feature column of "
-        "--data");
+        "--data, which the matrix has rows for");
   }
   const std::string name = Excerpt(input.columns(found[0]));
   if (found.size() > 1) {
@@ -71,7 +71,7 @@ absl::StatusOr<int> FindRawColumn(const ParquetFile& file, const pb::MatrixSpec&
                                                    Excerpt(input.columns(found[1])),
                                                    " could give the keys. Keep only one"));
   }
-  if (IsSparse(matrix)) return found[0];
+  if (IsSparse(matrix.spec)) return found[0];
   return absl::InvalidArgumentError(
       absl::StrCat("only the worker knows the keys of ", name,
                    " in a matrix with a size, so give them in a column named 'key'"));
@@ -167,7 +167,7 @@ class VectorFile::Decoder {
     const uint32_t index = columns[0].index(row);
     if (index == 0) return "its key is null";
     if (key_table_.faults().contains(index)) return key_table_.faults().at(index);
-    keys[row] = key_table_[index];
+    keys[row] = file_.encoder_ ? file_.key_of_value_(key_table_[index]) : key_table_[index];
     if (IsSparse(matrix_) || keys[row] < matrix_.rows()) return "";
     return absl::StrCat("the key ", keys[row], " is not below the matrix's size of ",
                         matrix_.rows());
@@ -178,9 +178,12 @@ class VectorFile::Decoder {
     const ParquetColumn& column = columns[1];
     const auto [begin, end] = column.is_list() ? column.ItemsOf(row) : std::pair(row, row + 1);
     if (end == begin + 1 && column.index(begin) == 0) return "its vector is null or empty";
-    if (end - begin != matrix_.width()) {
+    const size_t width = matrix_.width() - matrix_.bias_values();
+    if (end - begin == width) {
+      out = std::fill_n(out, matrix_.bias_values() * sizeof(Bits), 0);
+    } else if (end - begin != matrix_.width()) {
       return absl::StrCat("its vector has a length of ", end - begin,
-                          ", but the matrix has a width of ", matrix_.width());
+                          ", but the matrix has a width of ", width);
     }
     const auto& faults = number_table_.faults();
     const bool has_faults = !faults.empty();
@@ -200,22 +203,23 @@ class VectorFile::Decoder {
   EntryTable<uint64_t> number_table_;  // In the low bits, each number as the matrix stores it.
 };
 
-absl::StatusOr<VectorFile> VectorFile::Open(const BlobInfo& blob, const pb::MatrixSpec& matrix,
+absl::StatusOr<VectorFile> VectorFile::Open(const BlobInfo& blob, const StartedMatrix& matrix,
                                             const pb::InputSpec& input) {
   NJ_RETURN_IF_ERROR(RequireParquet(blob));
   NJ_ASSIGN_OR_RETURN(const ParquetFile file, ParquetFile::Open(blob));
   VectorFile vectors;
   if (file.rows() == 0) return vectors;  // Spark's file for an empty partition may lack columns.
   vectors.blob_ = blob;
-  vectors.matrix_ = matrix;
+  vectors.matrix_ = matrix.spec;
   vectors.group_ends_ = file.group_ends();
   const auto find_fields = [&]() -> absl::Status {
-    NJ_ASSIGN_OR_RETURN(vectors.vector_field_, FindVectorField(file, matrix));
+    NJ_ASSIGN_OR_RETURN(vectors.vector_field_, FindVectorField(file, matrix.spec));
     std::string name(kKeyField);
     if (!FieldNamed(file, name)) {
       NJ_ASSIGN_OR_RETURN(const int column, FindRawColumn(file, matrix, input));
       name = input.columns(column);
       vectors.encoder_.emplace(name, input.encodings(column));
+      vectors.key_of_value_ = matrix.keys[column];
     }
     vectors.key_field_ = FieldNamed(file, name).value_or(0);
     const FieldType& type = file.types()[vectors.key_field_];

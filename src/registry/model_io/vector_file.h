@@ -1,6 +1,7 @@
 // A Parquet file that a matrix starts from. Each row has a key or a raw value, and a vector.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "core/table/weights.h"
@@ -9,15 +10,25 @@
 
 namespace nightjar {
 
+// A matrix that starts from files.
+struct StartedMatrix {
+  using KeyOfValue = std::function<Key(Feature)>;
+
+  // Only its name, size, width, rule and precision count, and its `bias_values`, which a vector may
+  // leave out.
+  pb::MatrixSpec spec;
+  std::vector<KeyOfValue>
+      keys;  // By plain column of the input. Null if it has no rows for that one.
+};
+
 // Threads may share one. Its errors name the file, and the row if there is one.
 class VectorFile {
  public:
   // Gets keys of the whole matrix, their values as it stores them, and the first one's row.
   using Visit = absl::FunctionRef<absl::Status(std::span<const Key>, ByteView, uint64_t)>;
 
-  // Finds the two columns in the footer. Only the size, width, rule and precision of `matrix`
-  // count.
-  static absl::StatusOr<VectorFile> Open(const BlobInfo& blob, const pb::MatrixSpec& matrix,
+  // Finds the two columns in the footer.
+  static absl::StatusOr<VectorFile> Open(const BlobInfo& blob, const StartedMatrix& matrix,
                                          const pb::InputSpec& input);
 
   // The number of rows up to the end of each row group.
@@ -37,7 +48,8 @@ class VectorFile {
   std::vector<uint64_t> group_ends_;
   uint32_t key_field_ = 0;
   uint32_t vector_field_ = 0;
-  std::optional<ColumnEncoder> encoder_;  // Set if the file has raw values in place of keys.
+  std::optional<ColumnEncoder> encoder_;  // These two are set if the file has raw values.
+  StartedMatrix::KeyOfValue key_of_value_;
 };
 
 }  // namespace nightjar

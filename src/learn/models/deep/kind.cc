@@ -43,8 +43,7 @@ absl::StatusOr<DeepShape> ChooseDeepShape(const ModelRequest& request) {
   const bool warm =
       previous != nullptr && previous->model() == pb::JobSpec::DEEP && IsDeepModel(*previous);
   DeepShape usual = warm ? DeepShapeOf(*previous) : DeepShape();
-  // All of a libsvm row must pass through one embedding.
-  if (!warm && request.input.spec.format() == pb::InputSpec::LIBSVM) usual.width = 64;
+  if (!warm) usual.width = DefaultEmbeddingWidth(request.input.spec);
   const DeepShape shape{request.options.width.value_or(usual.width),
                         request.options.layers.empty() ? usual.layers : request.options.layers,
                         request.options.cross_layers.value_or(usual.cross_layers)};
@@ -52,7 +51,8 @@ absl::StatusOr<DeepShape> ChooseDeepShape(const ModelRequest& request) {
   return absl::InvalidArgumentError(
       absl::StrCat("the model of --init has --width ", usual.width, ", --layers ",
                    absl::StrJoin(usual.layers, ","), " and --cross-layers ", usual.cross_layers,
-                   ". Leave out those options, or train a new model"));
+                   ". Leave out those options, or train a new model, which --init-tables can start "
+                   "with these embeddings"));
 }
 
 // How many embeddings of full strength a row has. A list's items count as one, but not libsvm's.
@@ -110,7 +110,7 @@ double ShareOfShortJob(const ModelRequest& request, const pb::JobSpec& job) {
 // expired one leaves no trace. The first layer's noise sets their values apart.
 void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job) {
   pb::MatrixSpec& matrix = *job.add_matrices();
-  matrix.set_name("embeddings");
+  matrix.set_name(kEmbeddingsName);
   matrix.set_width(1 + width);
   matrix.set_rule(pb::MatrixSpec::ROWWISE_ADAGRAD);
   matrix.set_bfloat16(true);
@@ -323,6 +323,11 @@ double ShareOfNetworkRate(const ModelRequest& request, const pb::JobSpec& job) {
 }
 
 }  // namespace
+
+uint32_t DefaultEmbeddingWidth(const pb::InputSpec& input) {
+  // All of a libsvm row must pass through one embedding.
+  return input.format() == pb::InputSpec::LIBSVM ? 64 : DeepShape().width;
+}
 
 float DefaultLayerRate(pb::MatrixSpec::Rule rule) {
   return rule == pb::MatrixSpec::SHAMPOO ? 0.0035F : 0.002F;

@@ -7,6 +7,11 @@ namespace nightjar {
 // --model deep.
 const ModelKind& DeepKind();
 
+inline constexpr char kEmbeddingsName[] = "embeddings";  // Of its one table.
+
+// The width of a new series' embeddings, unless the user names one.
+uint32_t DefaultEmbeddingWidth(const pb::InputSpec& input);
+
 // The min_count and the expected size of the job's last matrix, which embeds the ids of `sample`.
 void PlanAdmission(const ModelRequest& request, const Rows& sample, std::optional<uint32_t> named,
                    pb::JobSpec& job);

@@ -22,8 +22,9 @@ absl::Status CheckModuleContinues(const pb::JobSpec& parent, const pb::ModuleSpe
   };
   if (!CheckModuleFits(parent).ok()) return refuse(", which holds no PyTorch module");
   if (const std::optional<std::string> change = ModuleChange(parent.module(), module)) {
-    return refuse(", since the module has changed: ", *change,
-                  ". Train a new model, without --init");
+    return refuse(
+        ", since the module has changed: ", *change,
+        ". Train a new model, without --init. With --init-tables it keeps the embeddings");
   }
   for (int matrix = 0; const pb::ModuleTable& table : module.tables()) {
     const float scale = parent.matrices(matrix++).init_scale();

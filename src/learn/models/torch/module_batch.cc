@@ -79,6 +79,19 @@ std::vector<uint32_t> ListsOfTable(const pb::JobSpec& job, uint32_t table) {
   return lists;
 }
 
+ModuleKeys::ModuleKeys(const pb::ModuleTable& table, const pb::InputSpec& input, int column)
+    : shared_(table.shared()) {
+  if (table.parts_columns() && !shared_ && !input.encodings(column).table().empty()) {
+    salt_ = ColumnSeed(input.columns(column));
+  }
+}
+
+Key ModuleKeys::Of(Feature feature) const {
+  if (salt_) return HashWord(*salt_, feature);
+  // Equal values of a shared table differ only by their lists' tags.
+  return shared_ ? TagItem(0, feature) : feature;
+}
+
 ModuleBatch::ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic, Puller pull)
     : job_(job),
       arithmetic_(std::move(arithmetic)),
@@ -89,14 +102,13 @@ ModuleBatch::ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic, Puller p
   const NameIndex columns({input.columns().begin(), input.columns().end()});
   for (const pb::ModuleTable& spec : module.tables()) {
     Table& table = tables_.emplace_back(Table{GroupedIds(spec.columns_size())});
-    table.shared = spec.shared();
     table.lists = ListsOfTable(job, tables_.size() - 1);
     for (const std::string& name : spec.columns()) {
-      Column& column = table.columns.emplace_back(Column{columns.Find(name).value(), {}});
-      const pb::ColumnEncoding& encoding = input.encodings(static_cast<int>(column.place));
-      const uint64_t seed = ColumnSeed(columns.names()[column.place]);
-      if (spec.parts_columns() && !spec.shared() && !encoding.table().empty()) column.salt = seed;
-      if (encoding.tags_items()) column.tag = TagOfColumn(seed);
+      const uint32_t place = columns.Find(name).value();
+      Column& column =
+          table.columns.emplace_back(Column{place, {spec, input, static_cast<int>(place)}});
+      if (input.encodings(static_cast<int>(place)).tags_items())
+        column.tag = TagOfColumn(ColumnSeed(columns.names()[place]));
     }
   }
   for (const pb::ModuleVector& vector : module.vectors()) {
@@ -160,16 +172,8 @@ void ModuleBatch::AddColumn(const Rows& rows, Table& table, size_t number) {
     const std::vector<Feature>& more = rows.columns[column.place];
     features.insert(features.end(), more.begin(), more.end());
   }
-  if (!column.salt && !table.shared) return;
-  for (Feature& feature : std::span(features).subspan(known)) {
-    feature = KeyIn(table, column, feature);
-  }
-}
-
-Key ModuleBatch::KeyIn(const Table& table, const Column& column, Feature feature) {
-  if (column.salt) return HashWord(*column.salt, feature);
-  // Equal values of a shared table differ only by their lists' tags.
-  return table.shared ? TagItem(0, feature) : feature;
+  if (!column.keys.changes_features()) return;
+  for (Feature& feature : std::span(features).subspan(known)) feature = column.keys.Of(feature);
 }
 
 bool ModuleBatch::IsConstant(MatrixId matrix) const {
@@ -312,7 +316,7 @@ std::vector<std::pair<MatrixId, Key>> ModuleBatch::KeysOf(size_t place, Feature 
   std::vector<std::pair<MatrixId, Key>> keys;
   for (MatrixId matrix = 0; matrix < tables_.size(); ++matrix) {
     for (const Column& column : tables_[matrix].columns) {
-      if (column.place == place) keys.emplace_back(matrix, KeyIn(tables_[matrix], column, feature));
+      if (column.place == place) keys.emplace_back(matrix, column.keys.Of(feature));
     }
   }
   return keys;

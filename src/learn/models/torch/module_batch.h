@@ -17,6 +17,18 @@ absl::Status CheckModuleFits(const pb::JobSpec& job);
 // Those of a table's columns that hold lists. `job` must pass CheckModuleFits.
 std::vector<uint32_t> ListsOfTable(const pb::JobSpec& job, uint32_t table);
 
+// How the features of one of the input's columns become the keys of a table.
+class ModuleKeys {
+ public:
+  ModuleKeys(const pb::ModuleTable& table, const pb::InputSpec& input, int column);
+  bool changes_features() const { return salt_ || shared_; }
+  Key Of(Feature feature) const;
+
+ private:
+  std::optional<uint64_t> salt_;  // Parts the column from those that another table shares it with.
+  bool shared_;
+};
+
 class ModuleBatch final : public Batch {
  public:
   // Sets the outputs of the current rows. If it learns, it also adds to the tables' gradients, and
@@ -74,9 +86,9 @@ class ModuleBatch final : public Batch {
 
  private:
   struct Column {
-    uint32_t place;                     // In Rows::columns.
-    std::optional<uint16_t> tag;        // Of a list's items.
-    std::optional<uint64_t> salt = {};  // Parts it from the columns that another table shares.
+    uint32_t place;  // In Rows::columns.
+    ModuleKeys keys;
+    std::optional<uint16_t> tag = {};  // Of a list's items.
     PlainVector<uint32_t> ids = {};
     std::vector<size_t> starts = {0};  // Of a list: each row's first id, and then their number.
 
@@ -89,7 +101,6 @@ class ModuleBatch final : public Batch {
     GroupedIds ids;  // A group for each column.
     std::vector<Column> columns;
     std::vector<uint32_t> lists;  // Those columns that have tags.
-    bool shared = false;
     PlainVector<float> gradients;
   };
 
@@ -98,7 +109,6 @@ class ModuleBatch final : public Batch {
     PlainVector<float> numbers = {};
   };
 
-  static Key KeyIn(const Table& table, const Column& column, Feature feature);
   static void AddColumn(const Rows& rows, Table& table, size_t number);
   void SealTable(MatrixId matrix, std::vector<KeyedValues>& parts);
   bool IsConstant(MatrixId matrix) const;
