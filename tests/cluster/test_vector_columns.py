@@ -104,6 +104,8 @@ def test_python_and_c_give_what_predict_does(lab, trained):
     assert (one == model.predict(columns | {"image": [[0.001, 0.002, 0.003]] * len(rows)})).all()
     with pytest.raises(test_serving.nightjar.Error, match="a vector has a length of 2"):
         model.predict(columns | {"image": matrix[:, :2]})
+    with pytest.raises(test_serving.nightjar.Error, match="holds vectors"):
+        model.embeddings("image", matrix)
 
     rows[1]["image"], expected[1] = [1, 2], np.nan
     values = [[row[name] or "" for name in columns] for row in rows]

@@ -1,5 +1,6 @@
 #include "serving/predict/column_embeddings.h"
 
+#include "data/input/encode/vector_columns.h"
 #include "learn/models/deep/feature_lister.h"
 #include "learn/models/deep/layout.h"
 #include "learn/models/fm/fields.h"
@@ -21,6 +22,9 @@ absl::StatusOr<ColumnEmbeddings> ColumnEmbeddings::Find(const Model& model,
                                       (plain.empty() ? "" : ", only " + ListNames(plain)));
   }
   ColumnEmbeddings found(model, *place);
+  if (IsVector(found.encoding())) {
+    return absl::InvalidArgumentError(Excerpt(column) + " holds vectors, which are not embedded");
+  }
   if (job.has_module()) {
     NJ_RETURN_IF_ERROR(found.FindInModule(*place, table));
   } else if (!table.empty()) {

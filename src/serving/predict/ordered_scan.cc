@@ -182,12 +182,12 @@ class OrderedScan::SharedSplit {
     reading.unlock();
 
     const absl::StatusOr<InOrder> rest = count.ok() ? work_(batch) : count.status();
-    for (uint64_t done = batches_done_; done != turn; done = batches_done_)
-      batches_done_.wait(done);
+    std::unique_lock finishing(turn_mutex_);
+    turn_passed_.wait(finishing, [&] { return batches_done_ == turn; });
     if (status_.ok()) status_ = rest.ok() ? Finish(batch, *rest) : rest.status();
     if (!status_.ok()) ended_ = true;
     ++batches_done_;
-    batches_done_.notify_all();
+    turn_passed_.notify_all();
     return !ended_;
   }
 
@@ -208,8 +208,10 @@ class OrderedScan::SharedSplit {
   SplitReader reader_;
   uint64_t batches_read_ = 0;
   std::atomic<bool> ended_ = false;
-  std::atomic<uint64_t> batches_done_ = 0;
-  absl::Status status_;  // Only for the thread whose batch is the next to be done.
+  std::mutex turn_mutex_;  // For the rest.
+  std::condition_variable turn_passed_;
+  uint64_t batches_done_ = 0;
+  absl::Status status_;
 };
 
 absl::Status OrderedScan::Read(size_t split, const Work& work) {
