@@ -63,6 +63,7 @@ The difference of 0.06% is less than its standard error of 0.12%. No resize was 
 | --- | --- | --- |
 | Real processes | I took the end that `OpenBlob` is given for a limit. It is a hint, so every dealt part seemed damaged. The simulator's storage did stop there, and passed 1,200 seeds. The fall back worked. | The reader stops by itself. |
 | Real processes | A job that had shrunk left a part on a web host to which only a former shard's name leads. | It sweeps with the chain's largest number of servers. |
+| `--elastic`, 1 of 2,400 further seeds | The audit demanded a save point's tasks of a continuation that had found no manifest, and that only gave up. | The audit passes over that state. |
 | Reading the client | A pause could arrive between a worker's wait and its commit, which asserts that it may. | It looks again under the lock. |
 | A unit test | I expected no count to be lost among 300,000 ids. An undisturbed table loses 35 of the first 10,000 to shared entries too. | The test compares with that table. |
 | Real processes | I expected equal fingerprints. Their digests and sampled rows are, but any restarted worker leaves out the sampled runs of 16 rows that cross its place: 37 of 18,000 hashes. | The test trains a copy of the input, which must be known. |

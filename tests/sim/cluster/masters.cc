@@ -234,7 +234,11 @@ class Masters::Host : public Node, public MasterHost {
       if (saved) std::tie(store.version, store.state) = std::pair(expected + 1, state);
       if (pb::MasterState stored; saved) {
         NJ_CHECK(stored.ParseFromString(state));
-        if (IsElastic(job.scenario.job)) job.audit.Stored(stored);
+        // A continuation that finds no manifest never has its save point's tasks, and only gives
+        // up.
+        if (IsElastic(job.scenario.job) && !stored.base_failure().starts_with("the manifest")) {
+          job.audit.Stored(stored);
+        }
         stage.saves.CheckNamed(stored, job.audit);
         stage.audit.probes.Hit(Probe::kResizeDropped,
                                stored.summary().resize().obstacle().starts_with("the last try"));
