@@ -67,4 +67,4 @@ The difference of 0.06% is less than its standard error of 0.12%. No resize was 
 | Reading the client | A pause could arrive between a worker's wait and its commit, which asserts that it may. | It looks again under the lock. |
 | A unit test | I expected no count to be lost among 300,000 ids. An undisturbed table loses 35 of the first 10,000 to shared entries too. | The test compares with that table. |
 | Real processes | I expected equal fingerprints. Their digests and sampled rows are, but any restarted worker leaves out the sampled runs of 16 rows that cross its place: 37 of 18,000 hashes. | The test trains a copy of the input, which must be known. |
-| Real processes | I expected every model's loss to be equal. `lr` agrees to eight digits, but two undisturbed runs of `fm` or `deep` on 20,000 rows differ by up to 0.7%. | A unit test demands equal bits of every kind of table. |
+| Real processes | I expected every model's loss to be equal. `lr` usually agrees to eight digits, but two undisturbed runs on 20,000 rows differ by up to 0.04%, and for `fm` or `deep` by up to 0.7%. | A unit test demands equal bits of every kind of table. |

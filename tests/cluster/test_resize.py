@@ -136,8 +136,8 @@ def test_each_model_ends_as_it_would_have(brake, lab, clicks, model):
     assert 0 < report["continuations"][0]["save_point"]["rows"] < report["rows_trained"]
     for total in "rows_trained", "clicks":
         assert report.get(total) == expected.get(total)
-    # The others round at random, so two undisturbed runs differ by up to 0.7%.
-    loss, noise = "rmse" if model == "mf" else "logloss", 1e-5 if model == "lr" else 0.03
+    # Two undisturbed runs differ by up to 0.04% for `lr`, and 0.7% for the others.
+    loss, noise = "rmse" if model == "mf" else "logloss", 0.004 if model == "lr" else 0.03
     assert report["eval"][loss] == pytest.approx(expected["eval"][loss], rel=noise)
     if model == "deep":  # The same ids were admitted.
         assert {tuple(row[:2]) for row in lab.dump()} == {
