@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import struct
+import threading
 import urllib.request
 
 import pytest
@@ -250,6 +251,26 @@ def test_a_job_that_begins_during_the_forgetting_publishes_nothing(brake, lab):
     brake.release()
     assert jobs[0].process.wait() == 1 and "has forgotten some values" in jobs[0].process.output
     assert not files_with(www / "model", feature("user", GONE))
+
+
+def test_a_job_that_has_yet_to_load_its_parent_says_why_it_fails(lab):
+    nginx, jobs, forgotten = start_nginx(lab, lab.folder / "www"), [], []
+    train(lab, 0, out=nginx + "/model")
+    one_at_a_time = threading.Lock()
+
+    def intercept(request, forward):
+        if request.path.endswith(".weights") and jobs and "Starting job" in jobs[0].output:
+            with one_at_a_time:
+                forgotten[:] = forgotten or [forget(lab, nginx + "/model")]
+        return forward()
+
+    with Proxy(nginx, intercept) as proxy:
+        options = options_of(lab, 1, proxy.url + "/model", users=(KEPT,), accept="all")
+        jobs.append(lab.start(NIGHTJAR, "train", *flags(**options)))
+        assert jobs[0].wait() == 1 and "has forgotten some values" in jobs[0].output, jobs[0].output
+        lab.run("train", *flags(**options))
+    gone, never = scores(lab, "www/model/versions/2.json", [GONE, "never"])
+    assert gone == never
 
 
 def test_a_crash_at_any_write_leaves_whole_versions(lab):

@@ -153,6 +153,55 @@ def test_a_changed_file_is_refused_until_it_is_replayed(cron):
     assert cron.rows() == 26 * ROWS + 5
 
 
+def test_files_that_were_scrubbed_are_accepted_once(cron):
+    def scrub(hour, kept):
+        path = cron.logs / name_of(hour)
+        path.write_text("".join(path.read_text().splitlines(keepends=True)[: 1 + kept]))
+        os.utime(path, (1e9, 1e9))
+
+    cron.write(24)
+    cron.run()
+    for hour in range(25):
+        scrub(hour, ROWS - 10)
+    assert "--accept changed" in cron.run(code=2).stderr
+    assert "No new files" in cron.run("--accept", "changed").stderr
+    cron.write(25)
+    cron.run()
+    assert cron.rows() == 26 * ROWS
+
+    cron.lab.run("rollback", "model", 1)
+    cron.run()
+    assert cron.rows() == 26 * ROWS - 10
+
+    # The accept does not cover a later change, and no other accept covers any.
+    scrub(3, ROWS - 20)
+    assert f"since: {cron.logs / name_of(3)}." in cron.run("--accept", "all", code=2).stderr
+    cron.write(26)
+    cron.run("--accept", "changed")
+    assert cron.rows() == 27 * ROWS - 10
+    cron.lab.run("replay", "model", cron.report()["parent"]["version"])
+
+
+@pytest.mark.parametrize("storage", ["path", "web"])
+def test_a_file_that_never_gets_its_footer_is_reported(lab, storage):
+    cron = Follower(lab)
+    if storage == "web":
+        cron.data = start_nginx(lab, lab.folder) + "/logs"
+    for hour in range(24):
+        cron.write(hour, rows=100)
+    torn = cron.write(0, "torn.parquet")
+    torn.write_bytes(b"PAR1" + bytes(99))
+    os.utime(torn, (time.time() - 23 * 3600,) * 2)
+    assert "torn.parquet is left for a later run" in cron.run().stderr
+
+    os.utime(torn, (time.time() - 25 * 3600,) * 2)
+    cron.write(24, rows=100)
+    assert "torn.parquet still has no Parquet footer" in cron.run(code=2).stderr
+    assert cron.rows() == 2500
+    torn.unlink()
+    cron.run()
+
+
 def test_a_rollback_makes_files_new_again(cron):
     cron.write(24)
     cron.run()

@@ -51,6 +51,17 @@ absl::Status ConcludeSuccess(const JobRequest& request, const pb::JobSpec& job,
   return absl::OkStatus();
 }
 
+// After `forget`, a server that has yet to load the job's parent fails without knowing why.
+std::string ExplainFailure(const pb::JobSpec& job, const pb::JobStatus& outcome) {
+  if (job.init().empty()) return outcome.explanation();
+  const absl::StatusOr<Manifest> parent = ReadVersionOfJob(job.init(), job.init_job());
+  if (!parent.ok() || parent->job().series().forgotten_at() <= job.series().forgotten_at()) {
+    return outcome.explanation();
+  }
+  return job.init() +
+         " has forgotten some values since this job began; the same command starts the job again";
+}
+
 }  // namespace
 
 Conclusion Conclude(const JobRequest& request, const pb::JobSpec& job,
@@ -85,7 +96,9 @@ Conclusion Conclude(const JobRequest& request, const pb::JobSpec& job,
     return {ConcludeSuccess(request, job, outcome, *result), !result->version.refusals.empty()};
   }
   AnnounceSkippedLines(job, outcome);
-  return {absl::UnknownError("the job failed: " + outcome.explanation())};
+  // Storage that has just not answered is not waited for again.
+  const std::string why = result.ok() ? ExplainFailure(job, outcome) : outcome.explanation();
+  return {absl::UnknownError("the job failed: " + why)};
 }
 
 absl::Status ConcludeWithoutTraining(const JobRequest& request) {

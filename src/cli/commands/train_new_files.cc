@@ -18,6 +18,15 @@ void AnnounceUnfinished(const std::vector<UnfinishedFile>& files) {
   if (files.size() > kMostNamed) std::cerr << "So are " << files.size() - kMostNamed << " more.\n";
 }
 
+// Comes after the training, so that one torn file holds up no others.
+absl::Status CheckNoneIsAbandoned(const std::vector<UnfinishedFile>& files) {
+  const auto file = std::ranges::find_if(files, &UnfinishedFile::is_abandoned);
+  if (file == files.end()) return absl::OkStatus();
+  return absl::InvalidArgumentError(PublicUrl(file->url) +
+                                    " still has no Parquet footer, so its rows are not trained. "
+                                    "Write it again, or remove it");
+}
+
 absl::Status ConcludeNothingNew(const JobRequest& request) {
   NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> model, ReadManifestIfAny(request.job.out));
   if (model) NJ_RETURN_IF_ERROR(CheckHolder(request.job.out, ""));
@@ -41,7 +50,7 @@ absl::Status TrainNewFiles(const JobRequest& request,
   AnnounceUnfinished(found.unfinished);
   std::vector<const FileUrls*> jobs{&found.begun, &found.arrived, &found.refused};
   std::erase_if(jobs, [](const FileUrls* files) { return files->empty(); });
-  if (jobs.empty()) return ConcludeNothingNew(request);
+  if (jobs.empty()) NJ_RETURN_IF_ERROR(ConcludeNothingNew(request));
   for (const FileUrls* files : jobs) {
     const bool is_retry = files == &found.refused;
     std::cerr << (is_retry ? "Files that were refused before: " : "New files: ") << files->size()
@@ -60,7 +69,7 @@ absl::Status TrainNewFiles(const JobRequest& request,
     return result;
   }
   if (!found.refused.empty()) NoteOrWarn(request.job.out, {});
-  return absl::OkStatus();
+  return CheckNoneIsAbandoned(found.unfinished);
 }
 
 }  // namespace nightjar

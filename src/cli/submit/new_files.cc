@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
@@ -17,14 +18,26 @@ namespace {
 
 using Files = std::vector<BlobInfo>;
 
-// The underscore hides it from the checks of a model's folder.
-std::string RefusedFilesUrl(const std::string& out) { return JoinUrl(out, "_refused"); }
+// Notes in the model's folder, with a line for each file. The underscore hides them from the checks
+// of that folder.
+constexpr char kRefusedNote[] = "_refused";
+constexpr char kChangedNote[] = "_changed";
 
-absl::StatusOr<absl::flat_hash_set<std::string>> ReadRefusedFiles(const std::string& out) {
-  const absl::StatusOr<std::string> text = ReadBlob(RefusedFilesUrl(out));
+absl::StatusOr<absl::flat_hash_set<std::string>> ReadNote(const std::string& out,
+                                                          const char* name) {
+  const absl::StatusOr<std::string> text = ReadBlob(JoinUrl(out, name));
   if (!absl::IsNotFound(text.status())) NJ_RETURN_IF_ERROR(text.status());
   const std::string lines = text.value_or("");
   return absl::flat_hash_set<std::string>(absl::StrSplit(lines, '\n', absl::SkipEmpty()));
+}
+
+// A folder without a model gets no note: a refused first night has no earlier one to differ from,
+// and may only have been too small.
+absl::Status WriteNote(const std::string& out, const char* name,
+                       const std::vector<std::string>& lines) {
+  NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> model, ReadManifestIfAny(out));
+  if (!model) return absl::OkStatus();
+  return WriteBlob(JoinUrl(out, name), absl::StrJoin(lines, "\n") + "\n");
 }
 
 // What every file of a path or a pattern begins with.
@@ -67,6 +80,11 @@ class TrainedFiles {
              (!unlisted_.empty() && std::ranges::any_of(StartsOf(spelt.url), is_unlisted));
     };
     return is_known(file) || std::ranges::any_of(SpellingsOf(file), is_known);
+  }
+
+  bool HasOneInPlaceOf(const BlobInfo& file) const {
+    return std::ranges::any_of(
+        SpellingsOf(file), [&](const BlobInfo& spelt) { return !NightsAtPlaceOf(spelt).empty(); });
   }
 
   enum class Past { kNone, kSameRows, kOtherRows };
@@ -121,11 +139,33 @@ class TrainedFiles {
   absl::flat_hash_map<std::string, std::string> web_paths_;  // By their text without escapes.
 };
 
+// Takes out the trained files whose change the user accepts now, or has accepted before. After a
+// rollback the model may no longer have had such a file, which is then new like any other.
+absl::Status TakeOutAcceptedChanges(const JobOptions& options, const TrainedFiles& trained,
+                                    Files& files) {
+  const bool accepts = std::ranges::count(options.accept, kAcceptChanged) > 0;
+  NJ_ASSIGN_OR_RETURN(const auto noted, ReadNote(options.out, kChangedNote));
+  if (!accepts && noted.empty()) return absl::OkStatus();
+  std::vector<std::string> accepted;
+  for (BlobInfo& file : std::exchange(files, {})) {
+    std::string line = absl::StrCat(IdentifyFile(file), " ", PublicUrl(file.url));
+    if ((accepts || noted.contains(line)) && !trained.Has(file) && trained.HasOneInPlaceOf(file)) {
+      accepted.push_back(std::move(line));
+    } else {
+      files.push_back(std::move(file));
+    }
+  }
+  const auto is_noted = [&](const std::string& line) { return noted.contains(line); };
+  if (std::ranges::all_of(accepted, is_noted)) return absl::OkStatus();
+  return WriteNote(options.out, kChangedNote, accepted);
+}
+
 // Leaves the files that the model has not had. One that was only touched, or copied over with the
 // same rows, is not among them.
 absl::Status KeepUntrained(const JobOptions& options, const TrainedFiles& trained, Files& files) {
   constexpr size_t kMostChangesSought = 5;
   const bool accepts_overlap = std::ranges::count(options.accept, "overlap") > 0;
+  NJ_RETURN_IF_ERROR(TakeOutAcceptedChanges(options, trained, files));
   KnownFiles known;
   for (BlobInfo& file : std::exchange(files, {})) {
     if (trained.Has(file) || known.changed.size() == kMostChangesSought) continue;
@@ -136,7 +176,10 @@ absl::Status KeepUntrained(const JobOptions& options, const TrainedFiles& traine
     if (past != TrainedFiles::Past::kSameRows) files.push_back(std::move(file));
   }
   if (!known.any()) return absl::OkStatus();
-  return absl::InvalidArgumentError(DescribeOverlap(options.init, files, known));
+  return absl::InvalidArgumentError(
+      DescribeOverlap(options.init, files, known) +
+      ". If the files have only lost rows, as when users were removed from them, run the command "
+      "once with --accept changed, which does not train them again");
 }
 
 // The identities of the files of the folder's latest job, if that may yet make a version.
@@ -168,7 +211,7 @@ absl::Status DivideIntoJobs(const JobOptions& options, const Files& files, NewFi
   const bool adds_to_out = options.first_night || options.init == options.out;
   if (adds_to_out && !options.no_publish && !files.empty()) {
     NJ_ASSIGN_OR_RETURN(begun, FilesOfUnfinishedJob(options.out));
-    NJ_ASSIGN_OR_RETURN(refused, ReadRefusedFiles(options.out));
+    NJ_ASSIGN_OR_RETURN(refused, ReadNote(options.out, kRefusedNote));
   }
   const auto is_begun = [&](const BlobInfo& file) {
     return begun.contains(IdentifyFile(file)) && !refused.contains(PublicUrl(file.url));
@@ -212,13 +255,10 @@ absl::StatusOr<NewFiles> FindNewFiles(const JobOptions& given) {
 }
 
 absl::Status NoteRefusedFiles(const std::string& out, const FileUrls& files) {
-  if (files.empty()) return RemoveBlob(RefusedFilesUrl(out));
-  // A first night has no earlier one to differ from, and may only have been too small.
-  NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> model, ReadManifestIfAny(out));
-  if (!model) return absl::OkStatus();
-  std::string text;
-  for (const std::string& url : files) text += PublicUrl(url) + "\n";
-  return WriteBlob(RefusedFilesUrl(out), text);
+  if (files.empty()) return RemoveBlob(JoinUrl(out, kRefusedNote));
+  std::vector<std::string> lines;
+  for (const std::string& url : files) lines.push_back(PublicUrl(url));
+  return WriteNote(out, kRefusedNote, lines);
 }
 
 }  // namespace nightjar

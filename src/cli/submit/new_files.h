@@ -9,6 +9,10 @@ namespace nightjar {
 
 using FileUrls = std::vector<std::string>;
 
+// For --accept: trained files that have changed, as when users were removed from them, stay
+// trained. The model's folder remembers their new sizes and stamps, so it is needed only once.
+constexpr char kAcceptChanged[] = "changed";
+
 // Each of the first three is the input of one job, and they are trained in this order.
 struct NewFiles {
   FileUrls begun;  // A job that was interrupted, or still runs, has exactly these.
@@ -21,7 +25,8 @@ struct NewFiles {
   bool HasAll(const FileUrls& files) const;
 };
 
-// InvalidArgument if a file has changed since the model had it, unless `overlap` is accepted.
+// InvalidArgument if a file has changed since the model had it, unless `changed` or `overlap`
+// is accepted.
 absl::StatusOr<NewFiles> FindNewFiles(const JobOptions& options);
 
 // Replaces the model folder's note of the files that are to be NewFiles::refused.

@@ -12,6 +12,7 @@
 #include "cli/submit/input_options.h"
 #include "cli/submit/job_file.h"
 #include "cli/submit/label_options.h"
+#include "cli/submit/new_files.h"
 #include "cli/submit/option_values.h"
 #include "cli/submit/paths.h"
 #include "cluster/records/continuations.h"
@@ -131,7 +132,7 @@ absl::Status SetOptimizer(const std::string& text, JobRequest& request) {
 }
 
 absl::Status AddAccepted(const std::string& text, JobRequest& request) {
-  NJ_RETURN_IF_ERROR(CheckAccepted(text));
+  if (text != kAcceptChanged) NJ_RETURN_IF_ERROR(CheckAccepted(text));
   request.job.accept.push_back(text);
   return absl::OkStatus();
 }

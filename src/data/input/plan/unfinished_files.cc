@@ -19,18 +19,27 @@ namespace nightjar {
 namespace {
 
 constexpr auto kStillTime = 2s;
-constexpr size_t kFoldersAwaitingSuccess = 24;
+constexpr auto kLongestWrite = 24h;
+constexpr size_t kRecentFolders = 24;
+constexpr char kNoFooter[] = "it has no Parquet footer";
+
+using Folders = absl::flat_hash_set<std::string_view>;
 
 std::string_view FolderOfFile(std::string_view url) { return url.substr(0, url.rfind('/') + 1); }
 
-// If one of the last folders has _SUCCESS, the others are still to get it. Older folders do not
-// wait, or a writer that stops leaving that file would stop all training.
-absl::flat_hash_set<std::string_view> FoldersAwaitingSuccess(const BlobListing& listing) {
-  absl::flat_hash_set<std::string_view> last;
+Folders RecentFolders(const BlobListing& listing) {
+  Folders last;
   for (auto file = listing.files.rbegin();
-       file != listing.files.rend() && last.size() < kFoldersAwaitingSuccess; ++file) {
+       file != listing.files.rend() && last.size() < kRecentFolders; ++file) {
     last.insert(FolderOfFile(file->url));
   }
+  return last;
+}
+
+// If one of the last folders has _SUCCESS, the others are still to get it. Older folders do not
+// wait, or a writer that stops leaving that file would stop all training.
+Folders FoldersAwaitingSuccess(const BlobListing& listing) {
+  Folders last = RecentFolders(listing);
   size_t marked = 0;
   for (const std::string& url : listing.hidden) {
     if (url.ends_with("/_SUCCESS")) marked += last.erase(FolderOfFile(url));
@@ -53,11 +62,19 @@ bool IsOpenForWriting(const std::string& path) {
          errno == EAGAIN;
 }
 
-bool MayBeGrowing(const BlobInfo& file) {
-  if (IsRemoteUrl(file.url)) return IsWebUrl(file.url);
+bool HasRested(const std::string& path, std::chrono::seconds rest) {
   struct stat status {};
-  return stat(file.url.c_str(), &status) != 0 ||
-         time(nullptr) <= status.st_mtim.tv_sec + kStillTime.count();
+  return stat(path.c_str(), &status) == 0 && time(nullptr) > status.st_mtim.tv_sec + rest.count();
+}
+
+bool MayBeGrowing(const BlobInfo& file) {
+  return IsRemoteUrl(file.url) ? IsWebUrl(file.url) : !HasRested(file.url, kStillTime);
+}
+
+// A remote file's version need not be a time, so the folders after it tell its age.
+bool IsOld(const BlobInfo& file, const Folders& recent) {
+  return IsRemoteUrl(file.url) ? !recent.contains(FolderOfFile(file.url))
+                               : HasRested(file.url, kLongestWrite);
 }
 
 // Null if the file itself shows no sign of a writer. S3 lists an object only once it is whole.
@@ -77,7 +94,7 @@ absl::StatusOr<const char*> FindSignOfWriter(const BlobInfo& file) {
                         ReadBlobRange(file, file.size - kParquetMark.size(), file.size));
     if (end == kParquetMark || end == "PARE") return nullptr;  // The second is encrypted.
   }
-  return "it has no Parquet footer";
+  return kNoFooter;
 }
 
 }  // namespace
@@ -85,7 +102,7 @@ absl::StatusOr<const char*> FindSignOfWriter(const BlobInfo& file) {
 absl::StatusOr<std::vector<UnfinishedFile>> TakeOutUnfinished(const BlobListing& listing,
                                                               std::vector<BlobInfo>& files) {
   const WritersMarks marks(listing);
-  const absl::flat_hash_set<std::string_view> awaiting = FoldersAwaitingSuccess(listing);
+  const Folders awaiting = FoldersAwaitingSuccess(listing);
   std::vector<const char*> signs;
   bool waits = false;
   for (const BlobInfo& file : files) {
@@ -101,10 +118,12 @@ absl::StatusOr<std::vector<UnfinishedFile>> TakeOutUnfinished(const BlobListing&
     NJ_ASSIGN_OR_RETURN(signs[i], FindSignOfWriter(files[i]));
     return absl::OkStatus();
   }));
+  const Folders recent = RecentFolders(listing);
   std::vector<UnfinishedFile> unfinished;
   for (size_t i = 0; BlobInfo & file : std::exchange(files, {})) {
     if (const char* sign = signs[i++]) {
-      unfinished.push_back({std::move(file.url), sign});
+      const bool is_abandoned = std::string_view(sign) == kNoFooter && IsOld(file, recent);
+      unfinished.push_back({std::move(file.url), sign, is_abandoned});
     } else {
       files.push_back(std::move(file));
     }

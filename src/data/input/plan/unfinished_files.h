@@ -9,6 +9,8 @@ namespace nightjar {
 struct UnfinishedFile {
   std::string url;
   std::string sign;  // For the user, such as "a program has it open for writing".
+  // A Parquet file that lacks its footer after about a day has lost its writer.
+  bool is_abandoned = false;
 };
 
 // Takes the unfinished ones out of `files`, which are among those of `listing`. It waits for two
