@@ -96,7 +96,8 @@ void Chain::Continue(const pb::Continuation& continuation) {
   audit.Require(!before.audit.published() || !audit.history_holds(), "a chain publishes once", id,
                 " has published, and is continued");
   // No fault but the loss of a machine lasts as long as the default patience.
-  audit.Require(continuation.resizes() || HasLostShard() || HasDamagedBase() ||
+  const bool was_asked = continuation.resizes() && stage_.scenario.weather == Weather::kResizes;
+  audit.Require(was_asked || HasLostShard() || HasDamagedBase() ||
                     stage_.scenario.continuation.after || !audit.history_holds(),
                 "only a lost shard is given up", continuation.cause());
   CheckBase(continuation);

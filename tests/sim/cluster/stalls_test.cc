@@ -33,6 +33,24 @@ TEST(Stalls, AHangAfterOneLongStepEndsWithinThePromise) {
   EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
 }
 
+TEST(Stalls, WithAStartTimeoutEveryAttemptMayStartSlowlyAndALaterHangEndsWithinThePromise) {
+  StalledJob job({.start_timeout_ms = 600'000});
+  job.Submit();
+  for (const char* name : {"worker0.", "worker1.", "worker2."}) job.Victim(name).hangs = 1;
+  job.Run(150s);
+  for (Process* worker : job.Named("worker")) worker->hangs = 0;
+  job.TimeUntilAllSave(20);
+  EXPECT_EQ(job.status().attempts_replaced(), 0);
+  job.Victim("worker1.1@").hangs = 1;
+  EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
+  job.Victim("worker2.1@").hangs = 1;
+  job.Victim("worker2.2@");
+  job.TimeUntil([&] { return job.Named("worker2.1@").empty(); });
+  job.LongStep(2, 150s);
+  job.TimeUntilAllSave(20);
+  EXPECT_EQ(job.status().replaced_by_cause(pb::Replacement::HUNG), 2);
+}
+
 // For 20 s, these starts are the same as the hangs of the next case.
 TEST(Stalls, SlowStartsCostOneRestartInAllAndALaterHangEndsWithinThePromise) {
   StalledJob job({});
