@@ -56,4 +56,4 @@ The check now runs on every night, since a placeholder inside the range that mov
 
 What remains is two worlds with one log. In one, a shop sells a product at 99 among orders of 5 to 200. In the other, it writes 99 where the amount is unknown. The rows, their labels and their order can be the same bytes in both, so no program can tell them apart, and to refuse both would refuse every shop with a popular product. The same holds for a price list whose dearest entry is under 20 times the next.
 
-The C library and PyTorch modules were not tried here.
+The C library and PyTorch modules were not tried here. [A later trial](testing-of-a-ranker-and-its-hours.md) has modules, a second reading of this argument, and the shops that these thresholds refused.

@@ -1,5 +1,6 @@
 """One unchanging command with --only-new follows a folder that grows."""
 
+import functools
 import json
 import os
 import signal
@@ -95,16 +96,17 @@ def test_hours_late_files_and_an_outage_need_no_accept(cron):
     assert short.returncode == 2 and "hours 6-23 are missing" in short.stderr
 
 
+def write_with_times(cron, hour, click_share):
+    path = cron.write(hour, click_share=click_share)
+    time = f"2024-09-{9 + hour // 24:02}T{hour % 24:02}:30:00"
+    header, *lines = path.read_text().splitlines()
+    path.write_text(f"{header},time\n" + "".join(f"{line},{time}\n" for line in lines))
+    os.utime(path, (1e9, 1e9))
+
+
 def test_a_quiet_hour_is_held_to_its_own_click_rate(lab):
     cron = Follower(lab)
-
-    def write(hour, click_share):
-        path = cron.write(hour, click_share=click_share)
-        time = f"2024-09-{9 + hour // 24:02}T{hour % 24:02}:30:00"
-        header, *lines = path.read_text().splitlines()
-        path.write_text(f"{header},time\n" + "".join(f"{line},{time}\n" for line in lines))
-        os.utime(path, (1e9, 1e9))
-
+    write = functools.partial(write_with_times, cron)
     for hour in range(24):
         write(hour, 0.5 if hour < 6 else 1)
     cron.run()
@@ -114,6 +116,17 @@ def test_a_quiet_hour_is_held_to_its_own_click_rate(lab):
     (cron.logs / name_of(24 + 8)).unlink()
     write(24 + 2, 0.5)
     cron.run()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_busy_hour_that_lost_half_its_clicks_is_refused(lab):
+    cron = Follower(lab)
+    for hour in range(24):
+        write_with_times(cron, hour, 1 if 9 <= hour < 15 else 0.55)
+    cron.run()
+    write_with_times(cron, 24 + 12, 0.5)
+    done = lab.run(*cron.command(), check=False)
+    assert done.returncode in (2, 3) and "click-rate" in done.stderr
 
 
 def test_unfinished_files_wait(cron):

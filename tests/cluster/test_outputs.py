@@ -409,6 +409,65 @@ def test_a_price_list_and_a_cap_are_no_placeholders(lab):
     start(lab, "night.csv", labels, features="topic", accept="constant").finish()
 
 
+def orders(lab, prices, shares, seed=1):
+    """Writes orders at these prices. One whose price is None is a basket, of about 20."""
+    random = np.random.default_rng(seed)
+    baskets = random.lognormal(3, 0.6, 5000).round(2)
+    chosen = random.choice(prices, 5000, p=shares)
+    rows = zip(random.integers(7, size=5000), chosen, baskets, strict=True)
+    write(lab, "night.csv", [{"topic": t, "paid": price or basket} for t, price, basket in rows])
+
+
+def inspect_orders(lab):
+    options = ["--model", "deep", "--format", "csv", "--label", "paid:loss=gamma"]
+    return lab.run("inspect", *options, "--data", "night.csv", check=False)
+
+
+@pytest.mark.parametrize(
+    ("prices", "shares"),
+    [([0.99, 59.99], [0.5, 0.5]), ([7, 27, 997], [0.6, 0.35, 0.05]), ([None, 299], [0.2, 0.8])],
+    ids=["trial", "course", "one-product"],
+)
+def test_a_shop_with_a_few_prices_gets_a_warning_and_no_refusal(lab, prices, shares):
+    orders(lab, prices, shares)
+    done = inspect_orders(lab)
+    assert done.returncode == 0, done.stderr
+    assert f"'paid' is {prices[-1]} in" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("prices", "shares"),
+    [
+        ([4.99, 99.99, 9999], [0.8, 0.19, 0.01]),
+        ([4.99, 99.99, 65535], [0.8, 0.19, 0.01]),
+        ([None, 999.99], [0.2, 0.8]),
+        ([None, 5000], [0.9, 0.1]),
+    ],
+    ids=["nines", "far", "nines-with-cents", "among-baskets"],
+)
+def test_a_placeholder_is_refused_beside_a_few_prices_too(lab, prices, shares):
+    orders(lab, prices, shares)
+    done = inspect_orders(lab)
+    assert done.returncode == 2 and f"'paid' is {prices[-1]} in" in done.stderr
+
+
+def test_a_price_inside_a_heavy_tail_is_no_placeholder(lab):
+    amounts = payments(lab, "night.csv", 460, 200)
+    assert 2 * np.quantile(amounts[amounts < 460], 0.99) < 460
+    assert (amounts == 460).sum() < ((amounts > 230) & (amounts != 460)).sum()
+    done = inspect_orders(lab)
+    assert done.returncode == 0 and "placeholder" not in done.stderr, done.stderr
+
+
+def test_an_accepted_price_may_change(lab):
+    def night(seed, price, accept):
+        orders(lab, [None, price], [0.85, 0.15], seed)
+        start_on_payments(lab, init="model", accept=accept).finish()
+
+    night(1, 499, "constant,calibration")
+    night(2, 479, "constant,worse")
+
+
 def test_a_later_nights_placeholder_is_refused_until_it_has_been_accepted_once(lab):
     def night(number, placeholder, accept="constant,click-rate,worse"):
         payments(lab, f"{number}.csv", placeholder, 125, seed=number)

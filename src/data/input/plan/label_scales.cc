@@ -164,14 +164,34 @@ bool RepeatsAlone(size_t copies, std::span<const double> nearer) {
   return 2 * std::set(next.begin(), next.end()).size() > next.size();
 }
 
+// Whether most amounts are one of a few prices, each in 1% of them or more. Equal ones are
+// adjacent.
+bool HasFewPrices(std::span<const double> labels) {
+  size_t priced = 0;
+  for (size_t first = 0, end = 0; first < labels.size(); first = end) {
+    while (end < labels.size() && labels[end] == labels[first]) ++end;
+    if (end - first > 1 && 100 * (end - first) >= labels.size()) priced += end - first;
+  }
+  return 2 * priced > labels.size();
+}
+
+// Whether an amount is the largest that a field of its width holds, such as 999 or -9999.99.
+bool IsAllNines(double amount) {
+  const std::string digits = absl::StrFormat("%.15g", std::abs(amount));
+  return std::abs(amount) >= 999 && digits.find_first_not_of("9.") == std::string::npos;
+}
+
 struct RepeatedAmount {
   double amount;
   size_t copies;
+  bool is_likely_price;  // As a yearly plan is, beside a trial for 0.99.
 };
 
 // A log may write 9999 for an unknown amount. A real tail is as large at times, but does not repeat
 // itself. So these are the amounts that repeat, hold over 5% of the sum even when cut, and stand
 // apart: twice as far out as 99% of the nearer ones, or 20 times among prices that all repeat.
+// One does not stand apart if a heavy tail has as many different amounts over half its size.
+// A shop with a few prices often has such a gap, so there it takes all nines, or 200 times.
 std::vector<RepeatedAmount> FindPlaceholders(const pb::Output& output, const LabelSample& sample) {
   const double origin = OriginOf(output);
   const auto distance = [&](double label) { return std::abs(label - origin); };
@@ -181,6 +201,7 @@ std::vector<RepeatedAmount> FindPlaceholders(const pb::Output& output, const Lab
   });
   std::ranges::sort(labels, {}, distance);
   const double sum = SumWithinScale(output, sample);
+  const bool has_few_prices = HasFewPrices(labels);
   std::vector<RepeatedAmount> found;
   for (size_t first = 0, end = 0; first < labels.size(); first = end) {
     const double label = labels[first];
@@ -192,17 +213,30 @@ std::vector<RepeatedAmount> FindPlaceholders(const pb::Output& output, const Lab
       continue;
     }
     const double gap = RepeatsAlone(copies, std::span(labels).first(first)) ? 2 : 20;
-    if (distance(label) > gap * distance(labels[first * 99 / 100]))
-      found.push_back({label, copies});
+    const double times = distance(label) / distance(labels[first * 99 / 100]);
+    const std::set tail(std::ranges::lower_bound(labels, distance(label) / 2, {}, distance),
+                        labels.end());
+    if (times > gap && tail.size() <= copies)
+      found.push_back({label, copies, has_few_prices && times < 200 && !IsAllNines(label)});
   }
+  std::ranges::reverse(found);  // A refusal names one, and --accept lifts it for all.
   return found;
 }
 
-// Only the user can tell a placeholder from a dear product. The series remembers the answer.
+// Only the user can tell a placeholder from a dear product. The series remembers the answer, which
+// still holds when a sale or an exchange rate has moved that price by under a factor of 1.5.
 absl::Status CheckNoPlaceholder(const LabelSample& sample, bool accepts, pb::Output& output) {
-  for (const auto [amount, copies] : FindPlaceholders(output, sample)) {
-    if (std::ranges::count(output.scale().real_amounts(), amount) > 0) continue;
-    if (!accepts) {
+  for (const auto [amount, copies, is_likely_price] : FindPlaceholders(output, sample)) {
+    const auto is_near = [tonight = amount](double real) {
+      return tonight == real || (tonight / real > 1 / 1.5 && tonight / real < 1.5);
+    };
+    if (std::ranges::any_of(output.scale().real_amounts(), is_near)) continue;
+    if (is_likely_price) {
+      spdlog::warn(
+          "the label {} is {:.15g} in {} of {} sampled rows, far beyond its other amounts. It is "
+          "taken for a price. If it is a placeholder, leave such labels empty",
+          Excerpt(output.label()), amount, copies, sample.labels.size());
+    } else if (!accepts) {
       return RefuseSampled(
           output,
           absl::StrFormat("is %.15g in %d of %d sampled rows, far beyond its other amounts. "
