@@ -51,6 +51,8 @@ The price is that a placeholder such as 5000, among list prices of up to 99.99 o
 - It proves more than it says. 9999 can be a price too, and a real 299 in 80% of the orders has the same bytes as a placeholder. So no threshold separates the worlds, and each one only chooses which of them pays: with one option, or with a wrong mean.
 - It covers a placeholder that was there from the first night. One that begins later differs from the earlier nights. But it has the same bytes as a product's launch, so that is two worlds again, and `click-rate` refuses both if the mean moves far.
 
+Another tester found two more cases. 9999 in 93% of the orders passed, because the rule wanted a tenth of the amounts to be smaller. Now 100 smaller ones are enough, and that night is refused. And -1 in 30% of the rows passes under `squared`, where it lowered a mean of 33 to about 19. That is two worlds: a profit that is -1 whenever only a fee is paid has the same bytes, and `squared` is the loss for such numbers. `gamma` and `poisson` refuse it.
+
 ### Columns taken for vectors
 
 Ids, addresses, coordinates and amounts with separators passed. Lists of always three decimal codes, such as `[12.3, 4.7, 21.1]` or `4.10|2.3|9.1`, were refused, and so was a time written as `2026 11 02 18.30`. The codes have the bytes of a vector, the refusal comes only for a new column, and it names the options. This was left as it is.

@@ -442,8 +442,9 @@ def test_a_shop_with_a_few_prices_gets_a_warning_and_no_refusal(lab, prices, sha
         ([4.99, 99.99, 65535], [0.8, 0.19, 0.01]),
         ([None, 999.99], [0.2, 0.8]),
         ([None, 5000], [0.9, 0.1]),
+        ([None, 9999], [0.07, 0.93]),
     ],
-    ids=["nines", "far", "nines-with-cents", "among-baskets"],
+    ids=["nines", "far", "nines-with-cents", "among-baskets", "nearly-all"],
 )
 def test_a_placeholder_is_refused_beside_a_few_prices_too(lab, prices, shares):
     orders(lab, prices, shares)

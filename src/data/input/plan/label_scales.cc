@@ -164,8 +164,8 @@ bool RepeatsAlone(size_t copies, std::span<const double> nearer) {
   return 2 * std::set(next.begin(), next.end()).size() > next.size();
 }
 
-// Whether most amounts are one of a few prices, each in 1% of them or more. Equal ones are
-// adjacent.
+// Whether most amounts are one of a few prices, each in 1% of them or more. `labels` is sorted by
+// distance.
 bool HasFewPrices(std::span<const double> labels) {
   size_t priced = 0;
   for (size_t first = 0, end = 0; first < labels.size(); first = end) {
@@ -208,7 +208,7 @@ std::vector<RepeatedAmount> FindPlaceholders(const pb::Output& output, const Lab
     while (end < labels.size() && labels[end] == label) ++end;
     const size_t copies = end - first;
     const double cut = std::clamp(label, output.scale().lowest(), output.scale().highest());
-    const bool has_others = 10 * first >= labels.size();
+    const bool has_others = first >= 100 || 10 * first >= labels.size();
     if (copies < 2 || !has_others || static_cast<double>(copies) * distance(cut) <= 0.05 * sum) {
       continue;
     }
