@@ -63,7 +63,8 @@ def test_it_outlasts_its_command_storage_the_master_a_worker_and_a_ring(brake, l
         job = lab.train(**counted.slow_options(**options))
         job.out = lab.folder / "web/model"
         job.wait_for_progress()
-        assert "with room for 3" in resize(job, 4, check=False).stderr
+        refusal = resize(job, 4, check=False).stderr
+        assert "4 servers need 4 machines" in refusal and "with room for 3" in refusal
         command = lab.start(NIGHTJAR, "resize", "--servers", 6, *job.where)
         failed = job.wait_for(lambda now: "507" in str(now["resize"]), "a failed try")
         command.kill()

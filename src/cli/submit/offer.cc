@@ -135,6 +135,18 @@ absl::Status CheckPorts(const pb::JobSpec& job, const Offer& offer) {
       ". Widen their --ports, or lower --servers"));
 }
 
+// However small the model is, a ring of five servers needs five machines.
+absl::Status CheckMachines(const pb::JobSpec& job, const Offer& offer) {
+  if (std::ranges::any_of(offer, &pb::AgentReport::whole_cluster)) return absl::OkStatus();
+  const uint64_t machines = std::ranges::count_if(offer, &pb::AgentReport::runs_servers);
+  const uint64_t servers = ShardMap(job).servers(), on_each = MostServersOnAMachine(ShapeOf(job));
+  if (machines * on_each >= servers) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "no machine may hold two copies of a shard, so %d servers need %d machines. The cluster has "
+      "%d that run servers, with room for %d. Change --servers, or use more machines",
+      servers, (servers + on_each - 1) / on_each, machines, machines * on_each));
+}
+
 absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, bool with_disk) {
   uint64_t room = 0, servers_that_fit = 0;
   for (const pb::AgentReport& machine : offer) {
@@ -388,6 +400,7 @@ absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer) {
         CheckOpenFileLimit(ShapeOf(job), machine.open_files(), "agent " + machine.name()));
   }
   NJ_RETURN_IF_ERROR(CheckPorts(job, offer));
+  NJ_RETURN_IF_ERROR(CheckMachines(job, offer));
   NJ_RETURN_IF_ERROR(CheckRoom(job, offer, /*with_disk=*/false));
   NJ_RETURN_IF_ERROR(CheckRoom(job, offer, /*with_disk=*/true));
   return CheckRoomForWorkers(job, offer);
