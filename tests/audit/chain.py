@@ -6,6 +6,7 @@ Servers have few ports, so that zombie finds the new job's servers at the old jo
 With --patience no shard is lost: machines pause for 40 s, or one stays away for longer than the
 job's wait, and there may be no continuation.
 With --save-every each loss waits until there is a save point, which may be an earlier job's.
+With --resize-to the job is resized in place of each loss, and --rounds adds a fault to each resize.
 """
 
 import argparse
@@ -18,14 +19,15 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from rig import Machine, Rig, Shape, add_folder_option, add_gradients_option, laboratory  # isort: skip
 from chain_checks import Chain, broken, describe
-from drive import play_round
+from drive import play_round, strike
 from faults import DELAYS, FAULTS, LAGS, NEED_MOUNTS, NEED_NETWORK, indexes, machine_with, paused
-from harness import Lab, Status, free_range, wait_until
+from harness import NIGHTJAR, Lab, Status, free_range, wait_until
 from history import parse_dump
 from network import HUB, isolate
 
 ROLES = ["master"] * 2 + ["server"] * 7 + ["worker"] * 3
 PAUSE = 40
+COLUMNS = 12  # Of a job that is resized: see recorder.py.
 DEFAULT_WAIT = 60
 # Each of these takes one process, machine or link, or restarts everything with its disks.
 ORDINARY = sorted(FAULTS.keys() - NEED_MOUNTS - DELAYS.keys() - LAGS.keys())
@@ -129,6 +131,23 @@ def lose_shard(rig: Rig, how: str, wait: int, draw: Random, companions: bool) ->
     wait_until(lambda: not any(rig.lab.folder.glob(replicas)), "the old replicas' deletion", 60)
 
 
+def resize(rig: Rig, servers: int, faults: list[str], draw: Random) -> None:
+    """The faults strike at some moment between the request and the new job's first steps."""
+    old, began = rig.recover(), time.time()
+    rig.say(f"resize job {old['job']} to {servers} servers")
+    command = rig.lab.start(NIGHTJAR, "resize", "--servers", servers, *rig.job.where)
+    if faults:
+        rig.wait_for(lambda now: now["resize"] or now["job"] != old["job"], "the request")
+        time.sleep(draw.choice([0, 0.3, 1.5]) * draw.random())
+        strike(rig, faults, 3, draw)
+    rig.record.add("resize", servers=servers, t=began, lasted=time.time() - began)
+    await_continuation(rig, old)
+    rig.say(f"the command exits {command.wait()}: {command.output.strip()}")
+    with rig.calm():
+        assert len(rig.recover()["shards"]) == servers
+    assert command.wait() == 0 or "kill-everything" in faults, command.output
+
+
 def try_patience(rig: Rig, number: int, draw: Random) -> None:
     status = rig.poller.latest
     ring = [
@@ -163,7 +182,8 @@ def note_publication(rig: Rig) -> None:
 def record_chain(lab: Lab, options: argparse.Namespace):
     """Returns the records and the published model."""
     draw = Random(options.seed)
-    losses = [] if options.patience else options.losses or draw.sample(list(LOSSES), 3)
+    loses_none = options.patience or options.resize_to
+    losses = [] if loses_none else options.losses or draw.sample(list(LOSSES), 3)
     wait = DEFAULT_WAIT if options.patience else options.wait
     job = {"staleness": draw.choice([0, 1, 3]), "snapshot_bytes": draw.choice([1, 8]) << 20}
     print(f"Seed {options.seed}: {job}", flush=True)
@@ -179,6 +199,7 @@ def record_chain(lab: Lab, options: argparse.Namespace):
         sparse=options.sparse,
         namespaces=options.namespaces,
         salted=True,
+        columns=COLUMNS if options.resize_to else None,
         options=job | {"seed": options.seed},
         agent_options={"ports": f"{first_port}-{last_port}"},
     )
@@ -187,6 +208,8 @@ def record_chain(lab: Lab, options: argparse.Namespace):
     rig.recover()
     for number in range(4 * options.patience):
         try_patience(rig, number, draw)
+    for servers in options.resize_to:
+        resize(rig, servers, draw.sample(ordinary, min(options.rounds, 2)), draw)
     for how in [*losses, None]:
         for _ in range(options.rounds):
             play_round(rig, [draw.choice(ordinary)], 3, draw)
@@ -210,6 +233,9 @@ def parse_options(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=2, help="other faults in each job (2)")
     parser.add_argument("--patience", action="store_true", help="lose no shard")
     parser.add_argument(
+        "--resize-to", nargs="+", type=int, choices=[3, 4, 6], default=[], help="servers, from 4"
+    )
+    parser.add_argument(
         "--save-every", default="never", metavar="TIME", help="as for `run` (never)"
     )
     parser.add_argument("--pace", type=float, default=Shape.pace, help="seconds for a step (0.02)")
@@ -218,6 +244,8 @@ def parse_options(words: list[str] | None = None) -> argparse.Namespace:
     add_folder_option(parser)
     options = parser.parse_args(words)
     options.namespaces = not options.losses or "cut" in options.losses
+    if options.resize_to:
+        options.namespaces = options.rounds > 0
     return options
 
 

@@ -1,8 +1,9 @@
 """The promises about a job and its continuations, as tests of their records.
 
-Beside the records of workers and pollers, the driver notes two kinds of events:
+Beside the records of workers and pollers, the driver notes three kinds of events:
 
     loss       It began to take a shard's replicas away, and the job must `wait` so many seconds.
+    resize     It asked for so many `servers`. Other faults `lasted` so long after that.
     published  What the command, `versions` and the report said at the end.
 """
 
@@ -64,6 +65,9 @@ class Chain:
     def start_of(self, job: str) -> dict | None:
         """The save point that the job went on from."""
         return self.entries.get(job, {}).get("save_point")
+
+    def is_resize(self, job: str) -> bool:
+        return bool(self.entries.get(job, {}).get("resized"))
 
     def _turns(self) -> Iterator[tuple[float, float]]:
         return pairwise([*self.shown_at.values(), math.inf])
@@ -250,7 +254,7 @@ def the_jobs_form_one_line(chain: Chain) -> Violations:
         if poll["continues"] != before[job]:
             yield f"job {job} continues {poll['continues']}, but followed {before[job]}"
         if job in after and poll["asked"] > chain.shown_at[after[job]]:
-            if poll["state"] != "failed":
+            if poll["state"] != ("resized" if chain.is_resize(after[job]) else "failed"):
                 yield f"job {job} was {poll['state']} beside its continuation"
     for job in {record[1]["job"]["id"] for record in chain.workers} - {*chain.ids}:
         yield f"a worker ran for job {job}, which status never showed"
@@ -259,6 +263,8 @@ def the_jobs_form_one_line(chain: Chain) -> Violations:
 def only_a_lost_shard_is_given_up(chain: Chain) -> Violations:
     for job, successor in pairwise(chain.ids):
         losses = [loss for loss in chain.all("loss") if loss["job"] == job]
+        if chain.is_resize(successor):
+            continue
         if not losses:
             yield f"job {job} was continued, although it had lost no shard"
         elif (took := chain.shown_at[successor] - losses[0]["t"]) < losses[0][
@@ -283,6 +289,29 @@ def training_goes_on_after_the_wait(chain: Chain) -> Violations:
     for loss, seconds in outages(chain):
         if seconds > loss["lasted"] + loss["wait"] + PROGRESS_SECONDS:
             yield f"nothing was trained for {seconds:.1f} s after job {loss['job']} lost a shard"
+
+
+def a_resize_trains_nothing_again(chain: Chain) -> Violations:
+    for job, successor in pairwise(chain.ids):
+        if not chain.is_resize(successor):
+            continue
+        if again := chain.entries[successor]["rows_trained_again"]:
+            yield f"the resize of job {job} trained {again} rows again"
+        for first in first_joins(chain.jobs[successor]):
+            saved = max((old.saved for old in chain.jobs[job].attempts_of[first.task]), default=0)
+            if (step := first.join["step"]) < saved:
+                yield f"job {job} had {saved} steps saved, but {first} joined at {step}"
+
+
+def each_resize_is_made_as_asked(chain: Chain) -> Violations:
+    """The audit's tables are small, so a resize gets no more time than a fault."""
+    resized = list(filter(chain.is_resize, chain.ids))
+    made, requests = [chain.entries[job]["resized"]["to"] for job in resized], chain.all("resize")
+    if made != [request["servers"] for request in requests]:
+        yield f"the chain was resized to {made}, not {[asked['servers'] for asked in requests]}"
+    for job, asked in zip(resized, requests, strict=False):
+        if (took := chain.shown_at[job] - asked["t"]) > asked["lasted"] + PROGRESS_SECONDS:
+            yield f"the resize to {asked['servers']} servers took {took:.1f} s"
 
 
 def the_chain_publishes_one_version(chain: Chain) -> Violations:
@@ -315,6 +344,8 @@ CHECKS = [
     the_jobs_form_one_line,
     only_a_lost_shard_is_given_up,
     training_goes_on_after_the_wait,
+    a_resize_trains_nothing_again,
+    each_resize_is_made_as_asked,
     the_chain_publishes_one_version,
 ]
 
@@ -335,4 +366,6 @@ def describe(chain: Chain) -> str:
         whole = rows_inherited(history, {a.task: a.join["step"] for a in first_joins(history)})
         lines.append(f"from {entry['save_point']}: {whole} rows and {halves} half-saved steps")
     lines += [f"{loss['how']}: trained again after {took:.1f} s" for loss, took in outages(chain)]
+    for job, asked in zip(filter(chain.is_resize, chain.ids), chain.all("resize"), strict=False):
+        lines.append(f"resized to {asked['servers']} in {chain.shown_at[job] - asked['t']:.1f} s")
     return "\n".join(lines)

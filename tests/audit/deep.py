@@ -38,7 +38,7 @@ from checks import stalls, violations
 from drive import strike
 from endings import is_whole
 from faults import FAULTS, LOSE_DATA, NEED_MOUNTS, NEED_NETWORK, PROCESSES, machine_with, paused
-from harness import BUILD, Lab, Status, wait_until
+from harness import BUILD, NIGHTJAR, Lab, Status, wait_until
 from history import by_job
 from lane_logs import LaneTracers, write_borderline, wrong_admissions
 from network import isolate
@@ -136,6 +136,15 @@ def lose_ring(rig: "DeepJobs", draw: Random):
     rig.wait(lambda status: status["job"] != old["job"] and status["rows_trained"])
 
 
+def resize(rig: "DeepJobs", draw: Random):
+    old = rig.poller.latest
+    servers = draw.choice([count for count in (3, 4, 6, 7) if count != len(old["shards"])])
+    rig.lab.start(NIGHTJAR, "resize", "--servers", servers, *rig.job.where)
+    rig.wait(lambda status: status["resize"] or status["job"] != old["job"])
+    yield f"to {servers} servers at {old['rows_trained']} rows"
+    rig.wait(lambda status: len(status["shards"]) == servers and status["rows_trained"])
+
+
 def kill_command(rig: Cluster, draw: Random):
     rig.job.process.kill()
     yield "train"
@@ -151,6 +160,7 @@ DEEP_FAULTS |= {
     "kill-command": kill_command,
     "pause-command": pause_command,
     "lose-ring": lose_ring,
+    "resize": resize,
 }
 
 
@@ -161,7 +171,8 @@ class DeepJobs(Cluster):
     staleness: int | None = None  # Of every job in lanes.
     defaults = False  # Jobs in lanes choose their own steps, spans and staleness.
     save_every: str | None = None
-    lost_rings = 0  # In each job that is struck.
+    lost_rings = 0  # These two are in each job that is struck.
+    resizes = 0
 
     def __init__(
         self, lab: Lab, shape: Shape, names: list[str], rounds: int, step_rows: int
@@ -221,6 +232,9 @@ class DeepJobs(Cluster):
         rounds = [*rounds]
         for _ in range(self.lost_rings if rounds else 0):
             rounds.insert(draw.randint(1, len(rounds)), ["lose-ring"])
+        for _ in range(self.resizes if rounds else 0):
+            fault = draw.choice(["kill-task", "kill-server", "kill-master", "pause-server"])
+            rounds.insert(draw.randint(1, len(rounds)), ["resize", fault])
         brake = WRITE_SECONDS_OF_DEFAULT_JOB if self.defaults else WRITE_SECONDS
         self.pace(brake if rounds else 0)
         self.submit()
@@ -419,6 +433,7 @@ def main() -> None:
     parser.add_argument("--elastic", action="store_true", help="all tasks but the first join")
     parser.add_argument("--save-every", metavar="TIME", help="as for `train`")
     parser.add_argument("--lost-rings", type=int, default=0, help="in a job, with --save-every (0)")
+    parser.add_argument("--resizes", type=int, default=0, help="in a job, each with a fault (0)")
     add_folder_option(parser)
     options = parser.parse_args()
     if (NEED_MOUNTS | NEED_NETWORK) & set(options.faults):
@@ -436,7 +451,7 @@ def main() -> None:
         shape = Shape() if local else on_agents
         jobs = DeepJobs(lab, shape, options.faults, options.rounds, options.step_rows)
         jobs.elastic, jobs.staleness = options.elastic, options.staleness
-        jobs.defaults = options.defaults
+        jobs.defaults, jobs.resizes = options.defaults, options.resizes
         jobs.save_every, jobs.lost_rings = options.save_every, options.lost_rings
         try:
             for seed, check in enumerate(options.checks, options.seed):

@@ -39,6 +39,10 @@ SEEDED = {
     "chain-saved": "chain.py --save-every 1s --gradients",
     "deep-saved": "deep.py crowd lanes admitted --rounds 4 --save-every 1s --lost-rings 2",
     "patience": "chain.py --patience",
+    "chain-resized": "chain.py --resize-to 6 3 4 --sparse",
+    "resizes": "resizes.py count warm lr mf deep",
+    "turnover": "turnover.py 1 3 6 --sparse",
+    "turnover-notice": "turnover.py 1 3 6 --sparse --notice",
 }
 SEEDS_APART = 100  # Hail takes a seed for each job.
 SIMULATOR_SEEDS = 5000

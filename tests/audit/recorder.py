@@ -5,6 +5,7 @@ Once the file RECORDS/hurry exists, it reads the rest of the input in large step
 While RECORDS/hold exists, task 0 takes no step, so that all others come to wait at the bound.
 With `--param records=FOLDER`, the job names its own folder below RECORDS.
 With --salted, its marks depend on its job's id, so an update that strays into another job shows.
+With --columns, it lays out its keys as for so many servers, of which the job's number is a divisor.
 On SIGUSR1 it commits a step too large for the sockets' buffers, and stops itself in mid-push.
 """
 
@@ -14,6 +15,7 @@ import signal
 import time
 import zlib
 from pathlib import Path
+from types import SimpleNamespace
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Or each of 800 workers starts a thread for each core.
 
@@ -50,7 +52,9 @@ class Recorder:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.task = task = nightjar.join()
-        self.job = job = task.job
+        kept = ("workers", "staleness", "matrices", "seed", "params", "step_rows")
+        self.job = job = SimpleNamespace(**{name: getattr(task.job, name) for name in kept})
+        job.servers = options.columns or task.job.servers
         options.records /= job.params.get("records", "")
         self.tasks = job.matrices[FIRST_WITNESS].rows // job.servers  # That may ever join.
         self.elastic = self.tasks > job.workers
@@ -233,4 +237,5 @@ if __name__ == "__main__":
     parser.add_argument("--watch", type=int, default=MOST_WATCHED_TASKS, help="tasks to read (64)")
     parser.add_argument("--sync", action="store_true", help="make the record survive power loss")
     parser.add_argument("--salted", action="store_true", help="tell the jobs of a chain apart")
+    parser.add_argument("--columns", type=int, help="for a job that is resized (its servers)")
     Recorder(parser.parse_args()).run()

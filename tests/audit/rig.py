@@ -62,7 +62,8 @@ class Shape:
     disk_bytes: int = 256 << 20
     bad_disks: bool = False  # Whether each machine takes the requests of bad_disk.cc.
     server_cpus: int | None = None  # So many are shared by all machines that run no workers.
-    salted: bool = False  # As in recorder.py.
+    salted: bool = False  # These two are as in recorder.py.
+    columns: int | None = None
     options: dict[str, object] = field(default_factory=dict)  # Of `nightjar run`.
     agent_options: dict[str, object] = field(default_factory=dict)
 
@@ -194,16 +195,18 @@ class Rig(Cluster):
         lab.env["PYTHONPATH"] = str(BUILD / "python")
         recorder = [sys.executable, HERE / "recorder.py", records]
         recorder += flags(pace=shape.pace, bulk_keys=shape.bulk_keys, watch=shape.watch)
+        recorder += flags(columns=shape.columns)
         recorder += ["--salted"] * shape.salted
         steps = int(shape.seconds / shape.pace)
-        size = (shape.workers, shape.servers, steps, shape.matrices, 4)
+        size = (shape.workers, shape.columns or shape.servers, steps, shape.matrices, 4)
         workload.prepare(lab.folder, *size, shape.gradients, shape.weights, shape.sparse)
         super().__init__(lab, shape, recorder)
         self.submit()
         self.start_recording(records, resumes="give_up_after" in shape.options)
 
     def submit(self) -> None:
-        options = {"data": self.lab.folder / "input"} | self.shape.options
+        options = {"data": self.lab.folder / "input", "servers": self.shape.servers}
+        options |= self.shape.options
         if self.machines:
             options |= self.etcd.options | {"agents": len(self.machines)}
         program = [] if self.machines else ["--", *self.recorder]

@@ -116,6 +116,18 @@ def leave_a_part(chain, old, new):
     chain.all("published")[0]["save_files"] = ["a-save1-shard0.snapshot"]
 
 
+def drop_a_step_in_a_resize(chain, old, new):
+    events(old, "saved")[0]["steps"] = max(attempt.join["step"] for attempt in new.attempts) + 1
+
+
+def resize_to_another_number(chain, old, new):
+    chain.all("resize")[0]["servers"] += 1
+
+
+def resize_late(chain, old, new):
+    chain.all("resize")[0]["t"] -= 100
+
+
 FORGERIES = {
     count_a_row_twice: "each_job_keeps_the_five_promises",
     land_an_old_step_in_the_model: "each_job_keeps_the_five_promises",
@@ -143,26 +155,40 @@ FORGERIES_OF_SAVE_POINTS = {
     understate_the_loss: "the_report_counts_the_rows_trained_again",
     leave_a_part: "the_chain_publishes_one_version",
 }
+FORGERIES_OF_RESIZES = {
+    count_a_row_twice: "each_job_keeps_the_five_promises",
+    keep_a_step_from_after_the_save_point: "each_job_keeps_the_five_promises",
+    lose_a_saved_row: "each_job_keeps_the_five_promises",
+    read_before_the_loading: "each_job_keeps_the_five_promises",
+    drop_a_step_in_a_resize: "a_resize_trains_nothing_again",
+    understate_the_loss: "a_resize_trains_nothing_again",
+    resize_to_another_number: "each_resize_is_made_as_asked",
+    resize_late: "each_resize_is_made_as_asked",
+}
+RUNS = {
+    "never": (["--losses=empty", "--save-every=never"], FORGERIES),
+    "1s": (["--losses=empty", "--save-every=1s"], FORGERIES_OF_SAVE_POINTS),
+    "resize": (["--resize-to=6"], FORGERIES_OF_RESIZES),
+}
 
 
 def test_every_check_has_a_forgery():
-    assert {check.__name__ for check in CHECKS} == {
-        *FORGERIES.values(),
-        *FORGERIES_OF_SAVE_POINTS.values(),
-    }
+    forged = {check for _, forgeries in RUNS.values() for check in forgeries.values()}
+    assert {check.__name__ for check in CHECKS} == forged
 
 
 @pytest.mark.skipif(SANITIZED, reason="Python cannot load a sanitized module")
-@pytest.mark.parametrize("save_every", ["never", "1s"])
-def test_a_chain_keeps_its_promises_and_a_forged_one_does_not(save_every, tmp_path):
-    words = ["--seed=1", "--losses=empty", "--rounds=0", "--wait=60", f"--save-every={save_every}"]
+@pytest.mark.parametrize("name", RUNS)
+def test_a_chain_keeps_its_promises_and_a_forged_one_does_not(name, tmp_path):
+    more, forgeries = RUNS[name]
+    words = ["--seed=1", "--rounds=0", "--wait=60", *more]
     lab = Lab(tmp_path)
     try:
         run = record_chain(lab, parse_options(words))
     finally:
         lab.close()
     assert broken(Chain(*run)) == {}
-    for forge, check in (FORGERIES if save_every == "never" else FORGERIES_OF_SAVE_POINTS).items():
+    for forge, check in forgeries.items():
         forged = deepcopy(run)
         chain = Chain(*forged)
         forge(chain, *chain.jobs.values())
