@@ -74,8 +74,9 @@ std::optional<Verdict> JudgeByTimeout(const Cluster& cluster, TaskIndex task,
   const bool timed_out =
       (warmed_up && activity == Stall::kStep) || exceeds(is_usual ? usual_start : start);
   // A start that is longer than any has needed so far may be a hang, and only a second attempt can
-  // tell. It may also be a compilation with a cold cache, so nobody is blamed.
-  Duration start_limit = quick_start;
+  // tell. It may also be a compilation with a cold cache, so nobody is blamed. A short
+  // --step-timeout says nothing about starts.
+  Duration start_limit = std::max(quick_start, kDefaultStepTimeout);
   for (uint32_t cut = 0; cut < attempt.cut_starts() && start_limit < start; ++cut) {
     start_limit *= kStartLimitGrowth;
   }
