@@ -16,6 +16,8 @@ The table is arithmetic. On real processes, the script's job went on after 21 s.
 
 **One task tries for all.** Cutting every slow start would restart 800 workers on each night of a model that compiles. So while most tasks are still starting, only one is cut off. The others follow once its successor has started: it has warmed up, or has been heard for 2.5 s without a long piece of work. The old test, that it has joined, would have taken the first seconds of a compilation for that.
 
+**A pause is no start.** In `simulate --costs --seed 242`, a machine paused for 15 s during a first step. That became the job's longest start, and later hangs got 32 s. The session now leaves out the time by which its own thread woke late.
+
 **Cost.** A job whose start takes over 20 s loses 20 s and restarts one worker, and 180 s if it takes over 160 s. The verdict names `--start-timeout`, which switches the rule off.
 
 **What remains is a limit.** Any rule that lets a start of ten minutes through must at some attempt wait that long. Here that is the third hang in a row. The first attempt of a task that had fewer than three steps also gets the whole timeout for scoring, since a held-out split would otherwise be cut off once in each such task.

@@ -63,7 +63,7 @@ class SessionImpl final : public Session {
       TimeComputing(now);
       return MakeReport(now);
     };
-    return std::min(next, master_.Poll(now, report));
+    return poll_due_ = std::min(next, master_.Poll(now, report));
   }
 
   void SetAgent(ConnectionId link) override { master_.SetConnection(link); }
@@ -399,7 +399,10 @@ class SessionImpl final : public Session {
 
   // A pause counts only once its step is committed, or a hang would pass for a long start.
   void TimeStart(Time now) {
-    longest_pause_ = std::max(longest_pause_, Unaided(now));
+    // This thread runs beside the program, so it is late only if the whole process stood still.
+    // That is no part of a start, and would give every later hang twice as long.
+    stood_still_ = std::min(Unaided(now), stood_still_ + (now - std::min(poll_due_, now)));
+    longest_pause_ = std::max(longest_pause_, Unaided(now) - stood_still_);
     if (std::exchange(timed_steps_, worked_steps_) < worked_steps_) start_ = longest_pause_;
   }
 
@@ -677,6 +680,8 @@ class SessionImpl final : public Session {
   uint64_t worked_steps_ = 0;
   uint64_t timed_steps_ = 0;  // Those of them that `start_` covers.
   Duration longest_pause_{};
+  Duration stood_still_{};  // Since it last made progress.
+  Time poll_due_ = Time::max();
   std::optional<Duration> start_;
   uint64_t committed_rows_ = 0;
   ResumePoint resume_;

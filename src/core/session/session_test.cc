@@ -410,6 +410,19 @@ TEST_F(SessionTest, AResetDoesNotTurnTheWaitOfAParkedReadIntoLateness) {
   EXPECT_LE(1ms * reports_.back().shard_waits(0).ms(), now_ - reset + 600ms);
 }
 
+TEST_F(SessionTest, APauseOfTheProcessIsNoPartOfItsStart) {
+  Join();
+  pb::Control grant;
+  grant.mutable_grants()->add_splits();
+  Tell("master", grant);
+  Sent(3s);
+  now_ += 15s;
+  Sent(2s);
+  ASSERT_TRUE(Commit({.end = {0, 1}}).ok());
+  Sent(2s);
+  EXPECT_NEAR(reports_.back().start_ms(), 5000, 500);
+}
+
 TEST_F(SessionTest, AHelloThatGetsHeartbeatsKeepsItsPlace) {
   session_->SetAgent(Connect("master"));
   Sent();
