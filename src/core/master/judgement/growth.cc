@@ -48,6 +48,8 @@ uint32_t ServersForGrowth(const Cluster& cluster) {
   const double most_growth = progress > 0 ? 1 / progress : kWantedHeadrooms[0];
   const uint32_t present = cluster.job.servers();
   if (HasRoomForGrownTables(cluster, present, std::min(most_growth, kLeastHeadroom))) return 0;
+  // If even the planned tables have no room, machines were lost, and the tables are not the cause.
+  if (!HasRoomForGrownTables(cluster, present, 0)) return 0;
   // More than two servers for each machine would hardly fill them better.
   const auto most = static_cast<uint32_t>(2 * cluster.machines.size());
   for (const double headroom : kWantedHeadrooms) {
