@@ -39,7 +39,7 @@ void Carrier::OnFrame(Time now, ConnectionId link, FrameType type, ByteView payl
   }
   *message.mutable_process() = from.process;
   if (!from.first_report) from.first_report = now;
-  // A worker cannot know how long its program ran before it joined.
+  // A worker cannot know how long a wrapper script ran before its program.
   if (message.worker_report().has_start_ms()) {
     message.mutable_worker_report()->set_start_ms(std::max(
         message.worker_report().start_ms(), ToMilliseconds(*from.first_report - from.started)));

@@ -638,7 +638,7 @@ class SessionImpl final : public Session {
     report.set_seeking_steps(seeking_steps_);
     report.set_rows(committed_rows_);
     report.set_warmed_up(worked_steps_ >= kWarmUpSteps);
-    if (start_) report.set_start_ms(ToMilliseconds(*start_));
+    if (start_) report.set_start_ms(ToMilliseconds(std::max(*start_, setup_.preparation)));
     report.mutable_clocks()->Add(saved_clocks_.begin(), saved_clocks_.end());
     master_.DescribeSplits(report);
     if (HasInput()) report.set_saved_record(saved_record_);

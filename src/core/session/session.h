@@ -24,6 +24,8 @@ struct SessionSetup {
   std::function<Duration()> computed = [] { return Duration(); };
   std::map<std::string, uint64_t> program = {};  // As in WorkerReport.
   std::string host = {};  // As in the addresses of the servers on this machine.
+  // How long the program ran before it asked for its task. A warm spare's agent cannot tell that.
+  Duration preparation = {};
 };
 
 // A step that some shard has saved and another lacks.

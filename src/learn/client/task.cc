@@ -12,6 +12,7 @@
 #include "io/blob/parallel.h"
 #include "io/os/logins.h"
 #include "io/os/process.h"
+#include "io/os/process_age.h"
 #include "job/carried.h"
 #include "job/label_totals.h"
 #include "job/level_table.pb.h"
@@ -249,10 +250,11 @@ Task Task::Join(std::function<void()> while_waiting) {
 }
 
 Task JoinWithProgram(ProgramDigests program, std::function<void()> while_waiting) {
+  const Duration preparation = AgeOfProcess();
   auto agent = ValueOrThrow(AgentChannel::AwaitAssignment());
   TuneProcess();
-  return Task(
-      std::make_shared<Worker>(std::move(agent), std::move(while_waiting), std::move(program)));
+  return Task(std::make_shared<Worker>(std::move(agent), std::move(while_waiting),
+                                       std::move(program), preparation));
 }
 
 Task::Task(std::shared_ptr<Worker> worker) {

@@ -30,7 +30,8 @@ StorageProgress StorageProgressOfWorker() {
   return progress;
 }
 
-SessionSetup SetupOf(const pb::Assignment& assignment, ProgramDigests program) {
+SessionSetup SetupOf(const pb::Assignment& assignment, ProgramDigests program,
+                     Duration preparation) {
   const pb::Launch& launch = assignment.launch();
   return {launch.job(),
           launch.process().id(),
@@ -39,7 +40,8 @@ SessionSetup SetupOf(const pb::Assignment& assignment, ProgramDigests program) {
           StorageProgressOfWorker,
           ComputedByOtherThreads,
           std::move(program),
-          AdvertisedHost(assignment.listen())};
+          AdvertisedHost(assignment.listen()),
+          preparation};
 }
 
 Time Now() { return std::chrono::steady_clock::now(); }
@@ -47,10 +49,10 @@ Time Now() { return std::chrono::steady_clock::now(); }
 }  // namespace
 
 Worker::Worker(std::unique_ptr<AgentChannel> agent, std::function<void()> while_waiting,
-               ProgramDigests program)
+               ProgramDigests program, Duration preparation)
     : agent_(std::move(agent)),
       job_(JobOf(agent_->assignment().launch())),
-      setup_(SetupOf(agent_->assignment(), std::move(program))),
+      setup_(SetupOf(agent_->assignment(), std::move(program), preparation)),
       while_waiting_(std::move(while_waiting)),
       loop_(EventLoop::Create(agent_->assignment().secret())),
       session_(Session::Create(setup_, *loop_)) {

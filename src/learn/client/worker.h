@@ -20,7 +20,7 @@ class Worker final : private Node {
   using Condition = std::function<bool(const Session&)>;
 
   Worker(std::unique_ptr<AgentChannel> agent, std::function<void()> while_waiting,
-         ProgramDigests program = {});
+         ProgramDigests program = {}, Duration preparation = {});
   ~Worker() override;
 
   const SessionSetup& setup() const { return setup_; }
