@@ -221,3 +221,11 @@ We cannot prove that they did, since they kept no record of it. But on 4 million
 
 **With faults the night took 444 s.** The faults were those of 1a12758a, with the fifth drawn from seed 2028. That draw took a whole shard too. The only sound save point was 75 s old, so 4.1 billion rows were trained again, which cost 80 s. The continuation loaded in 12 s, though half of the machines needed only 6.
 It then trained 45 million rows a second, where the job before it had trained 55. By then 13 machines lost over a fifth of their time, and not 9.
+
+## Questions for an eighth with the new planner
+
+One machine has no real links to move a shard over, and cannot hold 1.5 billion rows for long. On twelve:
+
+1. How long does a resize pause a real job, and does the loss hold through it, now that rare ids no longer fade?
+2. Does the new planner keep the eighth within 240 s with faults?
+3. Is `lr` slower than in release 0.5.0 on real machines?
