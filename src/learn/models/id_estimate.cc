@@ -3,12 +3,30 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
-#include <map>
 #include <span>
+#include <vector>
 
 namespace nightjar {
 namespace {
+
+// An id that the sample has more often than this says nothing about those that it lacks.
+constexpr uint32_t kMostRare = 8;
+// By how often an id is in the sample, from 0 on.
+using Spectrum = std::array<double, kMostRare + 1>;
+
+// Ids that are equally frequent. Each is in the sample a Poisson number of times.
+struct RateClass {
+  RateClass(double mean, double count) : rate(mean), ids(count) {
+    chance[0] = std::exp(-rate);
+    for (uint32_t k = 1; k <= kMostRare; ++k) chance[k] = chance[k - 1] * rate / k;
+  }
+
+  double rate;
+  double ids;
+  Spectrum chance{};
+};
 
 // That a Poisson count with this mean reaches `count`.
 double ChanceOfAtLeast(uint32_t count, double mean) {
@@ -21,22 +39,56 @@ double ChanceOfAtLeast(uint32_t count, double mean) {
   return std::max(0.0, 1 - below);
 }
 
-// The `singles`, which the sample has once, stand for the whole tail. Their occurrences are dealt
-// out to ever rarer ids. Twice the `pairs` fall to each factor of e in rarity, times the rarity to
-// the power of `rise`. That is 0 under Zipf's law, and 1 if all ids are equally frequent.
-IdEstimate IdsOfTail(double singles, double pairs, double rise, double growth, uint32_t min_count) {
+// A power law. Twice the pairs' occurrences fall to each factor of e in rarity, times the rarity to
+// the power of `rise`. That is 0 under Zipf's law, and 1 if all ids are equally frequent. The law
+// goes on to ever rarer ids, until it has explained those that the sample has once.
+std::vector<RateClass> FirstGuess(const Spectrum& seen, double growth) {
   constexpr double kLogStep = 0.25;
-  IdEstimate tail;
-  // The rarity is the samples for each occurrence of an id. Past its limit, hardly any id recurs.
-  for (double rarity = 1; singles > 0;) {
-    rarity = std::min(rarity * std::exp(kLogStep), 1000 * growth);
-    const double occurrences = std::min(singles, 2 * pairs * std::pow(rarity, rise) * kLogStep);
-    singles -= occurrences;
-    const double ids = occurrences * rarity;
-    tail.distinct += std::llround(ids * ChanceOfAtLeast(1, growth / rarity));
-    tail.admitted += std::llround(ids * ChanceOfAtLeast(min_count, growth / rarity));
+  const double least_rate = 0.001 / growth;  // Hardly any such id recurs in the input.
+  const double pairs = seen[2] + 1;
+  // The triples tell the rise, but they are few. So it is taken lower by two of their deviations.
+  const double rise = std::max(0.0, 1 - 3 * (seen[3] + 2 * std::sqrt(seen[3] + 1)) / pairs);
+  std::vector<RateClass> classes;
+  double singles = seen[1];
+  for (double rate = 2 * kMostRare; rate > 1 || (singles > 0.5 && rate > least_rate);) {
+    rate *= std::exp(-kLogStep);
+    double occurrences = rate > least_rate ? 2 * pairs * std::pow(rate, -rise) * kLogStep : singles;
+    if (rate < 1) occurrences = std::clamp(singles * std::exp(rate), 0.0, occurrences);
+    singles -= occurrences * std::exp(-rate);
+    classes.emplace_back(rate, occurrences / rate);
   }
-  return tail;
+  return classes;
+}
+
+Spectrum ExpectedSpectrum(std::span<const RateClass> classes) {
+  Spectrum expected{};
+  for (const RateClass& each : classes) {
+    for (uint32_t k = 0; k <= kMostRare; ++k) expected[k] += each.ids * each.chance[k];
+  }
+  return expected;
+}
+
+// Moves ids between the classes by expectation maximization, until they explain the sample within
+// its noise. So the first guess stands wherever the sample cannot tell.
+void Fit(const Spectrum& seen, std::span<RateClass> classes) {
+  constexpr int kMostRounds = 300;
+  for (int round = 0; round < kMostRounds; ++round) {
+    const Spectrum expected = ExpectedSpectrum(classes);
+    double chi_square = 0;
+    for (uint32_t k = 1; k <= kMostRare; ++k) {
+      chi_square += std::pow(seen[k] - expected[k], 2) / (std::max(seen[k], expected[k]) + 1);
+    }
+    if (chi_square < kMostRare) return;
+    for (RateClass& each : classes) {
+      double wanted = 0;
+      double given = 0;
+      for (uint32_t k = 1; k <= kMostRare; ++k) {
+        wanted += expected[k] > 0 ? k * each.chance[k] * seen[k] / expected[k] : 0;
+        given += k * each.chance[k];
+      }
+      each.ids *= wanted / given;
+    }
+  }
 }
 
 // The input is `growth` times as large as the sample.
@@ -44,21 +96,32 @@ void AddIdsOfColumn(std::span<const Feature> sample, double growth, uint32_t min
                     IdEstimate& estimate) {
   absl::flat_hash_map<Feature, uint32_t> counts;
   for (const Feature feature : sample) ++counts[feature];
-  std::map<uint32_t, double> ids_seen;  // By how often.
+  Spectrum seen{};
   for (const auto& [feature, count] : counts) {
-    ++ids_seen[count];
-    estimate.distinct += count > 1 ? 1 : 0;
-    estimate.admitted += count > 1 && count * growth >= min_count ? 1 : 0;
+    if (count <= kMostRare) {
+      ++seen[count];
+    } else if (count * growth >= min_count) {
+      ++estimate.admitted;
+    }
   }
-  // The triples tell the rise, but they are few. So it may be lower by two of their deviations.
-  const double pairs = ids_seen[2] + 1;
-  const auto tail = [&](double triples) {
-    return IdsOfTail(ids_seen[1], pairs, std::max(0.0, 1 - 3 * triples / pairs), growth, min_count);
-  };
-  const IdEstimate likely = tail(ids_seen[3]);
-  const IdEstimate longer = tail(ids_seen[3] + 2 * std::sqrt(ids_seen[3] + 1));
-  estimate.distinct += std::min(likely.distinct, longer.distinct);
-  estimate.admitted += std::min(likely.admitted, longer.admitted);
+  std::vector<RateClass> classes = FirstGuess(seen, growth);
+  Fit(seen, classes);
+  const Spectrum expected = ExpectedSpectrum(classes);
+  // The fit allows for noise, but a column without rare ids in the sample gets no unseen ones.
+  const double rare_share = std::min(1.0, (seen[1] + seen[2]) / (expected[1] + expected[2] + 1e-9));
+  double unseen = 0;
+  double admitted = 0;
+  for (const RateClass& each : classes) {
+    const double later = each.rate * (growth - 1);  // Its mean count in the rest of the input.
+    unseen += rare_share * each.ids * each.chance[0] * ChanceOfAtLeast(1, later);
+    for (uint32_t k = 0; k <= kMostRare; ++k) {
+      const double scale = k == 0 ? rare_share : expected[k] > 0 ? seen[k] / expected[k] : 0;
+      admitted += scale * each.ids * each.chance[k] *
+                  ChanceOfAtLeast(min_count - std::min(k, min_count), later);
+    }
+  }
+  estimate.distinct += counts.size() + std::llround(unseen);
+  estimate.admitted += std::llround(admitted);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
-// How many different ids an input has, from a sample of its rows. See journal/deep-quality.md.
+// How many different ids an input has, from a sample of its rows. See
+// journal/bugs/even-ids-are-underestimated.md.
 #pragma once
 
 #include <cstdint>
@@ -12,7 +13,7 @@ struct IdEstimate {
   uint64_t admitted = 0;  // Those that occur `min_count` times or more.
 };
 
-// A job may be refused by this estimate, so it errs low where the sample leaves the tail open.
+// Where the sample leaves the rare ids open, they are taken to follow a power law.
 IdEstimate EstimateIds(const Rows& sample, uint64_t rows, uint32_t min_count);
 
 }  // namespace nightjar

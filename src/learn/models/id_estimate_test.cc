@@ -38,5 +38,16 @@ TEST(IdEstimate, EndsWithIdsThatAreEquallyFrequent) {
   ExpectRoughIds([](double draw) { return 20 * draw; });
 }
 
+TEST(IdEstimate, OnlyCountsWhereTheSampleIsTheInput) {
+  Rows sample;
+  sample.columns.resize(1);
+  for (Feature id = 0; id < 1000; ++id)
+    sample.columns[0].insert(sample.columns[0].end(), id % 5, id);
+  sample.labels.resize(sample.columns[0].size());
+  const IdEstimate estimate = EstimateIds(sample, sample.size(), 3);
+  EXPECT_EQ(estimate.distinct, 800);
+  EXPECT_EQ(estimate.admitted, 400);
+}
+
 }  // namespace
 }  // namespace nightjar

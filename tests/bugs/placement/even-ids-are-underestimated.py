@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`deep` is admitted and first placed by an estimate of its embeddings. Half of the rows have one of
-500 ids, and half one of 100,000. The job ends with far more than the estimate, beyond
+500 ids, and half one of 100,000. The job ended with far more than the estimate, beyond
 the quarter that placement keeps spare.
 
 Kind: needless failure
