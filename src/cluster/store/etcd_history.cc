@@ -41,6 +41,9 @@ absl::Status EtcdHistory::MakeRoom() {
     is_nearly_full_ = !is_small && !CompactIfOursAlone() && IsNearlyFull();
   }
   if (!is_nearly_full_) return absl::OkStatus();
+  // etcd counts what a compaction has freed only once it writes again, and nobody else may. A lease
+  // is a write that adds no history.
+  gateway_.Call("lease/grant", {{"TTL", "1"}}).IgnoreError();
   return AsEtcdOutage(absl::ResourceExhaustedError(
       std::string("etcd is near its quota, so the job writes no more to it. ") + kHistoryAdvice));
 }

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """An etcd that never compacts holds one key of another program. Once Nightjar's own history nears the
-quota, no job runs until someone compacts it. That takes 34 to 100 hours of training by default, so
-the script lowers the quota and writes the history itself.
+quota, only a compaction of everybody's history frees room. A job must leave that to the operator,
+name the remedy, and run after it. Filling the default quota takes 34 to 100 hours of
+training, so the script lowers the quota and writes the history itself.
 
 Kind: hang
 --control: no other program has a key.
@@ -10,6 +10,7 @@ Kind: hang
 
 import base64
 import json
+import urllib.error
 import urllib.request
 
 import rig
@@ -19,21 +20,36 @@ def case():
     rig.ENV["ETCD_QUOTA_BACKEND_BYTES"] = str(130_000_000)
     etcd = rig.Etcd()
 
+    def call(method, **request):
+        url = f"http://{etcd.addresses[0]}/v3/kv/{method}"
+        return json.load(urllib.request.urlopen(url, json.dumps(request).encode()))
+
+    def encoded(data):
+        return base64.b64encode(data).decode()
+
     def put(key, value):
-        pair = {"key": base64.b64encode(key).decode(), "value": base64.b64encode(value).decode()}
-        urllib.request.urlopen(f"http://{etcd.addresses[0]}/v3/kv/put", json.dumps(pair).encode())
+        return call("put", key=encoded(key), value=encoded(value))["header"]["revision"]
 
     rig.agents(etcd.url, 3)
     if not rig.CONTROL:
-        put(b"/other/key", b"1")
+        others_revision = put(b"/other/key", b"1")
     for _ in range(75):
-        put(b"/nightjar/earlier-saves", bytes(1_000_000))
+        last_revision = put(b"/nightjar/earlier-saves", bytes(1_000_000))
     rig.write_rows("day.csv", ["click", "a"], ((row % 2, f"a{row % 7}") for row in range(200)))
     data = "--data day.csv --format csv --label click --model count".split()
-    job = rig.start("train", *data, "--workers", 1, "--store", etcd.url, "--out", rig.path("m"))
-    rig.until(lambda: job.code is not None or "near its quota" in job.text, 120, "an outcome")
-    if job.code != 0 and "near its quota" not in job.text:
-        raise rig.CannotJudge(job.last)
+    command = ["train", *data, "--workers", 1, "--store", etcd.url, "--out", rig.path("m")]
+    job = rig.start(*command)
+    rig.until(lambda: job.code is not None, 120, "an outcome")
+    if not rig.CONTROL:
+        if job.code == 0 or "etcdctl compact" not in job.last:
+            return True, f"the job was not refused with the remedy: {job.last}"
+        try:
+            call("range", key=encoded(b"/other/key"), revision=others_revision)
+        except urllib.error.HTTPError:
+            return True, "the other program's history is gone"
+        call("compaction", revision=last_revision)
+        job = rig.start(*command)
+        rig.until(lambda: job.code is not None, 120, "an outcome after the compaction")
     return job.code != 0, job.last
 
 
