@@ -79,11 +79,16 @@ class EtcdStore final : public Store {
 
  private:
   absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
-                                    std::string_view value) override {
+                                    std::string_view value, Glance* glance) override {
     NJ_RETURN_IF_ERROR(history_.BeforeWrite());
     const json put{{"request_put", {{"key", FullKey(key)}, {"value", EtcdEncoded(value)}}}};
-    NJ_ASSIGN_OR_RETURN(auto reply, IfAt(key, expected, put));
+    NJ_ASSIGN_OR_RETURN(auto reply, IfAt(key, expected, put, glance));
     if (reply.body.value("succeeded", false)) {
+      if (const json& responses = reply.body["responses"]; glance && responses.size() == 3) {
+        NJ_ASSIGN_OR_RETURN(const auto seen,
+                            EntriesIn(responses[2].value("response_range", json())));
+        glance->version = seen.empty() ? kAbsent : seen[0].version;
+      }
       const StoreVersion revision = EtcdNumber(reply.body["header"], "revision");
       history_.AfterWrite(revision, value.size());
       return revision;
@@ -108,12 +113,16 @@ class EtcdStore final : public Store {
 
   // Runs `operation` if the key is at `version`, and otherwise reads the key.
   absl::StatusOr<EtcdGateway::Reply> IfAt(std::string_view key, StoreVersion version,
-                                          const json& operation) {
+                                          const json& operation, const Glance* glance = nullptr) {
     const json compare{
         {"key", FullKey(key)}, {"target", "MOD"}, {"mod_revision", std::to_string(version)}};
     const json read{{"request_range", {{"key", FullKey(key)}}}};
+    json success = json::array({operation, history_.Tally()});
+    if (glance != nullptr) {
+      success.push_back({{"request_range", {{"key", FullKey(glance->key)}, {"keys_only", true}}}});
+    }
     return gateway_.Call("kv/txn", {{"compare", json::array({compare})},
-                                    {"success", json::array({operation, history_.Tally()})},
+                                    {"success", success},
                                     {"failure", json::array({read})}});
   }
 

@@ -51,10 +51,12 @@ absl::Status MasterLog::FailForGap(uint64_t last_sequence) {
   return absl::OkStatus();
 }
 
-// This comes after the write, since a restore could fall between an earlier look and the write.
-absl::Status MasterLog::CheckSlotBefore() const {
-  if (next_slot_ == 0) return absl::OkStatus();
-  NJ_ASSIGN_OR_RETURN(const StoreEntry before, store_->Get(KeyOf(next_slot_ - 1)));
+// The look must not come before the write, since a restore could fall between the two.
+absl::Status MasterLog::CheckSlotBefore(Glance before) const {
+  if (!before.version) {
+    NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store_->Get(before.key));
+    before.version = entry.version;
+  }
   if (before.version == versions_[next_slot_ - 1]) return absl::OkStatus();
   return absl::AbortedError("the store no longer holds this master's last save");
 }
@@ -95,10 +97,12 @@ absl::Status MasterLog::Append(uint32_t attempt, std::string state) {
   record.set_attempt(attempt);
   record.set_sequence(sequence_ + 1);
   record.set_state(Compress(state, BaseOfNextSlot()));
-  NJ_ASSIGN_OR_RETURN(
-      const StoreVersion version,
-      SwapOnce(*store_, KeyOf(next_slot_), versions_[next_slot_], EncodeRecord(std::move(record))));
-  NJ_RETURN_IF_ERROR(CheckSlotBefore());
+  const bool follows = next_slot_ > 0;
+  Glance before{follows ? KeyOf(next_slot_ - 1) : ""};
+  NJ_ASSIGN_OR_RETURN(const StoreVersion version,
+                      SwapOnce(*store_, KeyOf(next_slot_), versions_[next_slot_],
+                               EncodeRecord(std::move(record)), follows ? &before : nullptr));
+  if (follows) NJ_RETURN_IF_ERROR(CheckSlotBefore(std::move(before)));
   versions_[next_slot_] = version;
   state_ = std::move(state);
   attempt_ = attempt;

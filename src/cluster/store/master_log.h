@@ -44,7 +44,7 @@ class MasterLog {
   std::string_view BaseOfNextSlot() const;
   absl::Status Replay(const pb::MasterRecord& record);
   absl::Status FailForGap(uint64_t last_sequence);
-  absl::Status CheckSlotBefore() const;
+  absl::Status CheckSlotBefore(Glance before) const;
   absl::Status Append(uint32_t attempt, std::string state);
 
   std::shared_ptr<Store> store_;

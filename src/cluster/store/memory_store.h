@@ -32,7 +32,7 @@ class MemoryStore final : public Store {
 
  private:
   absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
-                                    std::string_view value) override {
+                                    std::string_view value, Glance* /*glance*/) override {
     StoreEntry entry = Get(key).value();
     if (entry.version != expected) return kAbsent;
     entry.value = value;

@@ -54,8 +54,8 @@ bool HasSoundNames(const std::string& key, const pb::JobRecord& job) {
 }
 
 absl::StatusOr<StoreVersion> SwapOnce(Store& store, const std::string& key, StoreVersion expected,
-                                      const std::string& value) {
-  absl::StatusOr<StoreVersion> swapped = store.CompareAndSwap(key, expected, value);
+                                      const std::string& value, Glance* glance) {
+  absl::StatusOr<StoreVersion> swapped = store.CompareAndSwap(key, expected, value, glance);
   if (!absl::IsAborted(swapped.status())) return swapped;
   NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store.Get(key));
   return entry.value == value && entry.signer == Signer::kUs ? entry.version : swapped;

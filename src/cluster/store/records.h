@@ -55,7 +55,7 @@ absl::StatusOr<Stored<Record>> DecodeRecord(const StoreEntry& entry) {
 // For a value that only one writer could have made. After Unavailable, the same call may be
 // repeated: it recognizes its own earlier write.
 absl::StatusOr<StoreVersion> SwapOnce(Store& store, const std::string& key, StoreVersion expected,
-                                      const std::string& value);
+                                      const std::string& value, Glance* glance = nullptr);
 
 // With a `base`, the result holds little more than the differences from it.
 std::string Compress(std::string_view plain, std::string_view base = {});

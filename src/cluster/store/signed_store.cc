@@ -49,14 +49,14 @@ class Signing final : public Store {
 
  private:
   absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
-                                    std::string_view value) override {
+                                    std::string_view value, Glance* glance) override {
     NJ_ASSIGN_OR_RETURN(StoreEntry entry, expected == kAbsent ? Create(key) : Find(key, expected));
     if (expected == kAbsent ? !IsBlank(entry) : entry.version != expected) return kAbsent;
     ++entry.history.writes;
     entry.value = value;
     const std::string signature = SignatureOf(entry);
     entry.value.append(kSignatureMark).append(signature);
-    const auto swapped = inner_->CompareAndSwap(key, entry.version, entry.value);
+    const auto swapped = inner_->CompareAndSwap(key, entry.version, entry.value, glance);
     if (absl::IsAborted(swapped.status())) return kAbsent;
     NJ_ASSIGN_OR_RETURN(entry.version, swapped);
     Remember(entry);
@@ -72,8 +72,11 @@ class Signing final : public Store {
   // Returns the key's raw entry, which is blank unless another writer was first.
   absl::StatusOr<StoreEntry> Create(std::string_view key) {
     while (true) {
-      const absl::Status created = inner_->CompareAndSwap(key, kAbsent, "").status();
-      if (!absl::IsAborted(created)) NJ_RETURN_IF_ERROR(created);
+      const absl::StatusOr<StoreVersion> created = inner_->CompareAndSwap(key, kAbsent, "");
+      if (created.ok()) {
+        return StoreEntry{.key = std::string(key), .version = *created, .history = {*created, 1}};
+      }
+      if (!absl::IsAborted(created.status())) return created.status();
       NJ_ASSIGN_OR_RETURN(StoreEntry entry, inner_->Get(key));
       if (entry.version != kAbsent) return entry;
     }

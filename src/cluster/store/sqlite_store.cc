@@ -98,7 +98,7 @@ class SqliteStore final : public Store {
 
  private:
   absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
-                                    std::string_view value) override {
+                                    std::string_view value, Glance* /*glance*/) override {
     bool repeated = false;
     NJ_ASSIGN_OR_RETURN(const auto written,
                         Call(pb::StoreCall::SWAP, key, expected, value, &repeated));

@@ -35,13 +35,13 @@ absl::StatusOr<std::unique_ptr<Store>> Store::Open(std::string_view url,
 }
 
 absl::StatusOr<StoreVersion> Store::CompareAndSwap(std::string_view key, StoreVersion expected,
-                                                   std::string_view value) {
+                                                   std::string_view value, Glance* glance) {
   if (value.size() > kMaxStoreValueBytes) {
     return absl::InvalidArgumentError(
         absl::StrCat("the value for '", std::string(key), "' has ", value.size(),
                      " bytes, and the store takes at most ", kMaxStoreValueBytes));
   }
-  NJ_ASSIGN_OR_RETURN(const StoreVersion version, Swap(key, expected, value));
+  NJ_ASSIGN_OR_RETURN(const StoreVersion version, Swap(key, expected, value, glance));
   if (version != kAbsent) return version;
   return absl::AbortedError(absl::StrCat("another writer changed '", std::string(key), "'"));
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,6 +35,12 @@ struct StoreEntry {
   } history;
 };
 
+// The version of another key at the moment of a swap.
+struct Glance {
+  std::string key;
+  std::optional<StoreVersion> version;  // Stays empty unless the swap's own reply tells it.
+};
+
 inline bool IsEtcdUrl(std::string_view url) {
   return url.starts_with("etcd://") || url.starts_with("etcds://");
 }
@@ -60,7 +67,7 @@ class Store {
   // Returns the new version, or Aborted if the key is not at `expected`. A lost reply is settled
   // by reading back, so writers that compete must write different values.
   absl::StatusOr<StoreVersion> CompareAndSwap(std::string_view key, StoreVersion expected,
-                                              std::string_view value);
+                                              std::string_view value, Glance* glance = nullptr);
   // Succeeds if the key is missing.
   absl::Status Delete(std::string_view key);
   // Likewise, but Aborted if the key is there at another version than `expected`.
@@ -86,7 +93,7 @@ class Store {
  private:
   // Returns kAbsent if the key is not at `expected`.
   virtual absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
-                                            std::string_view value) = 0;
+                                            std::string_view value, Glance* glance) = 0;
   // Returns whether the key is missing afterwards.
   virtual absl::StatusOr<bool> Erase(std::string_view key, StoreVersion expected) = 0;
 };

@@ -22,6 +22,7 @@
 #include "base/time.h"
 #include "cluster/store/etcd_gateway.h"
 #include "cluster/store/etcd_json.h"
+#include "cluster/store/signed_store.h"
 #include "io/os/process.h"
 
 namespace {
@@ -295,6 +296,18 @@ TEST(SqliteStore, NamesAFileThatItCannotRead) {
   EXPECT_TRUE(absl::IsDataLoss(Store::Open(url).status()));
 }
 
+TEST(EtcdStore, ASwapTellsTheVersionOfAnotherKey) {
+  const EtcdCluster etcd(1);
+  const auto store = SignedStore(Store::Open(etcd.url()).value(), "secret");
+  Glance glance{"first"};
+  const StoreVersion second = store->CompareAndSwap("second", kAbsent, "a", &glance).value();
+  EXPECT_EQ(glance.version, kAbsent);
+  EXPECT_EQ(store->Get("second")->signer, Signer::kUs);
+  const StoreVersion first = store->CompareAndSwap("first", kAbsent, "b").value();
+  ASSERT_TRUE(store->CompareAndSwap("second", second, "c", &glance).ok());
+  EXPECT_EQ(glance.version, first);
+}
+
 TEST(EtcdStore, OutlivesAnyPausedOrKilledMember) {
   const EtcdCluster etcd(3);
   ExpectExactCount(etcd.url(), [&](const auto& await_progress) {
@@ -435,7 +448,6 @@ TEST_P(SharedEtcdTest, IsNeitherCompactedNorFilled) {
       {"physical", true}};
   ASSERT_EQ(other.Call("kv/compaction", compaction).status(), absl::OkStatus());
   for (int tries = 0; tries < 300 && !store->CheckHasRoom().ok(); ++tries) {
-    ASSERT_EQ(other.Call("kv/put", key).status(), absl::OkStatus());  // A write frees the pages.
     std::this_thread::sleep_for(100ms);
   }
   EXPECT_EQ(store->CompareAndSwap("new", kAbsent, "x").status(), absl::OkStatus());

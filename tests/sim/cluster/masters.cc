@@ -7,9 +7,9 @@
 namespace nightjar::sim {
 namespace {
 constexpr Duration kStoreRetry = 300ms;
-// As MasterSeat makes them while the slots of its log are new. Later a save takes two.
-constexpr uint32_t kCallsToTakeOver = 9;
-constexpr uint32_t kCallsToSave = 4;
+// As MasterSeat makes them while the slots of its log are new. Later a save takes one.
+constexpr uint32_t kCallsToTakeOver = 7;
+constexpr uint32_t kCallsToSave = 2;
 constexpr uint32_t kCallsToBeat = 2;
 
 enum HostLane : uint32_t { kPublishLane, kManifestLane, kSearchLane, kSweepLane };
