@@ -55,6 +55,8 @@ class Network {
   // How long ago the peer's machine last got any packet through, if that is known. Packets go on
   // arriving while a lost one holds up the stream, and while the peer's process is busy or paused.
   virtual std::optional<Duration> SinceLastPacket(ConnectionId /*connection*/) const { return {}; }
+  // The same for all accepted connections from one machine. Empty if that is not known.
+  virtual std::string_view PeerHost(ConnectionId /*connection*/) const { return {}; }
   // Keeps part of the frame that is being delivered, if possible without copying it. The frame must
   // not be used after that.
   virtual Bytes Keep(ByteView part) { return Bytes(part); }

@@ -340,8 +340,7 @@ TEST_F(OverloadTest, SlowReadersFillNoMemoryAndLetAQuickOnePass) {
   EXPECT_GE(std::ranges::count_if(slow, has_values), 2);
 }
 
-// Open, and expected to fail: see CMakeLists.txt.
-TEST_F(OverloadTest, DISABLED_SlowReadersStayWithinTheBudgetOfReplies) {
+TEST_F(OverloadTest, SlowReadersStayWithinTheBudgetOfReplies) {
   for (int count = 0; count < 16; ++count) {
     Puppet& reader = Join(1);
     reader.process->SlowLinks(50'000);

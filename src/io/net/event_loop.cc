@@ -139,6 +139,13 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
     return connection != nullptr ? connection->since_last_packet() : std::nullopt;
   }
 
+  std::string_view PeerHost(ConnectionId id) const override {
+    const Connection* connection = Find(id);
+    if (connection == nullptr) return {};
+    const std::string_view peer = connection->peer();
+    return peer.substr(0, peer.rfind(':'));
+  }
+
   Bytes Keep(ByteView part) override {
     return reading_ != nullptr ? reading_->TakeDelivered(part) : Bytes(part);
   }

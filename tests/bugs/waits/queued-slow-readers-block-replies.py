@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One machine's link falls to 100 Mbit/s while its 32 workers pull 38 MB each, and a worker on
 another machine stands still for over 30 s.
 
