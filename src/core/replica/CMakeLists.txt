@@ -4,6 +4,3 @@ if(NIGHTJAR_TESTS)
 endif()
 # Lets comparisons become vector selects. It changes no result.
 target_compile_options(nightjar_replica PRIVATE -fno-trapping-math)
-add_open_test(replica FullShardTest.DISABLED_DiskHoldsUnderThreeShardsWhileAQuickerJoinerFallsBehind
-              peak_disk_)
-add_open_test(replica OverloadTest.DISABLED_SlowReadersStayWithinTheBudgetOfReplies most_queued_bytes)

@@ -162,10 +162,16 @@ void BackupLink::Report(pb::CatchUp& report) const {
   report.set_idle_ms(context_.MillisSince(began + ReceivedFor(began)));
 }
 
+// Between two phases the joiner may have work that no yield speeds up. But one that is slow, or has
+// used up its allowance, cannot afford the steps that would be let in meanwhile.
+void BackupLink::MaybeSuspendThrottle() {
+  if (!link_is_slow_ && throttle_.Headroom(context_.now) >= 0) throttle_.Suspend();
+}
+
 void BackupLink::Enter(Phase phase) {
   phase_ = phase;
   progressed_at_ = context_.now;
-  if (!link_is_slow_) throttle_.Suspend();
+  MaybeSuspendThrottle();
 }
 
 void BackupLink::OnWritten(uint64_t bytes) {
@@ -228,7 +234,7 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
     link_is_needed_ = message.link_is_needed();
     if (std::exchange(link_is_slow_, message.link_is_slow()) != message.link_is_slow())
       SetAllowance();
-    if (link_is_slow_ && message.frame_arrives()) throttle_.OnReceiving(context_.now);
+    if (message.frame_arrives()) throttle_.OnReceiving(context_.now);
   }
   if (message.has_history() && phase_ == Phase::kProbing) {
     message.needs_snapshot() ? StartFromSnapshot()
@@ -238,8 +244,7 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
       message.snapshot_written() <= snapshot_sent_) {
     OnWritten(message.snapshot_written() - snapshot_written_);
     snapshot_written_ = message.snapshot_written();
-    if (phase_ == Phase::kProbing && snapshot_written_ == snapshot_sent_ && !link_is_slow_)
-      throttle_.Suspend();
+    if (phase_ == Phase::kProbing && snapshot_written_ == snapshot_sent_) MaybeSuspendThrottle();
   }
   if (message.has_synced() && phase_ == Phase::kStreaming) OnSynced(message.synced());
 }

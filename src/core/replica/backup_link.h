@@ -69,6 +69,7 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   void Probe();
   void EndStream();
   void Disconnect();
+  void MaybeSuspendThrottle();
   void Enter(Phase phase);
   void OnWritten(uint64_t bytes);
   void OnSynced(LogIndex index);

@@ -421,8 +421,8 @@ TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAJoinerFallsBehind) {
   EXPECT_TRUE(world_.RunUntil([&] { return master_.reports[0].caught_up_size() == 1; }, 30s));
 }
 
-// Open, and expected to fail: see CMakeLists.txt. Only the link is quicker than in the case above.
-TEST_F(FullShardTest, DISABLED_DiskHoldsUnderThreeShardsWhileAQuickerJoinerFallsBehind) {
+// Only the link is quicker than in the case above.
+TEST_F(FullShardTest, DiskHoldsUnderThreeShardsWhileAQuickerJoinerFallsBehind) {
   LoseBackup();
   disks_[2].Restore({});
   Start(2);

@@ -138,14 +138,17 @@ bool Replicator::HasSlowLink() const {
   return std::ranges::any_of(backups_, [](const Progress& b) { return b.link->link_is_slow(); });
 }
 
+bool Replicator::HasSlowDisk() const {
+  const auto is_slow = [](const Progress& b) { return b.in_sync && b.link->writes_slowly(); };
+  return context_.log_turns.WritesSlowly(context_.now) || std::ranges::any_of(backups_, is_slow);
+}
+
 // How many uncommitted entries the open one may follow. Waiting for them lets it gather more.
 size_t Replicator::MostEntriesAhead() const {
   // A slow disk's next write takes all that it has by then, and the one after is a long way off.
-  const auto is_slow = [](const Progress& b) { return b.in_sync && b.link->writes_slowly(); };
   // But a disk may be slow for its bytes, and sealing early would multiply those of large sums.
   const bool splits_sums = open_bytes() - open_.size() >= context_.setup.limits.sums_worth_an_entry;
-  if (!splits_sums && context_.now - opened_at_ >= kLongestGathering &&
-      (context_.log_turns.WritesSlowly(context_.now) || std::ranges::any_of(backups_, is_slow))) {
+  if (!splits_sums && context_.now - opened_at_ >= kLongestGathering && HasSlowDisk()) {
     return kMostEntriesForSlowDisk;
   }
   // A dense window that is full gains nothing by waiting, so it travels while the last is synced.
@@ -156,6 +159,7 @@ void Replicator::Seal() {
   const Duration merged = TimeSpentOn(Activity::kMerging);
   AddChange(open_, dense_);
   AddChange(open_, merger_);
+  row_merger_.ExpectBursts(HasSlowDisk());
   AddChange(open_, row_merger_, WeightsToNumber());
   timer_.OnSealed(open_index(), TimeSpentOn(Activity::kMerging) - merged);
   open_ends_window_ = false;

@@ -80,6 +80,7 @@ class Replicator {
   }
   bool OpenIsFull() const;
   bool HasSlowLink() const;
+  bool HasSlowDisk() const;
   size_t MostEntriesAhead() const;
   Weights& WeightsToNumber() const;
   void Seal();

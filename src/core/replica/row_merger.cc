@@ -85,7 +85,8 @@ void RowMerger::MoveTo(Weights& weights, Bytes& out) {
     Section section = SectionOf(matrix, sums);
     weights.Number(section, numbers_);
     AppendSection(section, out);
-    if (100 * sums.rows.size() > MostPercentLeft(job_.matrices(matrix)) * sums.pushes) {
+    if ((sums.sections > 1 || !expects_bursts_) &&
+        100 * sums.rows.size() > MostPercentLeft(job_.matrices(matrix)) * sums.pushes) {
       sums.sections_to_skip = kSkippedForEachTried * sums.sections;
     }
     std::memset(sums.rows.RowAt(0), 0, sums.rows.size() * RowBytes(job_.matrices(matrix)));

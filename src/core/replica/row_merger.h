@@ -21,6 +21,9 @@ class RowMerger {
   bool Take(const Section& section, bool bytes_are_dear = false);
   // Appends a section for each matrix that has pushes, as `weights` numbers it, and forgets them.
   void MoveTo(Weights& weights, Bytes& out);
+  // A slow commit releases the workers in a burst, whose first step is sealed alone. While that is
+  // expected, a lone step does not show that summing fails to pay.
+  void ExpectBursts(bool expected) { expects_bursts_ = expected; }
   size_t bytes() const { return bytes_; }  // Of the sums.
   // Whether some of them belong to the optimizer's open window.
   bool has_gradients() const { return has_gradients_; }
@@ -44,6 +47,7 @@ class RowMerger {
   std::map<uint16_t, Sums> matrices_;
   size_t bytes_ = 0;
   bool has_gradients_ = false;
+  bool expects_bursts_ = false;
   Bytes keys_;  // These three are scratch space.
   Bytes numbers_;
   Bytes narrow_;

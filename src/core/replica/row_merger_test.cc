@@ -78,5 +78,15 @@ TEST_F(RowMergerTest, PausesWhileKeysDoNotRepeat) {
   EXPECT_EQ(passed, 16);
 }
 
+TEST_F(RowMergerTest, TheFirstStepOfABurstStartsNoPause) {
+  merger_.ExpectBursts(true);
+  ASSERT_TRUE(Push<int64_t>(0, {1, 2, 3}, 1));
+  ApplySums();
+  EXPECT_TRUE(Push<int64_t>(0, {1, 2, 3}, 1));
+  EXPECT_TRUE(Push<int64_t>(0, {4, 5, 6}, 1));
+  ApplySums();
+  EXPECT_FALSE(Push<int64_t>(0, {1, 2, 3}, 1));
+}
+
 }  // namespace
 }  // namespace nightjar
