@@ -52,6 +52,10 @@ std::optional<CurrentRecord> Member::OnMessage(Time now, ConnectionId connection
   if (!uplinks_.Owns(connection)) {
     if (message.has_notice()) OnNotice(message.notice());
     if (message.has_namesake() && message.namesake().younger() == 0) GiveUpName();
+    if (message.has_news() && !seating_.first_hand()) {
+      uplinks_.LearnDelegates(message.news());
+      stale_ = true;
+    }
     hub_.OnMessage(now, connection, std::move(message));
     return std::nullopt;
   }

@@ -85,12 +85,13 @@ Duration Seating::LookupDelay(Time now) {
   const bool has_token = store_works_ && now - answered_ < kTokenLasts;
   const Duration gap = store_has_login_ && !has_token ? kLoginGap : kLookupGap;
   const uint32_t prompt = contact_ == Contact::kNone ? crowd : std::min(crowd, kHarmlessCrowd);
-  const Duration turns = gap * prompt + kOutageLookupGap * (crowd - prompt);
+  const Duration turns = gap * prompt;
+  const Duration outage_turns = kOutageLookupGap * (crowd - prompt);
   // The first third is left to the reserves or the seeds, who make the lookup needless.
   const bool is_helped =
       contact_ != Contact::kNone || !uplinks_.reserves().empty() || uplinks_.relies_on_seeds();
   return jitter_.Around(std::max(wait, std::min(read_time_, kLongestLookupWait))) +
-         (is_helped ? turns / 3 : Duration{}) + Within(jitter_, turns * 2 / 3);
+         (is_helped ? turns / 3 : Duration{}) + Within(jitter_, (turns + 2 * outage_turns) * 2 / 3);
 }
 
 void Seating::NoteAnswer(Time asked, Time now) {

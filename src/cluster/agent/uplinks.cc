@@ -61,9 +61,7 @@ std::optional<CurrentRecord> Uplinks::OnNews(Time now, ConnectionId connection,
   }
   // The address may have passed to an agent of another cluster with the same secret.
   if (news.delegates().cluster() != known_.record.cluster()) return std::nullopt;
-  if (news.delegates_version() > known_.version) {
-    known_ = {news.delegates(), news.delegates_version()};
-  }
+  LearnDelegates(news);
   if (!SameToAgents(news.delegates(), known_.record)) return std::nullopt;
   if (!news.first_hand()) {
     link.contact = news.deserted() ? Contact::kDeserted : Contact::kSecondHand;
@@ -78,6 +76,27 @@ std::optional<CurrentRecord> Uplinks::OnNews(Time now, ConnectionId connection,
   link.contact = Contact::kFirstHand;
   if (!differs || news.current_version() == known.version) return std::nullopt;
   return CurrentRecord{news.current(), news.current_version()};
+}
+
+void Uplinks::LearnDelegates(const pb::ClusterNews& news) {
+  if (news.delegates().cluster() == known_.record.cluster() &&
+      news.delegates_version() > known_.version) {
+    known_ = {news.delegates(), news.delegates_version()};
+  }
+}
+
+// A delegate that is cut from the store cannot know that others have taken seats, and its agents
+// take its news for an outage. So the first of them to see the change tells it, and it tells all.
+void Uplinks::OnRead(const DelegatesRecord& record) {
+  const bool has_changed = !SameToAgents(record.record, known_.record);
+  known_ = record;
+  if (!has_changed) return;
+  pb::ClusterMessage message;
+  *message.mutable_news()->mutable_delegates() = record.record;
+  message.mutable_news()->set_delegates_version(record.version);
+  for (const auto& [address, link] : links_) {
+    if (link.contact == Contact::kSecondHand) SendCluster(network_, link.connection, message);
+  }
 }
 
 void Uplinks::CollectReserves() {

@@ -39,7 +39,9 @@ class Uplinks {
   Time Poll(Time now);
 
   // The store's word counts even if its version is lower, as it is after a restore.
-  void OnRead(const DelegatesRecord& record) { known_ = record; }
+  void OnRead(const DelegatesRecord& record);
+  // Takes the record of the delegates from the news, if it is this cluster's and a later one.
+  void LearnDelegates(const pb::ClusterNews& news);
   // The agent's own greeting has changed.
   void GreetAgain();
   // That delegate has just shown itself alive, so a link to it that is stuck is not waited for.

@@ -4,7 +4,6 @@ nightjar_module(simulation nightjar_world nightjar_agent nightjar_master nightja
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE nightjar_simulation CLI11::CLI11)
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-add_open_test(simulation CrowdedDelegate.DISABLED_CostsNoWorker ReplacedBehindStaleDelegate)
 add_open_test(simulation UnevenDisks.DISABLED_KeepThePromise StallOnUnevenDisks)
 add_open_test(simulation ThinLink.DISABLED_AJoinerCatchesUp CatchesUpOnThinLink)
 add_open_test(simulation ThinLink.DISABLED_CostsNoServer ReplacedOnLinksOf)

@@ -5,28 +5,6 @@
 namespace nightjar::sim {
 namespace {
 
-// The only delegate is cut from the store, and from all but so many of the 120 workers' machines.
-uint64_t ReplacedBehindStaleDelegate(uint32_t kept_machines) {
-  StalledJob job({.workers = 20, .worker_machines = 120, .master_machines = 2});
-  const MachineId second = job.stage.scenario.machines() - 1;
-  const MachineId first = second - 1;
-  job.Submit(/*absent=*/second);
-  job.TimeUntilAllSave(5);
-  std::set<MachineId> kept = {job.Named("worker0.").at(0)->machine()};
-  for (MachineId id = first - 1; kept.size() < kept_machines; --id) kept.insert(id);
-  job.stage.world.Block(first, kStoreMachine);
-  for (MachineId id = 0; id <= second; ++id) {
-    if (!kept.contains(id) && id != first) job.stage.world.Block(first, id);
-  }
-  job.machines[second].Boot();
-  job.Run(30s);
-  return job.status().attempts_replaced();
-}
-
-TEST(CrowdedDelegate, CostsNoWorkerWithFewAgents) { EXPECT_EQ(ReplacedBehindStaleDelegate(40), 0); }
-
-TEST(CrowdedDelegate, DISABLED_CostsNoWorker) { EXPECT_EQ(ReplacedBehindStaleDelegate(80), 0); }
-
 // The longest that a task saves no step, while every server's syncs take from 2 s up to `most`.
 Duration StallOnUnevenDisks(Duration most) {
   Duration longest{};
@@ -96,7 +74,7 @@ uint64_t ReplacedOnLinksOf(uint64_t bytes_per_second) {
 
 TEST(ThinLink, CostsNoServerIfWider) { EXPECT_EQ(ReplacedOnLinksOf(3000), 0); }
 
-TEST(ThinLink, DISABLED_CostsNoServer) { EXPECT_EQ(ReplacedOnLinksOf(300), 0); }
+TEST(ThinLink, CostsNoServer) { EXPECT_EQ(ReplacedOnLinksOf(300), 0); }
 
 // So many of task 0's steps take ten times as long, on any machine. One machine is free.
 uint64_t MovedForSlowSteps(int steps) {

@@ -28,5 +28,27 @@ TEST(StaleDelegate, CostsNoWorkerInASmallCluster) { ExpectAnAgentToFindTheNewMas
 
 TEST(StaleDelegate, CostsNoWorkerInALargeCluster) { ExpectAnAgentToFindTheNewMaster(120); }
 
+// The only delegate is cut from the store, and from all but so many of the 120 workers' machines.
+uint64_t ReplacedBehindStaleDelegate(uint32_t kept_machines) {
+  StalledJob job({.workers = 20, .worker_machines = 120, .master_machines = 2});
+  const MachineId second = job.stage.scenario.machines() - 1;
+  const MachineId first = second - 1;
+  job.Submit(/*absent=*/second);
+  job.TimeUntilAllSave(5);
+  std::set<MachineId> kept = {job.Named("worker0.").at(0)->machine()};
+  for (MachineId id = first - 1; kept.size() < kept_machines; --id) kept.insert(id);
+  job.stage.world.Block(first, kStoreMachine);
+  for (MachineId id = 0; id <= second; ++id) {
+    if (!kept.contains(id) && id != first) job.stage.world.Block(first, id);
+  }
+  job.machines[second].Boot();
+  job.Run(30s);
+  return job.status().attempts_replaced();
+}
+
+TEST(CrowdedDelegate, CostsNoWorkerWithFewAgents) { EXPECT_EQ(ReplacedBehindStaleDelegate(40), 0); }
+
+TEST(CrowdedDelegate, CostsNoWorker) { EXPECT_EQ(ReplacedBehindStaleDelegate(80), 0); }
+
 }  // namespace
 }  // namespace nightjar::sim

@@ -81,6 +81,13 @@ bool IsSlowButNeeded(const Cluster& cluster, ServerId id, const Stall& stall) {
          !HasUntriedMachine(cluster, Slot::Server(id));
 }
 
+// Frames are still reaching the server, though slowly. A successor would have the same link, and
+// more to take in.
+bool HasSlowLinkAndNoOther(const Cluster& cluster, ServerId id, const Stall& stall) {
+  return stall.activity == Stall::kFollowing && cluster.servers[id].report.link_is_slow() &&
+         !HasUntriedMachine(cluster, Slot::Server(id));
+}
+
 }  // namespace
 
 Duration HangLimit(uint32_t stalls) {
@@ -288,7 +295,10 @@ std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
   const bool common = SharesCause(slot, *watch.stall);
   // A server's successor can show nothing while its peers are hung, so servers have no probe.
   if (common && !slot.is_server() && peers_[activity].probe != slot) return std::nullopt;
-  if (slot.is_server() && IsSlowButNeeded(cluster_, slot.id, *watch.stall)) return std::nullopt;
+  if (slot.is_server() && (IsSlowButNeeded(cluster_, slot.id, *watch.stall) ||
+                           HasSlowLinkAndNoOther(cluster_, slot.id, *watch.stall))) {
+    return std::nullopt;
+  }
   // Exports are cut off one at a time, since the fault may be in the storage that all write to.
   const bool exports = activity == Stall::kExport;
   const Observations& observed = cluster_.observed;
