@@ -79,7 +79,7 @@ The triples are so few that a first version doubled the admitted ids of a Zipf t
 | Estimated | 0.49 | 93 | 594 |
 | [Counted](generator.md) | 0.54 | 134 | 1,005 |
 
-It found half of the distinct ids of Edges. Millions of equally frequent ids hardly recur in the sample, and are underestimated by far more. A warm start assumes at least its parent's rows.
+It found half of the distinct ids of Edges. Millions of equally frequent ids hardly recur in the sample, and are underestimated by far more. A warm start assumes at least its parent's rows. [The estimate has since been fitted to the sample](bugs/even-ids-are-underestimated.md).
 
 ## Warm weeks
 

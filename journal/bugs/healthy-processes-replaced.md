@@ -1,4 +1,4 @@
-# Healthy processes are replaced on slow links (open)
+# Healthy processes are replaced on slow links
 
 **Found by** [sweeps of the simulator](../simulator.md#after-those-changes), and by models acting as testers.
 
@@ -10,6 +10,8 @@ A model staged each case again in the simulator, whose steps have a thousandth o
 | Slow links into all servers | At 300 bytes a second, 1 and 4 processes. The first was a backup that had "acknowledged nothing more". |
 | Steps of 0 to 16 s at random, or one step in ten of 5 or 12 s, in 12 jobs of 10 minutes, within `--step-timeout` | Nobody |
 
-So uneven steps did not reproduce, though [a long enough run of bad luck](../stalls.md#healthy-workers-that-were-moved-as-slow) still looks like a slow machine. The servers' cause was not traced, and no fix was tried.
+So uneven steps did not reproduce, though [a long enough run of bad luck](../stalls.md#healthy-workers-that-were-moved-as-slow) still looks like a slow machine.
 
-**Test.** `ThinLink.CostsNoServer` in `tests/sim/cluster/open_stalls_test.cc`, which is expected to fail. So is `SlowSteps.ALongRunCostsNoWorker` beside it, which stages the bad luck: 20 steps in a row take 1 s in place of 0.1 s, on any machine. Five such steps move nobody.
+**The servers.** A frame that still arrives counts as progress for only 12 s, so that a server can leave a bad link. But these had no other machine, and their successors got the same link with a whole shard to copy. A backup that says that frames reach it slowly is now replaced only if it has an untried machine to go to, as with slow disks. With spare machines on equally slow links, each is still tried: nothing else shows that they are no better.
+
+**Test.** `ThinLink.CostsNoServer`. `SlowSteps.ALongRunCostsNoWorker` is still expected to fail, and stages the bad luck: 20 steps in a row take 1 s in place of 0.1 s, on any machine. Five such steps move nobody.

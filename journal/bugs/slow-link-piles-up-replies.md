@@ -8,4 +8,6 @@
 
 **Cost.** Slow readers can still double that limit. A quick reader waits 4 s for each 128 MiB of hopeless replies before it. A passing share of a quarter held the server to 191 MiB, but a model acting as a tester showed that 16 slow readers then stopped a quick one for 43 s. Fewer large replies are built ahead; speed was not measured.
 
+[A later fix](queued-slow-readers-block-replies.md) keeps all replies within the limit.
+
 **Tests.** `tests/bugs/waits/slow-link-piles-up-replies.py`, and `OverloadTest.SlowReadersFillNoMemoryAndLetAQuickOnePass`.
