@@ -6,7 +6,6 @@ target_link_libraries(simulate PRIVATE nightjar_simulation CLI11::CLI11)
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 add_open_test(simulation UnevenDisks.DISABLED_KeepThePromise StallOnUnevenDisks)
 add_open_test(simulation ThinLink.DISABLED_AJoinerCatchesUp CatchesUpOnThinLink)
-add_open_test(simulation ThinLink.DISABLED_CostsNoServer ReplacedOnLinksOf)
 add_open_test(simulation SlowSteps.DISABLED_ALongRunCostsNoWorker MovedForSlowSteps)
 
 if(NIGHTJAR_SANITIZE)
