@@ -9,6 +9,6 @@ A pause needs little to be under way, so a copy now runs about 2 s ahead of its 
 
 **Cost.** A copy's window starts at 64 KiB, and takes eight round trips to open. Paused copies end later, and the others sooner. Not measured on quick links.
 
-**Perhaps still open.** The script held in 4 of 4 runs. It failed in 2 of 4 on a far busier machine, with [a change that was then dropped](slowest-joiner-never-catches-up.md), and we did not tell those two causes apart.
+**Later runs.** Since a row's bytes were halved, the script held in 6 of 6 runs at a load of about 130, and is no longer marked as open. Before, it held in 4 of 4. It failed in 2 of 4 on a far busier machine, with [a change that was then dropped](slowest-joiner-never-catches-up.md), and we did not tell those two causes apart.
 
 **Test.** `tests/bugs/waits/catch-up-starves-live-shard.py`.

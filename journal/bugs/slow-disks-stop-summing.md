@@ -15,3 +15,6 @@ In the slow runs, 27 steps were committed together about every 10 s. By reading:
 
 **Tried.** After a commit that took a second or more, the primary forgot where summing had not paid. Then 16 of 16 runs held, with 3,434 to 4,979 steps, and none stayed in bursts.
 That was left out: only speed is at stake, and it had no unit test and no run of the simulator.
+
+**Now.** While a disk writes slowly, a step that is sealed alone no longer starts a pause in summing. Test: `RowMergerTest.TheFirstStepOfABurstStartsNoPause`. The script then held in 4 of 4 runs, with 6,307 to 6,975 steps. A bug that shows in one run of four would pass those a third of the time, so the script keeps its mark.
+Two broader rules failed `CrawlingSnapshotTest.DiskHoldsUnderThreeShardsAndStepsGoOn`, whose keys do not repeat: summing everything on a slow disk, and ending every pause at each seal. An entry with large sums is not sealed early, so its steps waited over 15 s.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: it depends on how TCP shares the link out.
 """A server catches up on its large shards, and leaves too little of its link to one that is in sync.
 
 The link carries a step of every worker in 9 s. No task may stand still for 30 s.

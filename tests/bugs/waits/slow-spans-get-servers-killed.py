@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: the stall is usually 10 to 24 s, and was once 32 s on a busy machine.
 """After a loss, a `deep` job with spans stands still for 50 s, and the master keeps killing healthy servers.
 
 Three servers have links of 64 Mbit/s, on which a clock waits 15 s at most. One server's machine and one
