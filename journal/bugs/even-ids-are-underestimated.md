@@ -24,6 +24,6 @@ The distinct ids of the 12 billion rows, which cost 10 bytes each, are now 1.55 
 | 100 rounds, without the stop | Even ids 10% higher, and no gain elsewhere. |
 | A first guess that is lower by one deviation, not two | 0.60 for the 12 billion rows. |
 
-**What no small sample can tell.** In the fifth row, the 100,000 ids leave about 30 pairs among the 70 of the frequent ones, and 0.3 triples. A power law leaves the same. Such a job must [grow as it runs](../../docs/reference/sizing.md).
+**What no small sample can tell.** In the fifth row, the 100,000 ids leave about 30 pairs among the 70 of the frequent ones, and 0.3 triples. A power law leaves the same. Such a job must [grow as it runs](../../docs/reference/resize.md#a-job-that-grows-by-itself).
 
 **Tests.** `tests/bugs/placement/even-ids-are-underestimated.py`, and `id_estimate_test.cc`.
