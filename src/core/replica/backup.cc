@@ -175,7 +175,8 @@ void Backup::Poll(bool in_sync) {
 }
 
 void Backup::Apply() {
-  if (stream_ && stream_->phase == Phase::kStreaming) storage_.Commit(stream_->commit_index);
+  if (stream_ && stream_->phase == Phase::kStreaming)
+    storage_.CommitAtOwnPace(stream_->commit_index);
 }
 
 void Backup::Reply(pb::Replication message) {

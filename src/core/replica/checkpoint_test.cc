@@ -180,6 +180,43 @@ TEST_F(LargeShardTest, SnapshotOnASlowDiskKeepsFewOldRows) {
   EXPECT_LE(most, kRows / 4 * kRowBytes);
 }
 
+TEST_F(LargeShardTest, ABackupWhoseThreadIsBehindDuringASnapshotStillAcknowledges) {
+  constexpr uint32_t kFewRows = 16;
+  weights_have_threads_ = true;
+  for (ServerId id = 0; id < 3; ++id) {
+    processes_[id]->Kill();
+    Start(id);
+  }
+  Place(0, {0, 1, 2});
+  Puppet& worker = Join(0);
+  StepNumber sent = 0;
+  const auto step = [&] {
+    SendLargeStep(worker, sent++, kRows, kFewRows);
+    world_.RunFor(40ms);
+  };
+  while (first_weights_[1]->UndoBytes() == 0) step();
+  weights_stand_still_[1] = true;
+  // The queue has room for 10 of these beside the old rows, and 16 more may be put off.
+  for (int i = 0; i < 20; ++i) step();
+  world_.RunFor(200ms);
+  EXPECT_EQ(Saved(worker), sent);
+
+  for (int i = 0; i < 16; ++i) step();
+  EXPECT_LT(Saved(worker), sent - 4);
+
+  weights_stand_still_[1] = false;
+  Place(1, {1, 2});
+  Puppet& again = Join(0);
+  const StepNumber held = again.last.welcome().steps();
+  EXPECT_GE(held, Saved(worker));
+  const uint32_t last_row = kRows - kFewRows - (held - 1) * kFewRows % kRows;
+  const Section section{{.count = 1, .encoding = Encoding::kInt64},
+                        AsBytes(std::span(&last_row, 1))};
+  Bytes values;
+  first_weights_[1]->Read({&section, 1}, values);
+  EXPECT_EQ(AsSpan<int64_t>(values.view())[0], (held - 1) * kFewRows / kRows + 1);
+}
+
 TEST_F(LargeShardTest, SnapshotIsSpreadOutUnlessAJoinerWaitsForIt) {
   Puppet& worker = Join(0);
   processes_[2]->Kill();

@@ -127,6 +127,10 @@ bool Checkpointer::IsBehind() const {
   return LogIsAhead() || (underway_ && OldRowBytes() > budget().OldRows());
 }
 
+bool Checkpointer::HasRoomToApply(size_t entry_bytes) const {
+  return !underway_ || OldRowBytes() + kMostRowBytesOfLogByte * entry_bytes <= budget().OldRows();
+}
+
 // With the most that the entries still queued for the weights can add.
 uint64_t Checkpointer::OldRowBytes() const {
   return state_.weights.UndoBytes() + kMostRowBytesOfLogByte * state_.queued_bytes;

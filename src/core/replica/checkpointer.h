@@ -53,6 +53,8 @@ class Checkpointer {
   // Whether the checkpoint has fallen so far behind that the log should wait. No step is applied
   // meanwhile, and the checkpoint has the disk to itself.
   bool IsBehind() const;
+  // Whether the old rows stay within their budget if an entry of this size is applied too.
+  bool HasRoomToApply(size_t entry_bytes) const;
   // A write to the log should take no more entries once it has this many bytes.
   uint64_t LargestLogWrite() const;
   void OnLogWrite(uint64_t bytes);

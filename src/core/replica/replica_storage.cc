@@ -211,6 +211,29 @@ void ReplicaStorage::Commit(LogIndex index, std::optional<uint64_t> own_term) {
   if (!status.ok()) Fail(status);
 }
 
+void ReplicaStorage::CommitAtOwnPace(LogIndex index) {
+  while (ready() && state_->applied() < std::min(index, synced_) && !MayPutOffNextEntry()) {
+    Commit(state_->applied() + 1);
+  }
+}
+
+// An entry waits more cheaply in the log's tail than in the weights' queue. In the queue it would
+// delay the start of a checkpoint, for which the loop waits. It would also count as old rows of one
+// under way, and so stop the log and with it the shard's commits.
+bool ReplicaStorage::MayPutOffNextEntry() const {
+  if (!context_.setup.run_beside) return false;
+  const size_t most_queued = context_.setup.limits.most_queued_bytes;
+  if (state_->queued_bytes < most_queued / 8 &&
+      checkpointer_->HasRoomToApply(state_->tail.front()->size())) {
+    return false;
+  }
+  size_t put_off = state_->tail_bytes;
+  for (LogIndex index = state_->last(); index > synced_; --index) {
+    put_off -= state_->TailEntry(index)->size();
+  }
+  return put_off <= std::min<uint64_t>(most_queued, checkpointer_->budget().UnappliedLog());
+}
+
 void ReplicaStorage::PollWeights() {
   if (!ready()) return;
   state_->weights.Poll(context_.now);

@@ -66,6 +66,9 @@ class ReplicaStorage {
   void KeepThrough(LogIndex index, bool primary_is_complete);
   // Applies the entries up to the commit index `index`, as far as they are synced here.
   void Commit(LogIndex index, std::optional<uint64_t> own_term = {});
+  // Likewise, for a backup, whose weights nobody reads. It leaves entries for a later call while
+  // the weights' thread has enough to do, within a bound.
+  void CommitAtOwnPace(LogIndex index);
   void Fail(const absl::Status& status);
   void Poll();
   // These take the results of the weights' queued work, and so may fail the replica. The second
@@ -132,6 +135,7 @@ class ReplicaStorage {
   void Discard();
   LogTurns::Need LogNeed();
   void WriteLog();
+  bool MayPutOffNextEntry() const;
   void TendCheckpoints();
   void OnSnapshot(LogIndex index);
   void DropLog(LogIndex through);

@@ -28,7 +28,7 @@ struct ServerLimits {
 
   // For each replica's WeightsQueue. Less work than the first is not worth waking a thread. A
   // backup that takes over first applies what is queued, which for the second takes about a fifth
-  // of a second.
+  // of a second. It may have put off as much again, which it then applies as it commits.
   size_t least_bytes_to_queue = size_t{32} << 10;
   size_t most_queued_bytes = size_t{32} << 20;
 

@@ -42,6 +42,8 @@ class StorageBudget {
   uint64_t Deltas() const { return std::min(Backlog(), snapshot_) / 2; }
   // How far the log may outrun the checkpoint under way.
   uint64_t LogLead() const { return std::max(snapshot_ / 16, least_ / 4); }
+  // Synced log that a backup may put off applying. It comes out of the little that is spare.
+  uint64_t UnappliedLog() const { return LogLead() / 2; }
   // The old rows that memory may hold for that checkpoint.
   uint64_t OldRows() const { return std::max(memory_ / 6, least_ / 4); }
   // Log that any replica replays quickly, unless its link is slow.
