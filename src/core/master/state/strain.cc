@@ -5,12 +5,14 @@
 namespace nightjar {
 namespace {
 
-// A machine that is nearly idle counts too few ticks, and mostly those of waking up.
+// A machine that is nearly idle counts too few ticks, and mostly those of waking up. A local
+// cluster's only machine has no other to be compared with.
 double ShareOfItsTime(const MachineView& machine) {
   constexpr double kLeastCores = 0.2;
   constexpr double kLeastShare = 0.01;
   const double wanted = machine.worked.value() + machine.stolen.value();
-  if (!machine.worked.measured() || wanted < kLeastCores) return 1;
+  if (machine.report.whole_cluster() || !machine.worked.measured() || wanted < kLeastCores)
+    return 1;
   return std::max(machine.worked.value() / wanted, kLeastShare);
 }
 
