@@ -203,12 +203,12 @@ class StolenCluster : public LaggingCluster {
   }
 };
 
-TEST(Steal, TheLeadGoesToTheBackupWithMostTimeAndReturnsAfterAMinute) {
+TEST(Steal, TheLeadGoesToTheBackupWithMostTimeAndReturnsAfterFiveMinutes) {
   StolenCluster cluster;
   const uint64_t epochs = cluster.Epochs();
   cluster.Steal({1, 0.2, 0.7, 1}, 6s);
   EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 3, 2, 3));
-  cluster.Steal({1, 1, 1, 1}, 50s);
+  cluster.Steal({1, 1, 1, 1}, 290s);
   EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 3, 2, 3));
   cluster.Steal({1, 1, 1, 1}, 15s);
   EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 1, 2, 3));
@@ -219,7 +219,7 @@ TEST(Steal, TheLeadGoesToTheBackupWithMostTimeAndReturnsAfterAMinute) {
 TEST(Steal, SeveralMachinesAreRelievedAndStaySoWhileTheyLoseTime) {
   StolenCluster cluster;
   const uint64_t epochs = cluster.Epochs();
-  cluster.Steal({1, 0.25, 0.3, 1}, 200s);
+  cluster.Steal({1, 0.25, 0.3, 1}, 400s);
   EXPECT_THAT(cluster.Primaries(), ElementsAre(0, 3, 0, 3));
   EXPECT_EQ(cluster.Epochs(), epochs + 2);
 }

@@ -11,8 +11,6 @@ namespace nightjar {
 namespace {
 
 constexpr Duration kSlowJoinerWait = 4s;
-// A hand-over stops its shard for a moment, and a host that was crowded often is again.
-constexpr Duration kReliefLasts = 60s;
 constexpr Duration kLeastLead = 3s;
 constexpr double kClearlyLessStrain = 0.8;
 
@@ -55,7 +53,8 @@ bool JoinsAnotherShard(const Cluster& cluster, ShardId shard, const pb::Member& 
 // Among machines that all lose time, a backup need only be no more strained than the primary is.
 bool WouldBeStrained(const Cluster& cluster, ShardId shard, ServerId server) {
   const std::optional<Moment>& relieved = cluster.servers[server].relieved;
-  if (relieved && cluster.clock.Since(*relieved) < kReliefLasts) return true;
+  // A hand-over stops its shard for a moment, and a host that was crowded often is again.
+  if (relieved && cluster.clock.Since(*relieved) < kSlownessLasts) return true;
   const ServerId primary = cluster.config(shard).primary().server();
   return server != primary &&
          Strain(cluster, server, 1) >
