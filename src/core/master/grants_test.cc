@@ -34,6 +34,48 @@ TEST(Grants, SlowWorkerDoesNotHoldUpTheEnd) {
   }
 }
 
+// Sixteen machines each have a worker and a server, and the job takes 200 s.
+class StolenTasks : public RunningCluster {
+ public:
+  StolenTasks()
+      : RunningCluster(
+            {.workers = 16, .servers = 16, .machines = 16, .cores = 2, .splits = 12800}) {}
+
+  // The machines of the first `slowed` tasks get 0.3 of their time.
+  void Steal(TaskIndex slowed, Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      for (TaskIndex task = 0; task < tasks.size(); ++task) {
+        if (Running(kWorker, task) == 0) continue;
+        pb::AgentReport& report = machines[Worker(task).machine].report;
+        report.set_worked_seconds(report.worked_seconds() + (task < slowed ? 0.03 : 0.1));
+        report.set_stolen_seconds(report.stolen_seconds() + (task < slowed ? 0.07 : 0));
+      }
+      Run(100ms);
+    }
+  }
+  int Held(int task) const { return stored->tasks(task).splits_size(); }
+  int64_t Ended() const { return std::ranges::count_if(stored->tasks(), &pb::TaskState::last); }
+};
+
+TEST(Grants, TasksBesideSlowedServersHoldLessAndAFewOfThemEndEarly) {
+  StolenTasks cluster;
+  cluster.Steal(3, 150s);
+  EXPECT_LT(2 * cluster.Held(0), cluster.Held(15));
+  EXPECT_EQ(cluster.Ended(), 0);
+  cluster.Steal(3, 30s);
+  EXPECT_EQ(cluster.Ended(), 2);
+  cluster.RunUntil([&] { return cluster.master->outcome().has_value(); });
+  EXPECT_EQ(cluster.times_read.size(), 12800);
+}
+
+TEST(Grants, NoTaskEndsEarlyWhileAllMachinesLoseTime) {
+  StolenTasks cluster;
+  cluster.Steal(16, 150s);
+  EXPECT_GT(cluster.Held(0), 30);
+  cluster.Steal(16, 30s);
+  EXPECT_EQ(cluster.Ended(), 0);
+}
+
 TEST(Grants, EverySplitIsReadWhateverThePaces) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     const auto splits = static_cast<uint32_t>(Mix64(seed) % 60);

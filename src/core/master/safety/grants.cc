@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <queue>
 
+#include "core/master/state/strain.h"
+
 namespace nightjar {
 namespace {
 
@@ -15,6 +17,20 @@ constexpr uint64_t kLeastHeld = 2;   // One to read, and one to fetch meanwhile.
 constexpr double kGrowth = 8;        // The most splits to hold for each that the task has finished.
 constexpr double kMostShare = 1.25;  // Of an equal one: an early starter only looks fast.
 constexpr uint64_t kMostHeldInAll = 50000;  // Bounds the saved state.
+
+// A worker can yield to the server beside it only while it holds little, since it must finish what
+// it holds in time. These shares of time are relative to the other tasks'. See journal/yielding.md.
+constexpr double kYieldsBelowShare = 2.0 / 3;
+constexpr double kEndsEarlyBelowShare = 0.5;
+constexpr double kSecondsAheadIfItYields = kSecondsAhead / 4;
+constexpr double kSecondsOfEarlyEnd = 2 * kSecondsAhead;
+constexpr double kMostEndedEarly = 0.125;  // Of all tasks.
+
+// Of the task's machine, or 1 if no server is there.
+double TimeShareBesideServer(const Cluster& cluster, TaskIndex id) {
+  const MachineView* machine = cluster.MachineOf(Slot::Worker(id));
+  return machine == nullptr || machine->servers.empty() ? 1 : ShareOfItsTime(*machine);
+}
 
 }  // namespace
 
@@ -69,26 +85,39 @@ void Grants::Fade() {
 
 Grants::Outlook Grants::Survey() const {
   Outlook outlook;
+  double fastest_pace = 0;
   outlook.outstanding = static_cast<double>(UngrantedSplits(cluster_));
   for (TaskIndex id = 0; id < readers_.size(); ++id) {
     if (cluster_.task(id).last()) continue;
     outlook.total_lately += readers_[id].lately + kPrior;
+    const double time_share = TimeShareBesideServer(cluster_, id);
+    outlook.total_time_share += time_share;
     outlook.outstanding += static_cast<double>(Held(id));
-    if (++outlook.open_tasks == 1 || readers_[id].lately > readers_[outlook.fastest].lately) {
+    // A task on a slowed machine is only fast until it yields.
+    const double pace = readers_[id].lately * time_share;
+    if (++outlook.open_tasks == 1 || pace > fastest_pace) {
       outlook.fastest = id;
+      fastest_pace = pace;
     }
   }
+  outlook.total_rate = outlook.total_lately / std::max(window_seconds_, 1e-3);
   return outlook;
+}
+
+double Grants::RelativeTimeShare(TaskIndex id, const Outlook& outlook) const {
+  return TimeShareBesideServer(cluster_, id) * outlook.open_tasks / outlook.total_time_share;
 }
 
 uint64_t Grants::Wanted(TaskIndex id, const Outlook& outlook) const {
   const double lately = readers_[id].lately;
-  const double total_rate = outlook.total_lately / std::max(window_seconds_, 1e-3);
+  const double total_rate = outlook.total_rate;
   const double seconds_left = outlook.outstanding / total_rate;
   // A grant cannot be taken back, so the end is dealt in ever smaller portions.
   const double portion = std::max(seconds_left / 2, 0.9 * seconds_left - 1.5);
   const double job_seconds = static_cast<double>(total_) / total_rate;
-  const double ahead = std::min({kSecondsAhead, portion, kMostOfJob * job_seconds});
+  const bool may_yield = RelativeTimeShare(id, outlook) < kYieldsBelowShare;
+  const double ahead = std::min(
+      {may_yield ? kSecondsAheadIfItYields : kSecondsAhead, portion, kMostOfJob * job_seconds});
   const double share =
       std::min((lately + kPrior) / outlook.total_lately, kMostShare / outlook.open_tasks);
   // A count of a few splits says little about pace. Whoever reported first would get a long run of
@@ -107,6 +136,16 @@ bool Grants::WouldFinishLate(TaskIndex id, const Outlook& outlook) const {
   const double rounds_left = outlook.outstanding / outlook.open_tasks;
   if (mean < 2 || speed > 0.6 || (Held(id) < kLeastHeld && rounds_left > 16)) return false;
   return static_cast<double>(Held(id) + 1) / speed > rounds_left;
+}
+
+// The task would soon have to stop yielding. The job loses less if it does without the task.
+bool Grants::ShouldEndEarly(TaskIndex id, const Outlook& outlook) const {
+  if (id == outlook.fastest || outlook.outstanding > kSecondsOfEarlyEnd * outlook.total_rate ||
+      RelativeTimeShare(id, outlook) >= kEndsEarlyBelowShare) {
+    return false;
+  }
+  const auto ended = std::ranges::count_if(cluster_.draft.tasks(), &pb::TaskState::last);
+  return static_cast<double>(ended + 1) <= kMostEndedEarly * cluster_.draft.tasks_size();
 }
 
 void Grants::Deal() {
@@ -139,7 +178,7 @@ void Grants::Deal() {
   while (!turns.empty() && UngrantedSplits(cluster_) > 0) {
     const TaskIndex id = turns.top().second;
     turns.pop();
-    if (WouldFinishLate(id, outlook)) {
+    if (WouldFinishLate(id, outlook) || ShouldEndEarly(id, outlook)) {
       // A task is never left waiting for an answer.
       if (Held(id) < kLeastHeld) state_.CloseGrants(id);
       continue;

@@ -32,6 +32,8 @@ class Grants {
   };
   struct Outlook {
     double total_lately = 0;
+    double total_rate = 0;  // Splits a second.
+    double total_time_share = 0;
     double outstanding = 0;  // Splits not yet finished, granted or not.
     uint32_t open_tasks = 0;
     TaskIndex fastest = 0;
@@ -41,6 +43,8 @@ class Grants {
   void AddNewTasks();
   void Fade();
   Outlook Survey() const;
+  double RelativeTimeShare(TaskIndex id, const Outlook& outlook) const;
+  bool ShouldEndEarly(TaskIndex id, const Outlook& outlook) const;
   uint64_t Wanted(TaskIndex id, const Outlook& outlook) const;
   bool WouldFinishLate(TaskIndex id, const Outlook& outlook) const;
 

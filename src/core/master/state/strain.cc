@@ -5,6 +5,15 @@
 namespace nightjar {
 namespace {
 
+int64_t CountLeads(const Cluster& cluster, ServerId server) {
+  return std::ranges::count_if(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    const pb::ShardConfig& config = cluster.config(shard);
+    return config.has_primary() && config.primary().server() == server;
+  });
+}
+
+}  // namespace
+
 // A machine that is nearly idle counts too few ticks, and mostly those of waking up. A local
 // cluster's only machine has no other to be compared with.
 double ShareOfItsTime(const MachineView& machine) {
@@ -15,15 +24,6 @@ double ShareOfItsTime(const MachineView& machine) {
     return 1;
   return std::max(machine.worked.value() / wanted, kLeastShare);
 }
-
-int64_t CountLeads(const Cluster& cluster, ServerId server) {
-  return std::ranges::count_if(cluster.map.ShardsOf(server), [&](ShardId shard) {
-    const pb::ShardConfig& config = cluster.config(shard);
-    return config.has_primary() && config.primary().server() == server;
-  });
-}
-
-}  // namespace
 
 double Strain(const Cluster& cluster, ServerId server, int more_leads) {
   const auto leads = static_cast<double>(CountLeads(cluster, server) + more_leads);

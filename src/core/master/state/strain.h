@@ -11,9 +11,11 @@ constexpr double kTwoLeads = 1.5;
 // A server with one lead begins to hold up the job once its threads get under 0.4 of their time.
 constexpr double kMostStrain = 2.5;
 
-// The server's work if it led `more_leads` further shards, over the share of the time that its
-// machine lately got when it wanted to run. That is 1 with one lead on a machine that loses no
-// time.
+// The share of the time that the machine lately got when it wanted to run. 1 if that is not known.
+double ShareOfItsTime(const MachineView& machine);
+
+// The server's work if it led `more_leads` further shards, over its machine's share. That is 1 with
+// one lead on a machine that loses no time.
 double Strain(const Cluster& cluster, ServerId server, int more_leads = 0);
 
 inline bool IsStrained(const Cluster& cluster, ServerId server) {
