@@ -88,9 +88,11 @@ ServerSetup SetupFor(const pb::Assignment& assignment, std::string address, Read
 
 // On a lone core, more threads would only take turns. A primary that numbers rows, as for fm and
 // mf, waits for its thread at every step, and those jobs took 5% more processor time with threads.
+// The packed tables of lr have little to do for a step, and threads cost those servers 9%.
 // See journal/server-threads.md.
 bool WantsWeightsThreads(const pb::JobShape& job, uint32_t cores) {
-  return cores > 1 && std::ranges::none_of(job.matrices(), NumbersItsRows);
+  return cores > 1 && std::ranges::none_of(job.matrices(), NumbersItsRows) &&
+         !std::ranges::all_of(job.matrices(), IsPacked);
 }
 
 absl::Status Serve() {
