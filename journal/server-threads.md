@@ -78,6 +78,18 @@ Now the primary's weights are the busiest thread. Over three replicas, AdaGrad t
 A primary of `fm` or `mf` looks up the rows of each push before it logs it, so it waits for its thread at every step. `fm` was slower in all three pairs above. In five more pairs on four busy cores, the median CPU time rose by 6% for `fm` and 6% for `mf`, and fell by 4% for `lr`.
 So jobs whose matrices number their rows keep one thread, as do machines of one core. Threads for their backups alone might gain on a cluster, and were not tried.
 
+**`lr` has since lost its threads too.** We took each role's CPU-seconds from `/proc`, in four pairs of jobs of `bench/whole_jobs.py`, on 16 cores of a quiet host. The builds took turns at going first.
+
+| Against a77cfe63 | Servers | Workers |
+| --- | --- | --- |
+| `lr`, 60 million rows, with threads | 9.3-9.6 to 10.0-10.6: **+9%** | +2.5% |
+| `fm`, 15 million | 0% | 0% |
+| `mf`, 3 × 20 million | -1% | +3% |
+
+The servers' 9% are 2% of `lr`'s job. Without threads they took 11% less, in four pairs on five busy cores, where the workers' time also fell by 4% by chance. The workers' ranges overlap, and we did not look into them. What threads would gain `lr` on a cluster was never measured.
+
+One trap: `lr` thins its pushes from an estimated 10 million rows. On an input of just that size the two releases' estimates fell on either side, and the servers seemed to take half as much again.
+
 ### The number of servers
 
 Before, nine servers took a third off that job's time. With threads, 6 servers took 24.4 and 24.5 s, 9 took 25.8 and 20.6, and 12 took 31.3 and 20.3, where 3 took 23.1 to 27.7. That is within the noise, so the rule stays: a server for each worker, and at least three.

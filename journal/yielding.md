@@ -24,3 +24,14 @@ In the two quiet runs, a worker at half its speed paused for 27% and 54% of the 
 
 The lag is counted in rows, so a job that has already slowed down reaches it later. With three slowed machines, their workers paused for only an eighth of the time.
 The next thing to try is a threshold that falls as the workers have more time to spare. It must also compare the shard with the others, or a cluster whose machines all lose time would pause itself.
+
+## The end of a night
+
+A worker stops yielding once three times what it holds is more than each task has left. The master deals 15 s ahead, so a slowed worker that had kept its pace did not yield in the last 45 s. In the night at c991e92e, one such machine got 0.25 of its time and led no shard. Its worker took a whole core in the last 25 s, and the job ran at about 40 million rows a second, where it had run at 60 to 70.
+
+So the master now looks at the share of time of a task's machine, if a server is there too, over the mean of all tasks.
+
+- Under two thirds, it deals a quarter as far ahead. Such a task idles if the master is away for over 4 s.
+- Under a half, it deals nothing in the last 30 s, so the task ends early and its traffic stops. An eighth of the tasks at most end so, and never the fastest.
+
+**Its gain is not measured.** The rig never reaches a job's end. We estimate 4 to 7 s of such a night. At first a slowed task was dealt more whenever it had just reported, since that made it the fastest for a moment. Its pace now counts by its share.
