@@ -2,6 +2,46 @@
 
 A wrong test must be replaced by one as strict, and checked by somebody who did not write the change. Each reader here was a model. They judged from diffs, and ran only the restored tests and those whose runs are given.
 
+The tables give each verdict as it was at the time. Later readings are about [speed](changed-tests-of-speed.md), and [placement and resizing](changed-tests-of-placement.md).
+
+## Where the weaker tests stand
+
+A later reader, who had written none of them, went through every test that this page calls weaker or mixed. Each is strict again, or is accepted for the reason given.
+
+| Test | Now |
+| --- | --- |
+| `Stalls.EveryAttemptMayStartSlowly…` | **Restored** with `--start-timeout`: slow starts then cost no restart. Without the option they cost one, which a hang in a start makes necessary. |
+| `slow-spans-get-servers-killed` | **Restored.** It has lost its mark, and must hold. |
+| `SlowReadersFillNoMemory…` | **Restored** in `SlowReadersStayWithinTheBudgetOfReplies`, which now passes. That allows 12 MiB for twice the readers, where the first limit was 16. |
+| `two-slow-disks-and-larger-steps`, `slow-disks-stop-summing` | Accepted. Their limits are the same, and they are listed as open bugs. CI can demand neither verdict of a bug that shows in some runs. |
+| `redone-span-stalls-every-task` | Accepted. It may skip, but `RedoneSpan.ASlowerSuccessorKeepsThePromise` stages its case in every run. |
+| `other-columns-lose-levels-of-hours` | Accepted. A series of `deep` varies by 2%, so one alone measured its seed's luck. The mean of four has the same limit. |
+| The stalls in the audit of elastic `deep` jobs | Accepted. No promise says when a task joins. In the simulator, a task that has been numbered must advance, or be retired. |
+| The simulator's hangs | Accepted. `EndHangsLikeLongStarts` now ends only two kinds. The trial's 30 s follow from the default step timeout of 20 s. |
+| The trial of stalled backups | Accepted. No commit waits before the primary's next entry, so the old figure counted idle time. |
+| `remove_safeguards.py` | Accepted. About one rollback in 4,000 needs the second disk, so only a staged case finds its removal reliably. |
+| The full disk in `test_limits.py` | Accepted. `Membership.DisksThatKeepFailing…` demands the end after five minutes, on the real master. |
+| The timed steps in `test_watch.py` | Accepted. The bound is the same, and one status never promised both counts of one moment. |
+| `LoginsTest.ATokenWithASlash…`, the NaNs in `typed_forms_test.cc` | Accepted. `ab/c@hub` has the form of `hub/large@v1`, which must stay whole. The NaNs have exact values under their new rule. |
+| `thread_sanitizer.supp` | Accepted. One entry covers a function that is a single `mmap`. The others name guards inside libraries that are not instrumented. We did not run without them. |
+| `endings.py` without the parent's level | Accepted. It demands a calibration of 1 to the night's own rows, which a blend with the parent's level would hide. |
+| 23% of faint weights | Accepted. Steps fade in a job's last quarter. The squares do not, and keep their 7%. A lost or doubled push fails as before. |
+| Adam and short spans in the exact audits of `deep` | Accepted. Shampoo and long spans depend on timing, so two sound runs would differ. Another audit runs the default spans and staleness. |
+| The rates in `test_deep.py` | Accepted, with a gap: that test no longer shows a warm start at the default rate. |
+| `WhileFewRowsChangeSnapshotsAreRare` | Accepted. Deltas fill their room after 16 checkpoints wherever the test begins, so eight may hold one snapshot. It also bounds the disk. |
+| The nine scripts of the gate, `two-replicas-power-cut`, `worker-reads-secret` | Accepted as limits that the manual states. Eight of the nine are false alarms, and allow only the option that they name. The ninth bounds a missed fault at 2% of loss. |
+| The warm starts from 0.1.0, `TimedSeries`, and the others whose product promises less | Accepted. A guess became a refusal or a stated limit, and the tests got its option. |
+
+### What nobody had read
+
+| Change | Verdict |
+| --- | --- |
+| The 14 scripts that 8a3d5b79 deleted | As strict. We ran them all on f260537d, and 12 hold unchanged. The other two demand the guess that 9.60 is 9.6, and hold with `price:number`. `typed_spellings.py` and `typed_forms_test.cc` have the spellings' cases. The two about dated columns have only a near successor, but the rule that they guarded is gone. |
+| `unsynced-server-loses-night` (817e9125) | Accepted. It was open. Such a server is now refused, which `test_web_sync.py` demands. |
+| `old-release-misscores-new-model` (a3dc4173) | Accepted. Every new model has the current format, which an old release refuses. `test_format_version.py` demands that format. |
+| The simulator's stand-in for calibration (5f7d5d6c) | As strict for the core, and it gained a check of the counters. Only tests on real processes, such as `endings.py`, now put the real calibration through faults. |
+| The simulated agents, masters and machines (5fde0656) | As strict, but for one accepted excuse: a worker on a draining machine counts as struck, since it must leave anyway. The rest lets two jobs share a cluster. |
+
 ## After 736521f2
 
 | Test | Verdict | Why |
@@ -90,5 +130,3 @@ The testers' first scripts are no stricter than those that changed here. Of the 
 - **Weaker, and passing at the bad figure:** the nine scripts of the gate in bcc10fcc, `two-replicas-power-cut` and `worker-reads-secret`.
 - **Weaker:** `endings.py` without the parent's level; 23% of faint weights; the rates in `test_deep.py`, where the warm start no longer has the default; Adam and short spans in the exact audits of `deep`; and one snapshot where none was allowed.
 - **Weaker, since the product promises less:** long steps, torn lines and doubtful headers need an option. An open etcd is refused, not survived. `--fresh` may wait, old replicas are only named, and a forked child may raise.
-
-**Not read:** the 16 deleted scripts of 8a3d5b79, 817e9125 and a3dc4173 against their successors, the simulator's stand-in for calibration (5f7d5d6c), and 5fde0656's changes to the simulated agents, masters and machines.
