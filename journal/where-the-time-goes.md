@@ -229,3 +229,29 @@ One machine has no real links to move a shard over, and cannot hold 1.5 billion 
 1. How long does a resize pause a real job, and does the loss hold through it, now that rare ids no longer fade?
 2. Does the new planner keep the eighth within 240 s with faults?
 3. Is `lr` slower than in release 0.5.0 on real machines?
+
+## The eighth at b36c62b0
+
+Twelve machines and sixteen storage hosts, in a loan of 26 core-hours. These hosts were slower than those of 8f036817: a CPU-second trained 151,000 rows, and not 200,000. Both runs of `deep` counted exactly 1.5 billion rows and 43,090,449 clicks.
+
+| One run each | Seconds | Loss | Longest stall |
+| --- | --: | --: | --: |
+| Resized from 36 servers to 24, after a minute | 168 | 0.10958 | See below |
+| With the faults of 8f036817 | **179** | 0.10960 | 2.9 s |
+
+`nightjar resize` returned after 9.6 s, when the new servers had loaded. The report's longest stall of 2.6 s leaves out that loading.
+
+`lr` trained 1.5 billion rows of `night.py generate --seed 901`, with `--weights 500000000 --matrices 20`. The new build ran first, both times.
+
+| | Seconds | CPU-seconds | Loss |
+| --- | --- | --- | --- |
+| Release 0.5.0 | 46.2, 43.0 | 1,224, 1,239 | 0.39416, 0.39417 |
+| b36c62b0 | 36.5, 38.9 | 1,232, 1,178 | 0.39414, 0.39414 |
+
+So on real machines `lr` is no slower. That is before its servers [lost their weights' threads](leads-follow-steal.md).
+
+## Questions for the nights at 6c2de59c
+
+1. Do save points now survive the hand-overs, and what does the calm night take when it pays for them all?
+2. Does the loss hold, now that rare ids no longer fade?
+3. Does a night with faults end within 300 s if its fifth spares every shard? The seeds 2027 and 2028 both took one. We draw with 2029, and if that takes a shard too, with 2030.
