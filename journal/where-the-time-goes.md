@@ -230,7 +230,7 @@ One machine has no real links to move a shard over, and cannot hold 1.5 billion 
 2. Does the new planner keep the eighth within 240 s with faults?
 3. Is `lr` slower than in release 0.5.0 on real machines?
 
-## The eighth at b36c62b0
+## The eighth at be94b7fa
 
 Twelve machines and sixteen storage hosts, in a loan of 26 core-hours. These hosts were slower than those of 8f036817: a CPU-second trained 151,000 rows, and not 200,000. Both runs of `deep` counted exactly 1.5 billion rows and 43,090,449 clicks.
 
@@ -246,7 +246,7 @@ Twelve machines and sixteen storage hosts, in a loan of 26 core-hours. These hos
 | | Seconds | CPU-seconds | Loss |
 | --- | --- | --- | --- |
 | Release 0.5.0 | 46.2, 43.0 | 1,224, 1,239 | 0.39416, 0.39417 |
-| b36c62b0 | 36.5, 38.9 | 1,232, 1,178 | 0.39414, 0.39414 |
+| be94b7fa | 36.5, 38.9 | 1,232, 1,178 | 0.39414, 0.39414 |
 
 So on real machines `lr` is no slower. That is before its servers [lost their weights' threads](leads-follow-steal.md).
 
@@ -255,3 +255,57 @@ So on real machines `lr` is no slower. That is before its servers [lost their we
 1. Do save points now survive the hand-overs, and what does the calm night take when it pays for them all?
 2. Does the loss hold, now that rare ids no longer fade?
 3. Does a night with faults end within 300 s if its fifth spares every shard? The seeds 2027 and 2028 both took one. We draw with 2029, and if that takes a shard too, with 2030.
+
+## The nights at 6c2de59c
+
+Three runs in one loan of 365 core-hours. Each counted exactly 12 billion rows and 355,873,914 clicks. **All three missed their targets, on more crowded hosts.**
+
+| | Seconds | Target | Loss | Longest stall |
+| --- | --: | --: | --: | --: |
+| Calm | **288** | 240 | 0.11823, on the 2 million | 3.5 s |
+| With faults; the fifth of seed 2029 took a shard | **483** | 450 | 0.11847 | 62 s |
+| With faults; the fifth of seed 2030 left nine shards with one replica | **367** | 300 | 0.11846 | 7.4 s |
+
+In the last run every fault came about 15 s later than before. Three draws in a row had taken a shard, which chance does once in a hundred. So we checked the last two against the placement, and each had indeed hit all three machines of a ring.
+
+The calm night's limit was 107 s, as before: a row took 3.47 µs in workers and 1.45 in servers.
+
+| Seconds since launch | Half of the machines | 90% | The last | Tail |
+| --- | --: | --: | --: | --: |
+| Planning, on one machine | | | 7.1 | |
+| Its first step | 10.5 | 10.5 | 11.7 | 1.2 |
+| Its last step | 274.9 | 275.4 | 275.4 | 0 |
+| Its part of the model is sent | 281.7 | 284.7 | 287.7 | 3 |
+| Published | | | 288.4 | |
+
+| During training | Least | Median machine | 90% | Most | The most frequent pace setter |
+| --- | --: | --: | --: | --: | --: |
+| Cores computing, in the worker | 6% | 20% | 22% | 25% | 6% |
+| Cores in the server | 5% | 8% | 10% | 13% | 7% |
+| Cores idle | 30% | **49%** | 53% | 58% | 30% |
+| Cores lost to neighbours | 0% | 8% | 20% | 51% | 51% |
+| The server's three weights' threads, of one core | 27% | 41% | 49% | 62% | 45% |
+| The server's loop, of one core | 7% | 20% | 26% | 37% | 10% |
+| Sent, MB/s | 5 | 86 | 137 | 178 | 5 |
+| Received, MB/s | 63 | 123 | 137 | 176 | 63 |
+
+**Save points now survive.** Leads moved 71 times in the calm night, and all four cuts made a save point. By the master's estimate they cost 1.9 s together. In the run that lost a shard, the first was estimated at 2.9 s, which put off the second, so 3.0 billion rows were trained again.
+
+**The speed follows the worst machine.** For each 20 s we took the least share of its wanted time that any machine got:
+
+| Calm night | That share, on average | Million rows a second | Their ratio |
+| --- | --: | --: | --: |
+| c991e92e | 0.34 | 57 | 166 |
+| 6c2de59c | 0.24 | 46 | 188 |
+
+So the hosts can explain why 236 s became 288. But the two builds never ran in one loan, so **we have not shown that the later changes gain, or even that they cost nothing.**
+
+## What stands in the way now
+
+This time the pace setter was only a backup: it sent 5 MB/s. It got a quarter of its time for nearly the whole night, and was slow again in both later runs. Even then it received 63 MB/s, applied three shards on 0.45 of a core, and ran a worker on half a core.
+
+- **Its server could leave.** The job has a server on every machine, and a slow server moves only to a machine without one. Two or three machines were slow for the whole loan. With 95 servers they could have been left out, and the next worst got about 0.33. By the ratio above, that is 60 million rows a second. It was not tried, and `--servers 95` would be the first trial.
+- **A commit could skip one backup.** That covers machines that are slow for only a minute. It changes what an acknowledgement means, so it needs new rules for failover, and a proof.
+- **The end takes 12 to 14 s.** Some storage hosts take two shards, at about 150 MB/s, and the slowest ends 6 s after half of them. An even spread would gain 5 s at most.
+
+Half of all cores still wait, so cheaper arithmetic in workers would now lower only the night's cost.
