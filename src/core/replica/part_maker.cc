@@ -5,6 +5,7 @@
 #include "base/storage_progress.h"
 #include "base/thread_name.h"
 #include "core/protocol/save_points.h"
+#include "core/protocol/shard_map.h"
 #include "core/protocol/utf8.h"
 #include "core/replica/dealt_part.h"
 #include "core/replica/save_part.h"
@@ -19,6 +20,12 @@ constexpr Duration kRoomCheckInterval = 500ms;
 constexpr uint32_t kFirstLane = uint32_t{1} << 30;
 
 uint32_t UploadLane(ShardId shard) { return kFirstLane + 2 * shard.value(); }
+
+// Whether a save point that resizes says from and to how many servers.
+bool NamesItsServers(const pb::SavePoint& save_point) {
+  return save_point.servers_size() >= 2 && ServersAfter(save_point) > 0 &&
+         ServersAfter(save_point) <= 1U << kSlotBits;
+}
 
 }  // namespace
 
@@ -38,6 +45,9 @@ void PartMaker::OnOrder(ConnectionId master, const pb::CutOrder& order) {
     report_.Clear();
     report_.set_number(number);
     if (order.step() != pb::CutOrder::SNAPSHOT) return Abandon("it has no snapshot of that cut");
+    if (order.save_point().resizes() && !NamesItsServers(order.save_point())) {
+      return Abandon("its order names no number of servers");
+    }
     part_ = std::make_shared<Part>(Part{order.save_point(), master, context_.now});
     return TryToBegin();
   }
