@@ -64,3 +64,15 @@ Version 2.19.1, with three servers and five workers, and bfloat16 on the wire. I
 | `deep` | 107.5, 117.6, 106.2 |
 
 That is 2.4 times TensorFlow's best, so with AVX2 alone **the goal of three times is missed.** Processors with VNNI or AMX were not measured.
+
+## Time, 0.5.0 against c1d3691f
+
+Default settings on 32 quiet AMD cores, in turn, with the release first. The rows are in zstd, and their seeds (9311 to 9313) are new. The release's first run came just after the rows were written.
+
+| Job | Seconds, old | New | CPU-seconds, old | New | Loss, old | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| `lr`, 60M clicks | 7.8 6.5 6.1 | 4.5 4.5 4.4 | 98 88 81 | 71 69 71 | .38378 .38379 .38380 | .38383 .38383 .38379 |
+| `fm`, 15M clicks | 6.5 6.4 6.5 | 6.2 6.2 6.6 | 65 65 65 | 62 60 65 | .38622 .38623 .38620 | .38624 .38624 .38621 |
+| `deep`, 40M ads | 53.9 50.9 50.1 | 21.7 19.8 21.3 | 615 606 608 | 393 368 394 | .12031 .12030 .12028 | .12029 .12029 .12029 |
+
+So neither `lr` nor `fm` is slower here. `deep` trained only 102,000 to 109,000 rows a CPU-second, where [20 million rows of plain text](sums-in-halves.md#whole-jobs) gave 132,000. That is about what 0b2b7329 took on like rows, on another day, so the gain from AVX2's shorter sums does not show in this job. We did not look for the reason.
