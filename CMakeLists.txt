@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Nightjar VERSION 0.5.0 LANGUAGES CXX)
+project(Nightjar VERSION 0.6.0 LANGUAGES CXX)
 
 option(NIGHTJAR_TESTS "Build the tests and test tools" ON)
 set(NIGHTJAR_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")

@@ -76,8 +76,8 @@ class Night:
         self.statuses, self.machines, self.end = statuses, machines, statuses[-1]
         # A status is a little old when it arrives, so the freshest one dates the launch.
         self.launch = min(status["time"] - status["seconds"] for status in statuses)
-        before = ("planning", "placing", "loading", "training")
-        self.trained = sum(self.end["phases"][phase] for phase in before)
+        before = ("earlier_jobs", "planning", "placing", "loading", "training")
+        self.trained = sum(self.end["phases"].get(phase, 0) for phase in before)
 
     def first_seen(self, key: str) -> dict[str, float]:
         """When each host first stood in one of the statuses' lists."""

@@ -2,7 +2,7 @@
 
 A wrong test must be replaced by one as strict, and checked by somebody who did not write the change. Each reader here was a model. They judged from diffs, and ran only the restored tests and those whose runs are given.
 
-The tables give each verdict as it was at the time. Later readings are about [speed](changed-tests-of-speed.md), and [placement and resizing](changed-tests-of-placement.md).
+The tables give each verdict as it was at the time. Later readings are about [speed](changed-tests-of-speed.md), [placement and resizing](changed-tests-of-placement.md), and [the last changes before 0.6.0](changed-tests-of-0.6.0.md).
 
 ## Where the weaker tests stand
 

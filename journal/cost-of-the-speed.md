@@ -76,3 +76,17 @@ Default settings on 32 quiet AMD cores, in turn, with the release first. The row
 | `deep`, 40M ads | 53.9 50.9 50.1 | 21.7 19.8 21.3 | 615 606 608 | 393 368 394 | .12031 .12030 .12028 | .12029 .12029 .12029 |
 
 So neither `lr` nor `fm` is slower here. `deep` trained only 102,000 to 109,000 rows a CPU-second, where [20 million rows of plain text](sums-in-halves.md#whole-jobs) gave 132,000. That is about what 0b2b7329 took on like rows, on another day, so the gain from AVX2's shorter sums does not show in this job. We did not look for the reason.
+
+## Time, 0.5.0 against 1517bfd9
+
+The two builds took turns on a quiet machine of 32 AMD cores, the release first, with no warm-up. The jobs are those of `bench/whole_jobs.py`, and `bench/deep.py --data-seed 907`.
+
+| Job | 0.5.0: seconds | CPU-seconds | 1517bfd9: seconds | CPU-seconds | Loss: 0.5.0; 1517bfd9 |
+| --- | --- | --- | --- | --- | --- |
+| `text` | 3.35, 3.56, 3.37 | 36.6, 38.4, 35.7 | 3.55, 3.61, 3.36 | 38.6, 39.3, 37.0 | 0.38133; 0.38133 |
+| `fm` | 4.53, 4.52, 4.43 | 42.6, 42.4, 40.2 | 4.60, 4.48, 4.52 | 41.1, 41.8, 41.2 | 0.38954; 0.38954 |
+| `count` | 1.95, 1.86, 1.85 | 13.4, 13.4, 13.0 | 2.02, 1.88, 1.88 | 14.1, 13.3, 13.4 | |
+| `mf` | 4.43, 4.58, 4.44 | 10.0, 10.3, 9.6 | 4.79, 4.64, 4.48 | 10.8, 10.6, 10.0 | 0.51554; 0.51544 |
+| `deep` | 27.9, 28.7, 27.5 | 266, 272, 258 | 14.9, 14.3, 14.2 | 161, 155, 154 | 0.11932; 0.11928 |
+
+`lr` and `mf` took more processor time in each of the three pairs, by 3 to 9%. The aim was that they get no slower, so that is a small miss, whose cause we did not look for.

@@ -80,7 +80,20 @@ Servers left in the order of their numbers, each once its shards had two other r
 
 `simulate --trial ring-notice` destroys the old machines at that moment, and the job must go on.
 
-**A ring of three gains nothing, and it is the usual ring.** A server has one attempt at a time, so one that moves is no longer a source. With k of three servers moved, 3 − k links send and k receive, and the lesser of those is one for k = 1 and for k = 2. This is arithmetic, and was not measured. Moving a second server would only stop the job. So 0.8 GB on links of 25 MB/s still need 32 s, and a shorter notice ends in a continuation. Three pairs of machines could do it in 11 s, but only if an attempt could go on serving while its successor copies. That changes the replicas' protocol, and was not built.
+**A ring of three gains nothing, and it is the usual ring.** A server has one attempt at a time, so one that moves is no longer a source. With k of three servers moved, 3 − k links send and k receive, and the lesser of those is one for k = 1 and for k = 2. So 0.8 GB on links of 25 MB/s still need at least 32 s, and a shorter notice ends in a continuation.
+
+We measured both orders on real processes at 2f8793e8, once each. Three servers held 49 MB each, and every link carried 12 Mbit/s each way, which is the same ratio. The old agents stayed for as long as they were needed. For the second row, `to_keep` in `LeaveDrainingMachines` was always 1.
+
+| Servers that move at once | Until every shard has a new replica | Longest stall | The full link |
+| --- | --: | --: | --- |
+| One, as the planner does | 38 s | 0.9 s | The receiver's, which took in 52 MB |
+| Two | 52 s | 60 s | The last source's, which sent 73 MB |
+
+The source sent second copies beside the first ones. Perfect priorities would only bring the second row down to the first, and the job would still stand still. So moving side by side saves no shard.
+
+Three pairs of machines could do it in 11 s, but only if an attempt could go on serving while its successor copies. That changes the replicas' protocol, and was not built. [A script](../tests/bugs/handover/ring-outlasts-its-notice.py) that demands it is expected to fail.
+
+A first rig filled the table in one step. Its two receivers were replaced as hung every 18 s, which looked like a new bug. But each shard's log was then one frame of 16 MB, and a link must carry a frame in 12 s.
 
 ## Wrong guesses
 

@@ -29,6 +29,21 @@ No one sign is enough. The writers' own marks were already refusals, and now mea
 
 `_SUCCESS` counts only among the last 24 folders. If it counted everywhere, a writer that stopped leaving it would stop all training with exit code 0.
 
+## A folder without files
+
+An empty folder once exited 0, so a share that was not mounted left the model stale behind a healthy cron job. A path from which the model has had files, and which now has none, exits 2. A writer's inbox that is emptied after each run leaves the same folder, so that user says `accept = ["empty-folder"]`. A folder that has never had a file still exits 0, since a new series may start before its logs do.
+
+## Renamed files
+
+We renamed a trained file in 42 ways: within its folder, to another hour, day or key, and out of the partitions, with and without new files beside it. None was trained twice. But the repeat check trusts a file's digest only if it has about 20 different rows, or if rows never recur. So with rows of twelve kinds, renamed files of 10, 100 and 1,000 rows were trained again among new ones, with exit code 0. So was a file of one row.
+
+| Option | Verdict |
+| --- | --- |
+| Trust the digest of any file whose twin is gone | Where old files expire, tiny new files equal those by chance. |
+| Try the size and time of each new file at the trained names that are gone, and then compare the rows | Chosen. The file is left out, so it holds up no new files either. |
+
+That needs the old name, which only a job that named each file has kept, as every job of `--only-new` does. It also needs a time, which S3's ETag is not, so it is done only for local paths. Any other file of so few different rows remains [a limit of the repeat check](repeated-nights.md#what-is-found), which `--id` removes.
+
 ## What we had not expected
 
 - **A place is a hash of 32 bits.** With 100,000 known files and as many new ones in a year, about two new files a year would have been refused as changed. A match now also needs one of that night's paths to lead to the file.

@@ -55,6 +55,8 @@ It never fires for tables within their plan, since a job that was accepted at 95
 
 The difference of 0.06% is less than its standard error of 0.12%. No resize was run on real machines. There, a save point of 36 GB took 15 s, and [a continuation loaded 34 GB in 12 s](where-the-time-goes.md#the-night-with-faults-at-1a12758a), so we expect a pause of about 30 s, where the plan allowed 70.
 
+**The report counts the whole pause as one stall.** It once had only the old job's share, since a master counted no stall before its workers had joined. The new job now starts with the time since the cut as its longest stall, and adds to that until a task saves a step. With the upload and the load each held up for 4 s, it reports 8.1 s. After a lost shard, the stall starts anew when the old job gives up, because no record says when that job last advanced. The wait and the load then count as two stalls.
+
 ## What the checks found
 
 `simulate --weather resizes` resizes a job up to four times, between 2, 3, 4 and 6 servers, in storms, with lost rings and damaged parts. Its workers count every record and step in twelve columns, so the audit follows each through every dealing. It also demands that no shard has applied a step beyond the cut.

@@ -70,6 +70,15 @@ The rows of `generate ads`, with a conversion and a value added, on three cores 
 
 The limit was 15%, so this is at it or just over, and wants measuring again on a quiet machine. The losses themselves take 0.2%, and the two further units 1%. The largest part is the level sample, whose rows now keep their slopes and have their own updates taken out. Its size does not grow with the job. Finding the slopes of folded columns took 7% of the smaller job until that loop was vectorized, and 1.6% after. Much of the rest did not stand out from the profile's noise.
 
+We measured again at 1517bfd9, with `generate funnel --seed 77` on 32 cores that ran nothing else, in four alternating runs. The host took some time from the last three pairs.
+
+| Rows | One output, CPU-seconds | Three outputs | More, by the medians | Seconds: one; three |
+| --- | --- | --- | --: | --- |
+| 4 million | 16.2, 17.9, 18.1, 20.4 | 18.6, 22.5, 21.7, 22.5 | 23% | 3.4 to 4.3; 3.8 to 4.8 |
+| 40 million | 126, 148, 139, 141 | 134, 146, 158, 157 | 8% | 8.0 to 11.8; 8.2 to 11.7 |
+
+So the larger job is within the limit in processor time, and **the small one misses it,** by about 4 CPU-seconds in all. The wall times are too noisy to tell.
+
 Measured again at f260537d, on 10 million rows, one output took 45.7, 41.8 and 40.4 CPU-seconds, and three took 44.7, 46.0 and 46.0. That is 7% more by the means, and 14% between the best run of one output and the worst of three. The machine was busy again, and it has no counters of instructions or cycles.
 
 A job with one output lists none, and takes the same kernels as before. Its added work is one copy of each pass's slopes, and a few loops of length one or zero.

@@ -300,7 +300,7 @@ The calm night's limit was 107 s, as before: a row took 3.47 µs in workers and 
 
 So the hosts can explain why 236 s became 288. But the two builds never ran in one loan, so **we have not shown that the later changes gain, or even that they cost nothing.**
 
-## What stands in the way now
+## What stood in the way at 6c2de59c
 
 This time the pace setter was only a backup: it sent 5 MB/s. It got a quarter of its time for nearly the whole night, and was slow again in both later runs. Even then it received 63 MB/s, applied three shards on 0.45 of a core, and ran a worker on half a core.
 
@@ -309,3 +309,49 @@ This time the pace setter was only a backup: it sent 5 MB/s. It got a quarter of
 - **The end takes 12 to 14 s.** Some storage hosts take two shards, at about 150 MB/s, and the slowest ends 6 s after half of them. An even spread would gain 5 s at most.
 
 Half of all cores still wait, so cheaper arithmetic in workers would now lower only the night's cost.
+
+## The nights of release 0.6.0
+
+Two loans, of 277 and 451 core-hours. [The first](spare-machines.md#the-first-loan) led to spare machines, and to a cure for the last task's steps. These are the three runs of the second, with default settings. Each counted exactly 12 billion rows and 355,873,914 clicks.
+**All three missed their targets.** These hosts were slower than any since 69e350d6: a row took 5.8 µs in workers and 1.9 in servers, against 3.5 and 1.45 at 6c2de59c. The arithmetic has not changed since then, but we did not run that build in the same loan.
+
+| | Commit | Seconds | Target | Loss, on the 2 million | Longest stall | Core-hours of CPU |
+| --- | --- | --: | --: | --: | --: | --: |
+| Calm | e148203d | **396** | 240 | 0.11822 | 6.6 s | 27 |
+| With faults; the fifth of seed 2031 spared every shard | e148203d | **425** | 300 | 0.11823 | 9.0 s | 27 |
+| With faults; in a new placement, the same fifth took a ring | 32e46889 | **547** | 450 | 0.11824 | 61 s | 29 |
+
+The master was killed after 35 s, and a machine paused from 55 to 95 s. The fifth went silent at 140 s and came back empty at 175 s, and a server was killed in the export. In the last run each fault came 8 s later.
+
+**The calm night's limit was 158 s.** A row took 8.5 µs: 7.7 in workers and servers, and about 0.8 in the tunnels. Neighbours took about 11% of the cores and the hosts' own programs about 4%, which leaves 685. That is 148 s of training, and 10 s for planning and the export. So the night took 2.5 times its limit, as at 6c2de59c it took 2.7.
+
+| Seconds since launch | Half of the machines | 90% | The last | Tail |
+| --- | --: | --: | --: | --: |
+| Planning, on one machine | | | 3.4 | |
+| Its first step | 6.5 | 7.1 | 7.7 | 0.6 |
+| Its last step | 372.1 | 372.7 | 375.5 | 2.8 |
+| Its part of the model is sent | 381.5 | 384.5 | 393.5 | 9 |
+| Published | | | 396.1 | |
+
+| During training | Least | Median machine | 90% | Most |
+| --- | --: | --: | --: | --: |
+| Cores computing, in the worker | 9% | 25% | 27% | 30% |
+| Cores in the server | 0% | 8% | 11% | 12% |
+| Cores idle | 33% | **45%** | 52% | 62% |
+| Cores idle with a thread on disk | 0% | 0% | 0% | 1% |
+| Cores lost to neighbours | 1% | 9% | 25% | 40% |
+| The server's three weights' threads, of one core | 0% | 42% | 52% | 64% |
+| Sent, MB/s | 8 | 65 | 99 | 135 |
+| Received, MB/s | 41 | 92 | 105 | 120 |
+
+Workers' threads waited for weights for 98% of a second in each second. A step's round trip took 0.3 s, and the slowest 1% took 2 s. A row took 462 bytes through the links. The last two machines to finish had lost over a third of their cores to neighbours.
+
+**The faults cost 29 s,** if the two runs had equal neighbours. The job trained almost nothing for 20 s after the fifth went, and was back at its speed 10 s later, with all replicas after 60 s.
+**The lost ring cost about 120 s more:** 60 s of waiting for its machines, about 25 s until the continuation trained, and 523 million rows again.
+
+## What stands in the way of 240 s
+
+In every 10 s of the calm night, the worst machine got about 0.3 of the time that it wanted, and the tenth worst about 0.45. Which machines those were kept changing, and no machine was the pace setter in over a tenth of the looks.
+A commit waits for all three replicas, and a step for all 93 shards. So the job runs at the pace of whichever machine is slow just then, and half of all cores wait. Moving servers cannot follow that.
+
+What remains is a commit that skips one backup, and a step that goes on without one late shard's acknowledgement. Both change what an acknowledgement means, and need new rules for failover and a proof. On hosts like those of c991e92e, the night already took 236 s.

@@ -26,4 +26,4 @@ The distinct ids of the 12 billion rows, which cost 10 bytes each, are now 1.55 
 
 **What no small sample can tell.** In the fifth row, the 100,000 ids leave about 30 pairs among the 70 of the frequent ones, and 0.3 triples. A power law leaves the same. Such a job must [grow as it runs](../../docs/reference/resize.md#a-job-that-grows-by-itself).
 
-**Tests.** `tests/bugs/placement/even-ids-are-underestimated.py`, and `id_estimate_test.cc`.
+**Tests.** `tests/bugs/placement/even-ids-are-underestimated.py`, and `id_estimate_test.cc`. `rare-even-ids-are-underestimated.py` plays the fifth row with long ids, and is expected to fail: 11,961 embeddings are planned for, and 91,787 come.

@@ -7,6 +7,6 @@
 **Fix.** Every run is sampled again. Sixteen rows cannot tell a sorted file from one of visits, and training twice is the worse mistake.
 The list of rare clicks, which came with that rule, stays: it lets nights with a row for each user pass.
 
-**Cost.** Small nights that are sorted by their columns can be refused again: `tests/bugs/trained-once/sorted-night-taken-for-repeat.py`.
+**Cost.** Small nights that are sorted by their columns [can be refused again](sorted-night-taken-for-repeat.md).
 
 **Test.** `tests/bugs/trained-once/session-rows-trained-twice.py`, which failed before.

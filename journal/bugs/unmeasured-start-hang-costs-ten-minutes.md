@@ -20,6 +20,8 @@ The table is arithmetic. On real processes, the script's job went on after 21 s.
 
 **Cost.** A job whose start takes over 20 s loses 20 s and restarts one worker, and 180 s if it takes over 160 s. The verdict names `--start-timeout`, which switches the rule off.
 
-**What remains is a limit.** Any rule that lets a start of ten minutes through must at some attempt wait that long. Here that is the third hang in a row. The first attempt of a task that had fewer than three steps also gets the whole timeout for scoring, since a held-out split would otherwise be cut off once in each such task.
+**What remains is a limit.** Any rule that lets a start of ten minutes through must at some attempt wait that long. Here that is the third hang in a row.
 
-**Tests.** `tests/bugs/hangs/unmeasured-start-hang-costs-ten-minutes.py`, and the starts in `tests/sim/cluster/stalls_test.cc`. The simulator's seeds now demand the promise of every first hang in a start. They still end a hang that follows a cut.
+**Scoring can be a start too.** A task with fewer than three steps has not warmed up when it scores. Its first attempt used to get the whole timeout there, since a held-out split passes from task to task, and would have been cut off once in each. The master now counts the cuts of each split, and a first attempt takes its limit from that count. Scorers do not wait for one to try for all: an idle task takes the split of the one that was cut off, so no successor would show that the cut helped. On real processes, scoring went on after 21 s. An honest first score of over 20 s now costs such a job 20 s.
+
+**Tests.** `tests/bugs/hangs/unmeasured-start-hang-costs-ten-minutes.py`, `short-task-hangs-as-it-scores.py` beside it, the custom scorers in `progress_test.cc`, and the starts in `tests/sim/cluster/stalls_test.cc`. The simulator's seeds now demand the promise of every first hang in a start. They still end a hang that follows a cut.

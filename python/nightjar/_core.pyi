@@ -256,6 +256,7 @@ def load(model: str | PathLike[str], poll_seconds: float = 0) -> Model:
 class ModuleJob:
     @property
     def lists_outputs(self) -> bool: ...
+    has_levels: bool
     seed: int
     rows_in_flight: int
     weight_unit: float
@@ -276,6 +277,7 @@ class ModuleBatch:
     base_odds: float
     labels: NDArray[np.float32]
     weights: NDArray[np.float32]
+    levels: NDArray[np.float32]
     def __len__(self) -> int: ...
     def numbers(self, index: int) -> NDArray[np.float64]: ...
     def vectors(self, index: int, first: int, count: int) -> NDArray[np.float32]: ...

@@ -4,6 +4,7 @@
 
 #include "job/module.h"
 #include "job/outputs.h"
+#include "learn/calibration/day_levels.h"
 #include "learn/client/throwing.h"
 
 namespace nightjar::python {
@@ -57,15 +58,16 @@ class ModuleFormula final : public Formula {
     HoldWithEmbeddings(model_, rows, batch_);
     batch_.Score();
     if (outputs_.size() != scores.size()) throw Error("the module has other labels than its model");
-    if (!model_.job().input().outputs().empty()) {
+    if (model_.job().input().outputs().empty()) {
+      const size_t labels = scores.size() / rows.size();
+      for (size_t i = 0; i < scores.size(); ++i) {
+        scores[i % labels * rows.size() + i / labels] = outputs_[i];
+      }
+    } else {
       batch_.SetOutputs({0, rows.size()}, outputs_);
       std::ranges::copy(batch_.margins(), scores.begin());
-      return;
     }
-    const size_t labels = scores.size() / rows.size();
-    for (size_t i = 0; i < scores.size(); ++i) {
-      scores[i % labels * rows.size() + i / labels] = outputs_[i];
-    }
+    AddLevelsOfOutputs(model_.job().averages(), rows, scores);
   }
 
   absl::StatusOr<Effects> Explain(const Rows& /*rows*/, size_t /*row*/) override {

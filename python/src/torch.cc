@@ -134,6 +134,7 @@ void BindModuleBatch(py::module_& module) {
       .def_property_readonly("base_odds", [](B& b) { return b.job().module().base_odds(); })
       .def_property_readonly("labels", [](B& b) { return LendCurrent(b, b.targets().labels); })
       .def_property_readonly("weights", [](B& b) { return LendCurrent(b, b.targets().weights); })
+      .def_property_readonly("levels", [](B& b) { return LendCurrent(b, b.levels()); })
       .def("numbers", [](B& b, size_t index) { return LendCurrent(b, b.numbers().at(index)); })
       .def("vectors", [](B& b, size_t index, size_t first,
                          size_t count) { return Lend(b.Vectors(index, RangeIn(b, first, count))); })
@@ -160,14 +161,11 @@ void BindModuleBatch(py::module_& module) {
            })
       .def("gather",
            [](B& b, const EmbeddingLookup& lookup, py::array tensor) {
-             WithTensor(lookup, tensor,
-                        [&](auto* to) { GatherRows(lookup, b.values(lookup.table).data(), to); });
+             WithTensor(lookup, tensor, [&](auto* to) { b.Gather(lookup, to); });
            })
       .def("scatter",
            [](B& b, const EmbeddingLookup& lookup, py::array tensor) {
-             WithTensor(lookup, tensor, [&](const auto* from) {
-               AddToRows(lookup, from, b.gradients(lookup.table).data());
-             });
+             WithTensor(lookup, tensor, [&](const auto* from) { b.Scatter(lookup, from); });
            })
       .def("slopes",
            [](B& b, size_t first, size_t count) {
@@ -197,6 +195,7 @@ void BindTorch(py::module_& module) {
       .def_property_readonly("seed", [](J& job) { return job.spec.seed(); })
       .def_property_readonly("lists_outputs",
                              [](J& job) { return !job.spec.input().outputs().empty(); })
+      .def_property_readonly("has_levels", [](J& job) { return job.spec.has_level_sample(); })
       .def_property_readonly("rows_in_flight", [](J& job) { return RowsInFlight(job.spec); })
       .def_property_readonly("weight_unit", [](J& job) { return job.spec.series().weight_unit(); })
       .def_property_readonly("scheduled_rows", ScheduledRows)

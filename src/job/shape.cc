@@ -29,7 +29,7 @@ uint64_t DeepWorkerBytes(const pb::JobSpec& job, uint64_t rows) {
 // docs/reference/sizing.md has the measurements. Other models were measured only on Criteo's rows.
 uint64_t WorkerBytes(const pb::JobSpec& job) {
   constexpr uint64_t kWithoutRows = uint64_t{34} << 20;
-  constexpr uint64_t kPerCriteoRow = 358;
+  constexpr uint64_t kPerCriteoRow = 520;
   const uint64_t rows = uint64_t{job.step_rows()} * std::max(job.span_steps(), 1U);
   if (job.model() == pb::JobSpec::DEEP) return DeepWorkerBytes(job, rows);
   const bool is_known = !RunsProgram(job) && job.input().format() == pb::InputSpec::CRITEO;

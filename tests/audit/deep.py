@@ -16,6 +16,8 @@ admitted Two lanes again. Exactly the ids that occur --min-count times must have
 replicas Several workers in one lane, on a local cluster. The export is made to fail, and the job is
          resumed from each server's disk alone. All three must export the same bits.
 deltas   The same for the job of `admitted`, in which a replica catches up by a delta.
+funnel   As `bits`, with three outputs.
+outputs  As `admitted`, with three outputs. Their rows, clicks and conversions must be exact too.
 loss     Prints the held-out loss of calm and of struck jobs on generated logs.
 """
 
@@ -45,10 +47,13 @@ from network import isolate
 from tracers import COLUMNS
 
 CHECKS = ["bits", "warm", "redone", "crowd", "lanes", "admitted", "replicas", "deltas", "loss"]
+CHECKS += ["funnel", "outputs"]
 MACHINES = ["server"] * 4 + ["master,worker"] * 2
 SERVERS = 3  # So each has a replica of every shard.
 NETWORK = {"model": "deep", "width": 8, "layers": "32,16", "servers": SERVERS, "accept": "all"}
 SCHEMA = {"format": "csv", "label": "click", "categorical": ",".join(COLUMNS)}
+LABELS = ["click", "conversion:given=click", "value:given=conversion:loss=gamma"]
+OUTPUTS = {"label": None, "labels": LABELS}
 CSV = SCHEMA | {"snapshot_bytes": 20000}
 # Larger steps and spans are cut short by the worker's speed. Shampoo's updates depend on how long
 # the primary has led, so only `replicas` and `deltas` can compare its bits.
@@ -188,7 +193,9 @@ class DeepJobs(Cluster):
 
     def submit(self) -> None:
         least = "1.." if self.elastic else ""
-        self.job = self.lab.train(**self.options | {"workers": f"{least}{self.options['workers']}"})
+        options = self.options | {"workers": f"{least}{self.options['workers']}"}
+        labels = [f"--label={label}" for label in options.pop("labels", [])]
+        self.job = self.lab.train(*labels, **options)
 
     def pace(self, seconds: float) -> None:
         for folder in self.requests:
@@ -277,7 +284,7 @@ class DeepJobs(Cluster):
         return [[leader, *draw.sample(companions, draw.randrange(2))] for leader in leaders]
 
     def model(self, rounds: Rounds, draw: Random, **options) -> deep_model.Model:
-        self.report = self.train(rounds, draw, **CSV, **{"rows": self.rows} | options)
+        self.report = self.train(rounds, draw, **CSV | {"rows": self.rows} | options)
         return deep_model.read_model(self.job.out)
 
     def bits(self, draw: Random, parent: Path | None = None, parents_keys=()) -> None:
@@ -294,6 +301,17 @@ class DeepJobs(Cluster):
         keys = deep_model.write_skewed(self.lab.folder / "old.csv", self.rows, draw.getrandbits(32))
         self.model([], draw, data="old.csv", workers=2, servers=SERVERS + 1)
         self.bits(draw, self.job.out, [keys])
+
+    def funnel(self, draw: Random) -> None:
+        deep_model.write_skewed(
+            file := self.lab.folder / "log.csv", self.rows, draw.getrandbits(32)
+        )
+        deep_model.add_outputs(file, draw.getrandbits(32))
+        options = IN_TURN | OUTPUTS | {"data": file, "seed": draw.getrandbits(16)}
+        calm = self.model([], draw, **options)
+        rounds = self.plan(draw, SPARE_THE_WORKER, ["kill-server", "kill-master"])
+        struck = self.model(rounds, draw, **options)
+        assert not (found := list(deep_model.different_bits(struck, calm))), found
 
     def redone(self, draw: Random) -> None:
         keys = deep_model.write_tracers(self.lab.folder / "tracers.csv", self.rows)
@@ -356,6 +374,18 @@ class DeepJobs(Cluster):
         rows, options, keys = self.borderline(draw)
         rounds = [["halve-step"], *self.plan(draw, FAULTS, ["halve-step", *HALVE_STEPS])]
         self.train(rounds, draw, rows, **options)
+        model = deep_model.read_model(self.job.out)
+        assert not (found := list(wrong_admissions(model, keys, options["min_count"]))), found
+
+    def outputs(self, draw: Random) -> None:
+        rows, options, keys = self.borderline(draw)
+        labels = deep_model.add_outputs(options["data"], draw.getrandbits(32))
+        rounds = [["halve-step"], *self.plan(draw, FAULTS, ["halve-step", *HALVE_STEPS])]
+        report = self.train(rounds, draw, rows, **options | OUTPUTS)
+        outputs = [report["gate"]["nights"][-1]["outputs"][label] for label in LABELS]
+        assert [int(output["rows"]) for output in outputs] == list(map(len, labels)), outputs
+        for output, taught in zip(outputs[:2], labels, strict=False):  # An amount's mean is scaled.
+            assert np.isclose(output["label_mean"], taught.mean(), rtol=1e-9), output
         model = deep_model.read_model(self.job.out)
         assert not (found := list(wrong_admissions(model, keys, options["min_count"]))), found
 
@@ -457,6 +487,10 @@ def main() -> None:
             for seed, check in enumerate(options.checks, options.seed):
                 print(f"Seed {seed}: {check}", flush=True)
                 getattr(jobs, check)(Random(seed))
+            # A process that trips an assertion is replaced like any other, so only its log tells.
+            assert not jobs.times_logged("invariant broken")
+            if count := jobs.times_logged("stands in"):  # Only with stand_ins.patch.
+                print(f"replies that stood in: {count}")
         finally:
             jobs.remove_disks()
 

@@ -143,6 +143,19 @@ def write_skewed(file: Path, rows: int, seed: int) -> np.ndarray:
     return write_log(file, draw.random(rows) < 1 / (1 + np.exp(-margins)), ids)
 
 
+def add_outputs(file: Path, seed: int) -> list[np.ndarray]:
+    """Gives a log conversions and values, some empty. Returns the labels that teach each output."""
+    header, *lines = file.read_text().splitlines()
+    draw = np.random.default_rng(seed)
+    clicks = np.array([int(line[0]) for line in lines])
+    conversions = draw.choice(["0", "1", ""], len(lines), p=[0.6, 0.3, 0.1])
+    values = draw.integers(10, 100, len(lines))
+    rows = (f"{line},{c},{v}\n" for line, c, v in zip(lines, conversions, values, strict=True))
+    file.write_text(f"{header},conversion,value\n" + "".join(rows))
+    known = conversions[(clicks == 1) & (conversions != "")].astype(int)
+    return [clicks, known, values[(clicks == 1) & (conversions == "1")]]
+
+
 def write_tracers(file: Path, rows: int) -> np.ndarray:
     """No row is a click or shares an id. A network that barely learns gives all one gradient."""
     ids = np.repeat(np.arange(rows)[:, None], len(COLUMNS), axis=1)

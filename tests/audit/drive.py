@@ -8,6 +8,7 @@ fault leads one round before any leads a second. The seed fixes the faults, but 
 import argparse
 import time
 from dataclasses import replace
+from pathlib import Path
 from random import Random
 
 from rig import Cluster, Rig, Shape, add_folder_option, add_gradients_option, audited, laboratory  # isort: skip
@@ -67,6 +68,13 @@ def play_round(rig: Rig, names: list[str], hold: float, draw: Random) -> None:
         rig.recover()
 
 
+def count_stand_ins(folder: Path) -> int:
+    """From the lines that stand_ins.patch adds to the workers' logs."""
+    count = sum(log.read_bytes().count(b"stands in") for log in folder.glob("*/logs/**/*.log"))
+    print(f"replies that stood in: {count}", flush=True)
+    return count
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -82,6 +90,8 @@ def main() -> None:
     parser.add_argument("--saturated", action="store_true", help="32M weights, few processors")
     parser.add_argument("--spread", action="store_true", help="a server for each replica")
     parser.add_argument("--sparse", action="store_true", help="load a sparse matrix of wide rows")
+    parser.add_argument("--stand-ins", action="store_true", help="needs stand_ins.patch")
+    parser.add_argument("--forged", action="store_true", help="also try forgeries of the record")
     add_gradients_option(parser)
     add_guarded_option(parser)
     add_folder_option(parser)
@@ -95,6 +105,8 @@ def main() -> None:
     draw = Random(options.seed)
     rounds = plan_rounds(names, options, draw)
     job = {"staleness": draw.choice([0, 1, 3]), "snapshot_bytes": draw.choice([1, 8]) << 20}
+    if options.stand_ins:
+        job["staleness"] = 3
     print(f"Seed {options.seed}: {job}", flush=True)
     shape = Shape(
         seconds=len(rounds) * (options.hold + SLACK_SECONDS),
@@ -102,6 +114,8 @@ def main() -> None:
         bulk_keys=options.bulk_keys,
         gradients=options.gradients,
         sparse=options.sparse,
+        stand_ins=options.stand_ins,
+        forged=options.forged,
         machines=[] if options.local else ["master,server,worker"] * MACHINES,
         etcd_members=3 if any("etcd" in name for name in names) else 1,
         guarded=options.guarded,
@@ -119,6 +133,8 @@ def main() -> None:
         for faults in rounds:
             play_round(rig, faults, options.hold, draw)
         rig.finish()
+        if options.stand_ins:
+            assert count_stand_ins(lab.folder) > 0
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ While RECORDS/hold exists, task 0 takes no step, so that all others come to wait
 With `--param records=FOLDER`, the job names its own folder below RECORDS.
 With --salted, its marks depend on its job's id, so an update that strays into another job shows.
 With --columns, it lays out its keys as for so many servers, of which the job's number is a divisor.
+With --stand-ins, a late shard's earlier reply may serve a pull. That needs stand_ins.patch.
 On SIGUSR1 it commits a step too large for the sockets' buffers, and stops itself in mid-push.
 """
 
@@ -66,6 +67,7 @@ class Recorder:
         self.job_id = Path("/proc/self/fd/1").resolve().parent.name if options.salted else ""
         self.salt = salt_of(self.job_id)
         self.stop_in_next_push = False
+        self.kept_pulls = nightjar._core.KeptPulls() if options.stand_ins else None
         signal.signal(signal.SIGUSR1, lambda *_: setattr(self, "stop_in_next_push", True))
 
         witnesses = range(FIRST_WITNESS, len(job.matrices))
@@ -148,9 +150,13 @@ class Recorder:
         ticked = [m for m in self.own_cells if task.clocks[FIRST_WITNESS] % period(m) == 0]
         ahead = int(self.random.random() < 0.7)  # Otherwise the read travels alone, first.
         clocks = task.clocks
-        read_clocks = {matrix: clocks[matrix] + ahead for matrix in ticked}
-        sets = [self.watched_cells[matrix] for matrix in ticked] + self.watched_weights
+        read = self.own_cells if self.kept_pulls else ticked  # Kept pulls must have the same keys.
+        read_clocks = {matrix: clocks[matrix] + ahead for matrix in read}
+        sets = [self.watched_cells[matrix] for matrix in read] + self.watched_weights
         pull = task.pull(sets, ahead=ahead)
+        if self.kept_pulls:
+            self.kept_pulls.add(pull)
+            pull = self.kept_pulls
         if not ahead:
             self.note_read(read_clocks, pull.wait())
         self.push(rows, {matrix: clocks[matrix] for matrix in ticked})
@@ -237,5 +243,6 @@ if __name__ == "__main__":
     parser.add_argument("--watch", type=int, default=MOST_WATCHED_TASKS, help="tasks to read (64)")
     parser.add_argument("--sync", action="store_true", help="make the record survive power loss")
     parser.add_argument("--salted", action="store_true", help="tell the jobs of a chain apart")
+    parser.add_argument("--stand-ins", action="store_true", help="reuse replies, as deep does")
     parser.add_argument("--columns", type=int, help="for a job that is resized (its servers)")
     Recorder(parser.parse_args()).run()

@@ -22,6 +22,7 @@ sys.path.append(str(HERE.parent / "cluster"))
 import workload  # noqa: E402
 from checker import verdict  # noqa: E402
 from disk import Disk  # noqa: E402
+from forgeries import try_forgeries  # noqa: E402
 from harness import (  # noqa: E402
     BUILD,
     NIGHTJAR,
@@ -61,9 +62,12 @@ class Shape:
     own_disks: bool = False
     disk_bytes: int = 256 << 20
     bad_disks: bool = False  # Whether each machine takes the requests of bad_disk.cc.
+    tick_files: list[Path] = field(default_factory=list)  # Each machine's own /proc/stat.
     server_cpus: int | None = None  # So many are shared by all machines that run no workers.
-    salted: bool = False  # These two are as in recorder.py.
+    salted: bool = False  # These three are as in recorder.py.
     columns: int | None = None
+    stand_ins: bool = False
+    forged: bool = False  # Whether the checker must also catch forgeries of the job's history.
     options: dict[str, object] = field(default_factory=dict)  # Of `nightjar run`.
     agent_options: dict[str, object] = field(default_factory=dict)
 
@@ -76,12 +80,21 @@ class Machine:
         self.folder = rig.lab.folder / f"machine-{index}"
         self.disk = Disk(self.folder, rig.shape.disk_bytes) if rig.shape.own_disks else None
         cores = max(2, -(-(rig.shape.workers + rig.shape.servers) // len(rig.shape.machines)))
-        options = flags(**rig.etcd.options, state=self.folder, roles=roles, cores=cores)
-        options += flags(**rig.shape.agent_options)
+        options = flags(**rig.etcd.options, state=self.folder, roles=roles)
+        options += flags(**{"cores": cores} | rig.shape.agent_options)
         prefix = [*rig.network.prefixes[index]] if rig.network else []
         if rig.shape.server_cpus and "worker" not in roles:
             cpus = sorted(os.sched_getaffinity(0))[-rig.shape.server_cpus :]
             prefix += ["taskset", "-c", ",".join(map(str, cpus))]
+        if rig.shape.tick_files:
+            prefix += [
+                "unshare",
+                "--mount",
+                "sh",
+                "-c",
+                'mount --bind "$0" /proc/stat && exec "$@"',
+            ]
+            prefix += [rig.shape.tick_files[index]]
         self.requests = rig.lab.folder / f"requests-{index}"
         if rig.shape.bad_disks:
             self.requests.mkdir()
@@ -196,7 +209,7 @@ class Rig(Cluster):
         recorder = [sys.executable, HERE / "recorder.py", records]
         recorder += flags(pace=shape.pace, bulk_keys=shape.bulk_keys, watch=shape.watch)
         recorder += flags(columns=shape.columns)
-        recorder += ["--salted"] * shape.salted
+        recorder += ["--salted"] * shape.salted + ["--stand-ins"] * shape.stand_ins
         steps = int(shape.seconds / shape.pace)
         size = (shape.workers, shape.columns or shape.servers, steps, shape.matrices, 4)
         workload.prepare(lab.folder, *size, shape.gradients, shape.weights, shape.sparse)
@@ -302,6 +315,10 @@ def audited(lab: Lab, shape: Shape, healthy: bool = True) -> Iterator[Rig]:
         yield rig
     finally:
         rig.remove_disks()
-        kept, report = verdict(rig.history())
+        kept, report = verdict(history := rig.history())
         print(report, flush=True)
     assert kept, [line for line in report.splitlines() if "BROKEN" in line or line[0] == " "]
+    if shape.forged:
+        caught = try_forgeries(history)
+        print(f"forgeries caught: {sum(caught.values())} of {len(caught)}", flush=True)
+        assert all(caught.values()), caught

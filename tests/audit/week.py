@@ -93,7 +93,7 @@ class Week(Cluster):
         self.replays_from: int | None = None
         shape = Shape(etcd_members=3, own_disks=True, bad_disks=True, **SATURATED)
         shape.guarded = options.guarded
-        shape.disk_bytes *= 3 if options.thinned else 1
+        shape.disk_bytes *= 3 if options.thinned else 2
         super().__init__(lab, shape, recorder=[])
         self.place, self.web_server = str(self.storage), None
         if options.web:

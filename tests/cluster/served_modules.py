@@ -4,7 +4,10 @@ served_modules.py MODULE FUNCTION calls one of the functions below, and prints i
 """
 
 import csv
+import ctypes
 import json
+import multiprocessing
+import os
 import subprocess
 import sys
 import time
@@ -50,6 +53,37 @@ class WithGlobal(Ranker):
     def __init__(self):
         super().__init__()
         self.out = OUT
+
+
+class Forking(Ranker):
+    def __init__(self):
+        super().__init__()
+        child = multiprocessing.get_context("fork").Process(target=int)
+        child.start()
+        child.join()
+
+
+class ForkingByPreexec(Ranker):
+    """It says when its fork begins and ends, even if the fork is refused."""
+
+    def __init__(self):
+        super().__init__()
+        print("fork begins", file=sys.stderr, flush=True)
+        try:
+            self.fork()
+        finally:
+            print("fork ends", file=sys.stderr, flush=True)
+
+    def fork(self):
+        subprocess.run(["true"], preexec_fn=int, check=True)
+
+
+class ForkingInC(ForkingByPreexec):
+    def fork(self):
+        if (child := ctypes.CDLL(None).fork()) == 0:
+            os._exit(0)
+        if child > 0:
+            os.waitpid(child, 0)
 
 
 def columns():

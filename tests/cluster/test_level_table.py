@@ -55,6 +55,17 @@ def test_day_keeps_a_late_night_from_setting_the_level(lab):
     assert ratio_on(lab, 4, rise) == pytest.approx(1, abs=0.05)
 
 
+@pytest.mark.parametrize("model", ["lr", "deep"])
+@pytest.mark.parametrize("days", [range(3, 7), range(6, 12)], ids=["monday", "saturday"])
+def test_an_unseen_weekday_is_scored_like_a_seen_one_of_its_kind(lab, model, days):
+    def weekend(day):
+        return 0.5 * (day % 7 >= 5)
+
+    for night in days[:2], days[2:-1], days[-1:]:
+        train(lab, f"night{night[0]}.csv", draw_days(night, weekend)[0], model=model)
+    assert ratio_on(lab, days.stop, weekend) == pytest.approx(1, abs=0.06)
+
+
 def test_event_time_gives_shuffled_days_the_last_ones_level_and_is_remembered(lab):
     for days, options in ([1, 2], {"event_time": "time"}), ([-6, -5], {}):
         columns, _ = draw_days([day + 7 for day in days], lambda day: rise(day - 7))

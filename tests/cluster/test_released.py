@@ -192,6 +192,13 @@ def test_an_interrupted_deep_job_of_two_epochs_resumes_with_its_embeddings(lab):
     check_predictions(lab, 0.05)
 
 
+def test_an_interrupted_job_that_counted_hours_resumes(lab):
+    options = unpack(lab, "0.5.0-hours", "job")
+    assert "Resuming" in lab.run("train", *flags(**options)).stderr
+    assert json.loads((lab.folder / "model/report.json").read_text())["rows_trained"] == 6000
+    check_calibrated(lab)
+
+
 def test_an_interrupted_deep_job_keeps_its_counts_of_ids(lab):
     options = unpack(lab, "0.4.0", "jobs/deep")
     done = lab.run("train", *flags(**options, json=True))

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import sys
+import time
 
 import pytest
 from audit import CountedInput
@@ -32,6 +33,7 @@ def test_a_local_job_grows_and_shrinks_and_says_what_it_cannot_do(brake, lab, co
     assert "has 5 servers" in resize(job, 5).stdout
     second = job.wait_for_progress(first)
     assert (len(second["servers"]), second["continues"]) == (5, first["job"])
+    assert "earlier_jobs" in second["phases"] and "earlier_jobs" not in first["phases"]
     assert "resized" in lab.run("status", first["job"], *job.where).stdout
 
     lab.run("cancel", *job.where)
@@ -85,6 +87,30 @@ def test_it_outlasts_its_command_storage_the_master_a_worker_and_a_ring(brake, l
         counted.check(job)
         report = job.finish()
     assert len(report["continuations"]) == 2 and resizes_in(report) == [(3, 6)]
+
+
+def test_the_longest_stall_covers_the_pause_and_the_load_together(brake, lab, counted):
+    def delay_parts(request, forward):
+        if request.command in ("PUT", "GET") and ".snapshot" in request.path:
+            now = time.monotonic()
+            time.sleep(max(0, held_until.setdefault(request.command, now + 4) - now))
+        return forward()
+
+    held_until = {}
+    with Proxy(start_nginx(lab, lab.folder / "web"), delay_parts) as web:
+        job = lab.train(**counted.slow_options(out=f"{web.url}/model"))
+        job.out = lab.folder / "web/model"
+        job.wait_for_progress()
+        resize(job, 4)
+        counted.check(job)
+        report = job.finish()
+    assert resizes_in(report) == [(3, 4)]
+    # The master allows for a late report, so it counts a little less than the 8 s.
+    assert 6 < report["longest_stall_seconds"] < report["wall_seconds"]
+    phases = report["phases"]
+    assert phases["planning"] == 0 and phases["earlier_jobs"] > 4
+    overlap = min(phases["scoring"], phases["exporting"])
+    assert sum(phases.values()) - overlap == pytest.approx(report["wall_seconds"], abs=0.01)
 
 
 def test_a_warm_start_that_shrinks_leaves_nothing_on_the_hosts_of_its_former_shards(brake, lab):

@@ -67,6 +67,11 @@ def train(
         sys.exit()
     task = _core.join(program_digests())
     job = _core.ModuleJob(task)
+    if job.has_levels and (labels or loss is not None):
+        task.fail(
+            "the level table of --event-time is for the built-in losses, so train takes neither "
+            "labels= nor loss=. Repeat --label for further outputs"
+        )
     if job.lists_outputs:
         labels = json.loads(job.module)["labels"]
     recipe = Recipe(make, task.job.params, labels, job)

@@ -112,6 +112,8 @@ class Worker:
             slopes = torch.from_numpy(batch._step.slopes(*batch._range)) / self._job.weight_unit
             outputs.backward(slopes.reshape(outputs.shape))
         else:
+            if self._job.has_levels:
+                outputs = outputs + torch.from_numpy(batch._step.levels[batch._rows])
             self._total_loss(outputs, labels, weights).backward()
         batch._return_gradients()
         for norm in resting:

@@ -156,7 +156,7 @@ Examples:
   nightjar train nightly.toml --store etcd://10.0.0.1:2379 --workers 800 --servers 64
 
 Run it again to resume. Exit codes: 0 done, 1 failed, 2 bad options or input,
-3 trained but refused by the gate, 130 interrupted.)");
+3 trained but refused by the gate, 4 outcome unknown, 130 interrupted.)");
   SetAction(command, [arguments] { return Run(*arguments, WorkerKind::kBuiltIn); });
 }
 

@@ -27,6 +27,14 @@ absl::Status CheckNoneIsAbandoned(const std::vector<UnfinishedFile>& files) {
                                     "Write it again, or remove it");
 }
 
+absl::Status CheckNoPathIsEmptied(const std::vector<std::string>& emptied) {
+  if (emptied.empty()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "the model has had files from " + PublicUrl(emptied[0]) +
+      ", which now has none at all, as when a share is not mounted. If files are removed once they "
+      "are trained, put this in the job file: accept = [\"empty-folder\"]");
+}
+
 absl::Status ConcludeNothingNew(const JobRequest& request) {
   NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> model, ReadManifestIfAny(request.job.out));
   if (model) NJ_RETURN_IF_ERROR(CheckHolder(request.job.out, ""));
@@ -50,7 +58,10 @@ absl::Status TrainNewFiles(const JobRequest& request,
   AnnounceUnfinished(found.unfinished);
   std::vector<const FileUrls*> jobs{&found.begun, &found.arrived, &found.refused};
   std::erase_if(jobs, [](const FileUrls* files) { return files->empty(); });
-  if (jobs.empty()) NJ_RETURN_IF_ERROR(ConcludeNothingNew(request));
+  if (jobs.empty()) {
+    NJ_RETURN_IF_ERROR(CheckNoPathIsEmptied(found.emptied));
+    NJ_RETURN_IF_ERROR(ConcludeNothingNew(request));
+  }
   for (const FileUrls* files : jobs) {
     const bool is_retry = files == &found.refused;
     std::cerr << (is_retry ? "Files that were refused before: " : "New files: ") << files->size()
@@ -69,6 +80,8 @@ absl::Status TrainNewFiles(const JobRequest& request,
     return result;
   }
   if (!found.refused.empty()) NoteOrWarn(request.job.out, {});
+  // One empty path holds up no others.
+  NJ_RETURN_IF_ERROR(CheckNoPathIsEmptied(found.emptied));
   return CheckNoneIsAbandoned(found.unfinished);
 }
 

@@ -170,7 +170,8 @@ absl::Status ProveUnchanged(const NightList& nights, const InputSurvey& input, K
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input) {
+absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input,
+                                    const BlobInfo* former) {
   absl::flat_hash_map<uint64_t, std::vector<uint64_t>> by_place;
   const uint64_t columns = RowHasher(input.spec).columns_digest();
   for (const pb::TrainedNight* night : nights) {
@@ -179,7 +180,9 @@ absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& 
       by_place[PlaceOfFile(night->files(i))].push_back(RecordedDigest(*night, i, input.spec));
     }
   }
-  const auto place = [](const BlobInfo& file) { return PlaceOfFile(IdentifyFile(file)); };
+  const auto place = [&](const BlobInfo& file) {
+    return PlaceOfFile(IdentifyFile(former != nullptr ? *former : file));
+  };
   const auto is_known = [&](const BlobInfo& file) { return by_place.contains(place(file)); };
   if (!std::ranges::all_of(input.files, is_known)) return false;
   for (const BlobInfo& file : input.files) {

@@ -22,7 +22,9 @@ absl::Status ProveUnchanged(const NightList& nights, const InputSurvey& input, K
 
 // Whether each file has the rows that `nights` trained from its place, whatever its stamp is now.
 // Reads the files whole, one after another, until one differs.
-absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input);
+// If `former` is given, it stands for the place of each file, which has moved since.
+absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input,
+                                    const BlobInfo* former = nullptr);
 
 // A record without a digest shows no difference.
 inline bool IsOtherContent(uint64_t recorded, uint64_t found) {

@@ -354,6 +354,27 @@ void AddServersForBandwidth(const Capacity& capacity, pb::JobSpec& job) {
                                         std::clamp(capacity.server_ports, 1U, kMostOnAMachine)));
 }
 
+// Every step needs every server, and among many virtual machines one is often very slow. Its server
+// can leave only for a machine that has none. See journal/spare-machines.md.
+void LeaveSpareMachines(const Capacity& capacity, pb::JobSpec& job) {
+  constexpr uint32_t kFewestMachines = 51;  // Fewer get several servers each, for bandwidth.
+  constexpr uint32_t kMachinesOfASpare = 16;
+  const uint32_t machines = capacity.server_machines;
+  if (!job.standing_turns() || machines < kFewestMachines || job.servers() > machines) return;
+  const uint32_t rings = (machines - machines / kMachinesOfASpare) / job.replicas();
+  job.set_servers(std::min(job.servers(), std::max(rings, 1U) * job.replicas()));
+}
+
+absl::Status PlanTables(const InputSurvey& input, pb::JobSpec& job) {
+  if (job.module().numbers().empty()) {
+    PlanLevelTables(input.sample, input.estimated_rows, job);
+    return absl::OkStatus();
+  }
+  NJ_ASSIGN_OR_RETURN(const Rows sample, SampleWithNumbers(input, job));
+  PlanLevelTables(sample, input.estimated_rows, job);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
@@ -376,10 +397,13 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   }
   NJ_RETURN_IF_ERROR(options.least_workers ? ChooseElasticShape(options, request, capacity, job)
                                            : ChooseShapeAndSteps(options, request, capacity, job));
-  if (!options.servers) AddServersForBandwidth(capacity, job);
+  if (!options.servers) {
+    AddServersForBandwidth(capacity, job);
+    LeaveSpareMachines(capacity, job);
+  }
   job.clear_matrices();
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));
-  if (kind.traits().has_day_levels) PlanLevelTables(input.sample, input.estimated_rows, job);
+  if (HasLevelTable(job.model(), job.input())) NJ_RETURN_IF_ERROR(PlanTables(input, job));
   if (kind.traits().hashes_features) RenewTable(request, job);
   SettleAges(request, job);
   DealBands(job.servers(), *job.mutable_matrices());

@@ -194,6 +194,17 @@ TEST(CompleteJob, ALargeClusterGetsMoreShardsOnlyForBandwidthOrARange) {
   EXPECT_FALSE(range.standing_turns());
 }
 
+TEST(CompleteJob, ALargeNightLeavesSomeMachinesWithoutAServer) {
+  JobOptions options{.model = pb::JobSpec::DEEP};
+  const pb::JobSpec night = *Complete(options, 12'000'000'000, ClusterOf(100, 8));
+  EXPECT_EQ(night.workers(), 100);
+  EXPECT_EQ(night.servers(), 93);
+  EXPECT_EQ(Complete(options, 12'000'000'000, ClusterOf(64, 8))->servers(), 60);
+  EXPECT_EQ(Complete(options, 12'000'000'000, ClusterOf(50, 8))->servers(), 100);
+  options.servers = 100;
+  EXPECT_EQ(Complete(options, 12'000'000'000, ClusterOf(100, 8))->servers(), 100);
+}
+
 TEST(CompleteJob, RoomToGrowEndsWithThePortsTheCoresAllowedAndTheTurns) {
   JobOptions options{.model = pb::JobSpec::DEEP};
   options.least_workers = 1;

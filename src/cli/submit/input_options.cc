@@ -14,6 +14,7 @@
 #include "data/input/plan/label_scales.h"
 #include "data/input/schema/absent_columns.h"
 #include "learn/models/model_kind.h"
+#include "learn/models/torch/kind.h"
 #include "registry/model_io/warm_start.h"
 
 namespace nightjar {
@@ -266,16 +267,12 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
       .parquet = options.parquet,
       .keeps_places = traits.custom_worker,
       .tags_items = traits.has_network || (!traits.custom_worker && !options.matrix_tables.empty()),
-      .has_day_levels = traits.has_day_levels,
       .octave_bits = traits.octave_bits};
   if (!options.input.shares().empty() && !traits.has_network) {
     return absl::InvalidArgumentError("--share is for --model deep");
   }
   if (!options.input.vectors().empty() && !traits.has_network) {
     return absl::InvalidArgumentError("--vector is for --model deep");
-  }
-  if (!traits.has_day_levels && (!options.input.event_time().empty() || options.input.day() > 0)) {
-    return absl::InvalidArgumentError("--event-time and --day are for --model lr, fm and deep");
   }
   const bool is_warm = !options.init.empty();
   pb::JobSpec previous;
@@ -289,6 +286,15 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   pb::InputSpec spec = options.input;
   if (is_warm) NJ_RETURN_IF_ERROR(InheritRepeats(previous.input(), spec));
   if (is_warm) NJ_RETURN_IF_ERROR(InheritOutputs(previous.input(), spec));
+  if (options.model == pb::JobSpec::TORCH) {
+    NJ_RETURN_IF_ERROR(AddEventTime(options.module, previous.input(), spec));
+  }
+  hints.has_day_levels = HasLevelTable(options.model, spec);
+  if (!hints.has_day_levels && (!spec.event_time().empty() || spec.day() > 0)) {
+    return absl::InvalidArgumentError(
+        "--event-time and --day are for --model lr, fm and deep. A PyTorch module takes --day "
+        "only beside --event-time");
+  }
   const std::vector<std::string> dropped =
       overlaps ? IgnoreDroppedColumns(previous.input(), spec) : std::vector<std::string>();
   NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));

@@ -11,6 +11,7 @@
 #include "cli/submit/trained_once.h"
 #include "data/input/plan/listing.h"
 #include "io/blob/final_slash.h"
+#include "registry/gate/findings.h"
 #include "registry/model_io/model_folder.h"
 
 namespace nightjar {
@@ -103,6 +104,22 @@ class TrainedFiles {
     return past;
   }
 
+  // Whether the model has had this local file at one of the paths in `gone`. A rename keeps the
+  // size and the time, which tells it from a file whose few kinds of rows are equal by chance.
+  absl::StatusOr<bool> HadRenamed(const BlobInfo& file,
+                                  std::span<const std::string_view> gone) const {
+    if (IsRemoteUrl(file.url)) return false;
+    BlobInfo former = file;
+    for (const std::string_view path : gone) {
+      former.url = path;
+      if (!identities_.contains(IdentifyFile(former))) continue;
+      const absl::StatusOr<bool> is_same =
+          HasTrainedRows(NightsAtPlaceOf(former), {.spec = spec_, .files = {file}}, &former);
+      if (IsTransient(is_same.status()) || is_same.value_or(false)) return is_same;
+    }
+    return false;
+  }
+
  private:
   // A night's files begin with its path as the user wrote that, such as logs/date=2027-01-08, where
   // a web server's index has date%3D2027-01-08.
@@ -182,6 +199,56 @@ absl::Status KeepUntrained(const JobOptions& options, const TrainedFiles& traine
       "once with --accept changed, which does not train them again");
 }
 
+// The repeat check refuses most renamed files, along with the new ones beside them, but it cannot
+// know a small file of few different rows. A job of --only-new has named each of its files, so the
+// names that are gone can be tried.
+absl::Status TakeOutRenamed(const pb::InputHistory& history, const TrainedFiles& trained,
+                            const Files& listed, Files& files) {
+  constexpr size_t kMostTries = 10'000'000;  // They take about a second.
+  if (files.empty()) return absl::OkStatus();
+  absl::flat_hash_set<std::string_view> there;
+  for (const BlobInfo& file : listed) there.insert(file.url);
+  std::vector<std::string_view> gone;
+  for (const pb::TrainedNight& night : history.nights()) {
+    for (const std::string& path : night.data()) {
+      if (!there.contains(path)) gone.push_back(path);
+    }
+  }
+  const auto latest = std::span(gone).last(std::min(gone.size(), kMostTries / files.size()));
+  for (BlobInfo& file : std::exchange(files, {})) {
+    NJ_ASSIGN_OR_RETURN(const bool is_renamed, trained.HadRenamed(file, latest));
+    if (!is_renamed) files.push_back(std::move(file));
+  }
+  return absl::OkStatus();
+}
+
+// A share that is not mounted leaves an empty folder, where no file would ever be new again.
+std::vector<std::string> FindEmptiedPaths(const JobOptions& options, const Files& files,
+                                          const pb::InputHistory& history) {
+  const auto accepts = [&](const std::string& check) {
+    return std::ranges::count(options.accept, check) > 0;
+  };
+  if (accepts("empty-folder") || accepts(kEveryCheck)) return {};
+  const auto plain = [](const std::string& url) {
+    return (IsWebUrl(url) ? PercentDecoded(PublicUrl(url)) : PublicUrl(url)) + "/";
+  };
+  std::vector<std::string> emptied;
+  for (const std::string& path : options.data) {
+    const std::string start = plain(FixedStartOf(AbsoluteUrl(path)));
+    const auto lies_there = [&](const std::string& url) { return plain(url).starts_with(start); };
+    const auto came_from_there = [&](const pb::TrainedNight& night) {
+      return std::ranges::any_of(night.data(), lies_there);
+    };
+    const auto names_it = [&](const std::string& pattern) { return IsInFolder(start, pattern); };
+    if (std::ranges::none_of(files, lies_there, &BlobInfo::url) &&
+        std::ranges::none_of(options.may_be_empty, names_it) &&
+        std::ranges::any_of(history.nights(), came_from_there)) {
+      emptied.push_back(path);
+    }
+  }
+  return emptied;
+}
+
 // The identities of the files of the folder's latest job, if that may yet make a version.
 absl::StatusOr<absl::flat_hash_set<uint64_t>> FilesOfUnfinishedJob(const std::string& out) {
   NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(out));
@@ -242,13 +309,16 @@ absl::StatusOr<NewFiles> FindNewFiles(const JobOptions& given) {
   NJ_ASSIGN_OR_RETURN(const BlobListing listing, ListGrowingInput(options.data));
   Files files = listing.files;
   std::erase_if(files, [](const BlobInfo& file) { return file.size == 0; });
+  NewFiles found;
   if (!options.first_night) {
     NJ_ASSIGN_OR_RETURN(const Manifest model, ReadManifest(options.init));
     const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(options.init, model);
     NJ_RETURN_IF_ERROR(SuggestRollback(history.status(), options.init));
-    NJ_RETURN_IF_ERROR(KeepUntrained(options, {*history, model.job().input()}, files));
+    const TrainedFiles trained(*history, model.job().input());
+    NJ_RETURN_IF_ERROR(KeepUntrained(options, trained, files));
+    NJ_RETURN_IF_ERROR(TakeOutRenamed(*history, trained, listing.files, files));
+    found.emptied = FindEmptiedPaths(options, listing.files, *history);
   }
-  NewFiles found;
   NJ_ASSIGN_OR_RETURN(found.unfinished, TakeOutUnfinished(listing, files));
   NJ_RETURN_IF_ERROR(DivideIntoJobs(options, files, found));
   return found;

@@ -20,6 +20,8 @@ struct NewFiles {
   // An earlier job was refused for these. Among sound files, their fault could pass the gate.
   FileUrls refused;
   std::vector<UnfinishedFile> unfinished;
+  // The paths of --data from which the model has had files, and which now have none at all.
+  std::vector<std::string> emptied;
 
   // Whether all of `files`, which has none twice, are still to be trained.
   bool HasAll(const FileUrls& files) const;

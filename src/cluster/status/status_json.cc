@@ -97,7 +97,7 @@ Json StepTimesJson(const pb::JobStatus& status) {
   return buckets;
 }
 
-Json CommonJson(const pb::JobStatus& status) {
+Json CommonJson(const pb::JobStatus& status, bool continues) {
   Json servers = Json::array(), tasks = Json::array(), shards = Json::array();
   Json causes = Json::object();
   for (const pb::ProcessStatus& server : status.servers()) {
@@ -146,7 +146,7 @@ Json CommonJson(const pb::JobStatus& status) {
           {"cpu_seconds", status.cpu_seconds()},
           {"longest_stall_seconds", status.longest_stall_seconds()},
           {"task_report_ms", status.task_report_ms()},
-          {"phases", PhasesJson(status, status.seconds())},
+          {"phases", PhasesJson(status, status.seconds(), continues)},
           {"time_spent", TimeSpentJson(status)},
           {"stage_times", StageTimesJson(status)},
           {"late_rows", status.late_rows()},
@@ -188,7 +188,7 @@ std::string Dump(const Json& json) {
 std::string StatusJson(const pb::JobStatus& status, const std::string& job,
                        const std::string& continues, const std::string& page_url,
                        const JobList& jobs) {
-  Json json = CommonJson(status);
+  Json json = CommonJson(status, !continues.empty());
   json["job"] = job;
   json["continues"] = continues.empty() ? Json() : Json(continues);
   json["page"] = page_url.empty() ? Json() : Json(page_url);
@@ -224,7 +224,7 @@ Json ContinuationsJson(const pb::JobRecord& job) {
 }
 
 std::string PageJson(const pb::JobStatus& status, const pb::JobRecord& job, const JobList& jobs) {
-  Json json = CommonJson(status);
+  Json json = CommonJson(status, !job.continuations().empty());
   json["job"] = JobJson(job);
   json["jobs"] = jobs;
   json["squared_loss"] = status.squared_loss();

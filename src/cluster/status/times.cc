@@ -19,13 +19,17 @@ nlohmann::ordered_json ActivitiesJson(const google::protobuf::Map<std::string, d
 
 }  // namespace
 
-nlohmann::ordered_json PhasesJson(const pb::JobStatus& status, double now) {
+nlohmann::ordered_json PhasesJson(const pb::JobStatus& status, double now, bool continues) {
   const pb::Milestones& at = status.milestones();
   auto phases = nlohmann::ordered_json::object();
   const auto add = [&](const char* name, double begin, double end) {
     if (begin > 0) phases[name] = ToThousandths(std::max((end > 0 ? end : now) - begin, 0.0));
   };
-  if (at.planned() > 0) phases["planning"] = ToThousandths(at.planned());
+  if (at.planned() > 0) {
+    // A continuation takes over the plan, so all the time before its first master was the chain's.
+    if (continues) phases["earlier_jobs"] = ToThousandths(at.planned());
+    phases["planning"] = continues ? 0 : ToThousandths(at.planned());
+  }
   add("placing", at.planned(), at.placed());
   add("loading", at.placed(), at.loaded());
   add("training", at.loaded(), at.trained());

@@ -8,7 +8,8 @@
 namespace nightjar {
 
 // The seconds of each phase that has begun by `now`, which counts from the job's submission.
-nlohmann::ordered_json PhasesJson(const pb::JobStatus& status, double now);
+// If the job `continues` another, that is the submission of the chain's first job.
+nlohmann::ordered_json PhasesJson(const pb::JobStatus& status, double now, bool continues);
 
 // For workers and for servers, the seconds of each activity, summed over their processes.
 nlohmann::ordered_json TimeSpentJson(const pb::JobStatus& status);

@@ -26,6 +26,7 @@ struct FakeShape {
   bool spread = false;
   uint32_t closing_splits = 0;
   uint32_t least_workers = 0;
+  uint32_t threads = 0;
 };
 
 class FakeCluster : private Network, private MasterHost {

@@ -47,6 +47,7 @@ FakeCluster::FakeCluster(FakeShape shape) : tasks(shape.workers), shape_(shape) 
   setup.job.set_id("job");
   setup.job.set_workers(shape.workers);
   setup.job.set_least_workers(shape.least_workers);
+  setup.job.set_threads(shape.threads);
   setup.job.set_servers(shape.servers);
   setup.job.set_replicas(std::min(shape.servers, shape.replicas));
   setup.job.set_spread_replicas(shape.spread);

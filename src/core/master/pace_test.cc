@@ -92,6 +92,25 @@ TEST(Pace, AServerOnASlowMachineIsNamedAndMovedOnce) {
   EXPECT_FALSE(cluster.Status().has_pace_setter());
 }
 
+// Every machine runs a worker with a thread for each core, and two of them have no server.
+TEST(Pace, AServerMovesBesideAWorkerOnTheMachineThatLosesLeastTime) {
+  for (const size_t sound : {0, 1}) {
+    LaggingCluster cluster({.workers = 6, .machines = 6, .cores = 8, .threads = 8});
+    std::vector<size_t> spares{0, 1, 2, 3, 4, 5};
+    for (ServerId id = 0; id < 4; ++id) std::erase(spares, cluster.Server(id).machine);
+    ASSERT_EQ(spares.size(), 2);
+    cluster.SlowMachineOf(2);
+    pb::AgentReport& robbed = cluster.machines[spares[1 - sound]].report;
+    for (Duration left = 30s; left > 0s; left -= 100ms) {
+      robbed.set_worked_seconds(robbed.worked_seconds() + 0.06);
+      robbed.set_stolen_seconds(robbed.stolen_seconds() + 0.04);
+      cluster.Run(100ms);
+    }
+    EXPECT_EQ(cluster.Server(2).machine, spares[sound]);
+    EXPECT_EQ(cluster.Replaced(), 1);
+  }
+}
+
 TEST(Pace, ASlowMachineShedsOneSpreadReplica) {
   for (const ServerId slow : {2U, 6U}) {
     LaggingCluster cluster({.machines = 20, .spread = true});
@@ -308,6 +327,22 @@ TEST(Pace, WhenTheNextServerIsNearlyAsSlowNeitherMovesUntilBothCan) {
   EXPECT_EQ(cluster.Running(kServer, 2), 2);
 }
 
+// Copying its three shards takes about 19 s, and slows the job meanwhile.
+TEST(Pace, ALargeServerOutwaitsShortSpellsOfSlowness) {
+  LaggingCluster cluster;
+  cluster.snapshot_bytes = 560'000'000;
+  for (int spell = 0; spell < 3; ++spell) {
+    cluster.SlowMachineOf(2);
+    cluster.Run(25s);
+    cluster.slow = [](const auto&) { return false; };
+    cluster.Run(15s);
+  }
+  EXPECT_EQ(cluster.Replaced(), 0);
+  cluster.SlowMachineOf(2);
+  cluster.Run(50s);
+  EXPECT_EQ(cluster.Replaced(), 1);
+}
+
 // Sixteen splits a second make these jobs last 30 s and 10 minutes.
 TEST(Pace, ALargeServerMovesOnlyIfTheJobWillLastLongEnough) {
   for (const uint32_t splits : {500, 10000}) {
@@ -315,8 +350,8 @@ TEST(Pace, ALargeServerMovesOnlyIfTheJobWillLastLongEnough) {
     cluster.slow_replies = true;
     cluster.snapshot_bytes = 560'000'000;
     cluster.SlowMachineOf(2);
-    cluster.Run(15s);
     const bool is_short = splits == 500;
+    cluster.Run(is_short ? 15s : 40s);
     EXPECT_EQ(cluster.Replaced(), is_short ? 0 : 1);
     EXPECT_EQ(cluster.Config(2).primary().server(), is_short ? 3 : 2);
   }

@@ -449,11 +449,12 @@ TEST(Progress, ScoringThatTimesOutFailsTheJobHoweverManyTasksCouldTryIt) {
   EXPECT_THAT(cluster.stored->summary().explanation(), testing::HasSubstr("--step-timeout"));
 }
 
-// Eight tasks have three splits to score, and the first `hangs` tries never end.
+// Eight tasks have some splits to score, and the first `hangs` tries never end.
 class ScoringCluster : public FakeCluster {
  public:
-  explicit ScoringCluster(int hangs)
-      : FakeCluster({.workers = 8, .machines = 20, .splits = 100, .eval_splits = 3}) {
+  explicit ScoringCluster(int hangs, uint32_t splits = 3, bool custom_worker = false)
+      : FakeCluster({.workers = 8, .machines = 20, .splits = 100, .eval_splits = splits}) {
+    setup.job.set_custom_worker(custom_worker);
     StartMaster();
     edit = [hangs, this](pb::Control& message) mutable {
       if (message.has_eval_result() && hangs-- > 0) {
@@ -480,6 +481,21 @@ TEST(Progress, OnlyOneSplitIsTriedAgainWhileNoneCanBeScored) {
   ScoringCluster cluster(INT_MAX);
   cluster.Run(100s);
   EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), 3);
+}
+
+// The fake workers never warm up, like those of tasks with under three steps.
+TEST(Progress, CustomScorersThatHangBeforeTheyHaveWarmedUpGoWithinThePromise) {
+  for (const uint32_t hangs : {1, 3, 7}) {
+    ScoringCluster cluster(static_cast<int>(hangs), hangs, /*custom_worker=*/true);
+    EXPECT_LT(cluster.RunUntil([&] { return !cluster.publications.empty(); }, 2min), 25s) << hangs;
+    EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), hangs);
+  }
+}
+
+TEST(Progress, ASplitThatIsSlowToStartIsCutOffOnceHoweverManyTasksCouldTryIt) {
+  ScoringCluster cluster(INT_MAX, 1, /*custom_worker=*/true);
+  cluster.Run(150s);
+  EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), 1);
 }
 
 // A job that has trained, and whose exports each take `length` in the server that makes them.

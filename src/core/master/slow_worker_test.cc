@@ -49,6 +49,17 @@ TEST(SlowWorker, OneWhoseStepsCannotCommitStays) {
   EXPECT_EQ(cluster.TimeToMove(), Duration::max());
 }
 
+// The servers' last reports name the task, and nothing takes their place while the shards are down.
+TEST(SlowWorker, OneThatOnlyLostServersHaveNamedStays) {
+  HeldBackCluster cluster(0.9);
+  cluster.Run(2s);
+  for (ServerId id = 0; id < FakeShape().servers; ++id) cluster.Freeze(cluster.Server(id).machine);
+  cluster.Run(20s);
+  EXPECT_EQ(std::ranges::count(cluster.stored->summary().timeline(), pb::Replacement::SLOW,
+                               &pb::Replacement::cause),
+            0);
+}
+
 TEST(SlowWorker, OneThatHasRunOutOfGrantsStays) {
   HeldBackCluster cluster(0.9);
   cluster.lacks_grants = true;

@@ -1,9 +1,11 @@
 #include "learn/calibration/probe.h"
 
+#include <bit>
 #include <numbers>
 #include <numeric>
 
 #include "data/input/encode/column_encoder.h"
+#include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/sampler.h"
 #include "learn/calibration/cell_times.h"
 #include "learn/calibration/cells.h"
@@ -15,17 +17,28 @@ namespace {
 // The probe travels with the job's settings, and is part of the model's report.
 constexpr size_t kProbeBytes = 48 << 10;
 constexpr size_t kMostProbeRows = 512;
-constexpr size_t kMostEntriesOfRow = 2048;
+constexpr size_t kMostEntriesOfRow = 2048;  // Any others are cut off.
+// A module may insist on whole vectors and lists, so its probe passes over longer rows instead.
+constexpr size_t kMostEntriesOfWholeRow = 2 * kMostMeanEntriesOfModule;
 
-void CopyRow(const Rows& from, size_t row, Rows& to) {
+size_t FirstEntry(const Rows& rows, size_t row) { return row == 0 ? 0 : rows.row_ends[row - 1]; }
+
+// The probe stores a module's raw numbers as further columns, under these names.
+uint64_t SeedOfNumbers(const std::string& column) { return HashText(ColumnSeed(column), "\n raw"); }
+
+void CopyRow(const Rows& from, size_t row, Rows& to, size_t most_entries = SIZE_MAX) {
   to.labels.push_back(0);
   to.columns.resize(from.columns.size());
   for (size_t column = 0; column < from.columns.size(); ++column) {
     to.columns[column].push_back(from.columns[column][row]);
   }
+  to.numbers.resize(from.numbers.size());
+  for (size_t column = 0; column < from.numbers.size(); ++column) {
+    to.numbers[column].push_back(from.numbers[column][row]);
+  }
   if (from.row_ends.empty()) return;
-  const size_t first = row == 0 ? 0 : from.row_ends[row - 1];
-  for (size_t at = first; at < from.row_ends[row] && at < first + kMostEntriesOfRow; ++at) {
+  const size_t first = FirstEntry(from, row);
+  for (size_t at = first; at < from.row_ends[row] && at - first < most_entries; ++at) {
     to.features.push_back(from.features[at]);
     to.values.push_back(from.values[at]);
   }
@@ -40,19 +53,26 @@ Rows RowsFrom(const Rows& rows, size_t first, size_t end) {
 
 // A column that is new to the probe is empty in its rows. Items do not say which list they are of,
 // so all go when a column does.
-Rows UnpackProbe(const pb::ProbeRows& probe, const pb::InputSpec& input) {
+Rows UnpackProbe(const pb::ProbeRows& probe, const pb::JobSpec& job) {
+  const pb::InputSpec& input = job.input();
   Rows rows;
   rows.labels.resize(probe.row_ends_size());
   const auto size = std::ssize(rows.labels);
   int kept_columns = 0;
-  for (int column = 0; column < input.columns_size(); ++column) {
-    const auto place = std::ranges::find(probe.columns(), ColumnSeed(input.columns(column))) -
-                       probe.columns().begin();
-    auto& features = rows.columns.emplace_back(size, EmptyFeatureOf(input, column));
-    if ((place + 1) * size > probe.features_size()) continue;
+  const auto take = [&](uint64_t seed) -> std::span<const Feature> {
+    const auto place = std::ranges::find(probe.columns(), seed) - probe.columns().begin();
+    if ((place + 1) * size > probe.features_size()) return {};
     ++kept_columns;
-    if (input.encodings(column).passing()) continue;
-    std::copy_n(probe.features().begin() + place * size, size, features.begin());
+    return {probe.features().data() + place * size, rows.size()};
+  };
+  for (int column = 0; column < input.columns_size(); ++column) {
+    auto& features = rows.columns.emplace_back(size, EmptyFeatureOf(input, column));
+    const std::span<const Feature> kept = take(ColumnSeed(input.columns(column)));
+    if (!input.encodings(column).passing()) std::ranges::copy(kept, features.begin());
+  }
+  for (const std::string& name : NumbersForModule(job)) {
+    std::ranges::transform(take(SeedOfNumbers(name)), rows.numbers.emplace_back(size, NAN).begin(),
+                           [](Feature bits) { return std::bit_cast<double>(bits); });
   }
   if (!HasEntries(input)) return rows;
   rows.row_ends.resize(size);
@@ -63,12 +83,19 @@ Rows UnpackProbe(const pb::ProbeRows& probe, const pb::InputSpec& input) {
   return rows;
 }
 
-void PackProbe(const Rows& rows, const pb::InputSpec& input, pb::ProbeRows& probe) {
+void PackProbe(const Rows& rows, const pb::JobSpec& job, pb::ProbeRows& probe) {
+  const pb::InputSpec& input = job.input();
   probe.clear_columns();
   probe.clear_features();
   for (int column = 0; column < input.columns_size(); ++column) {
     probe.add_columns(ColumnSeed(input.columns(column)));
     probe.mutable_features()->Add(rows.columns[column].begin(), rows.columns[column].end());
+  }
+  for (size_t column = 0; const std::string& name : NumbersForModule(job)) {
+    probe.add_columns(SeedOfNumbers(name));
+    for (const double number : rows.numbers.at(column++)) {
+      probe.add_features(std::bit_cast<Feature>(number));
+    }
   }
   probe.mutable_row_ends()->Assign(rows.row_ends.begin(), rows.row_ends.end());
   probe.mutable_row_ends()->Resize(static_cast<int>(rows.size()), 0);
@@ -155,29 +182,34 @@ void SumByHour(const pb::TableColumn& column, std::span<const Feature> hours,
 
 }  // namespace
 
-void RenewProbe(const pb::InputSpec& input, const Rows& sample, double share, uint32_t job,
+void RenewProbe(const pb::JobSpec& job, const Rows& sample, double share, uint32_t number,
                 pb::ProbeRows& probe) {
   std::vector<double> weights(sample.weights.begin(), sample.weights.end());
   weights.resize(sample.size(), 1);
+  for (size_t row = 0; job.has_module() && row < sample.row_ends.size(); ++row) {
+    if (sample.row_ends[row] - FirstEntry(sample, row) > kMostEntriesOfWholeRow) weights[row] = 0;
+  }
+  const size_t most_entries = job.has_module() ? kMostEntriesOfWholeRow : kMostEntriesOfRow;
   const double clicks =
       std::transform_reduce(weights.begin(), weights.end(), sample.labels.begin(), 0.0);
   std::partial_sum(weights.begin(), weights.end(), weights.begin());
-  const Rows known = UnpackProbe(probe, input);
+  const Rows known = UnpackProbe(probe, job);
   Rows rows = RowsFrom(known, probe.leaving(), known.size());
-  auto drawn = static_cast<size_t>(share * static_cast<double>(rows.size()) + GoldenDraw(job));
+  auto drawn = static_cast<size_t>(share * static_cast<double>(rows.size()) + GoldenDraw(number));
   probe.set_leaving(drawn);
   if (rows.size() == 0) {
-    const size_t entries = std::min(sample.features.size() / sample.size(), kMostEntriesOfRow);
-    const size_t row_bytes = (1 + sample.columns.size() + 2 * entries) * sizeof(Feature);
+    const size_t entries = std::min(sample.features.size() / sample.size(), most_entries);
+    const size_t row_bytes =
+        (1 + sample.columns.size() + sample.numbers.size() + 2 * entries) * sizeof(Feature);
     drawn = std::clamp<size_t>(kProbeBytes / row_bytes, 1, kMostProbeRows);
     const double of_row = weights.back() / static_cast<double>(sample.size());
     probe.set_rate(of_row > 0 ? (clicks + of_row / 2) / (weights.back() + of_row) : 0.5);
   }
   for (size_t i = 0; i < drawn; ++i) {
-    const double draw = GoldenDraw(job * kMostProbeRows + i) * weights.back();
-    CopyRow(sample, std::ranges::lower_bound(weights, draw) - weights.begin(), rows);
+    const double draw = GoldenDraw(number * kMostProbeRows + i) * weights.back();
+    CopyRow(sample, std::ranges::lower_bound(weights, draw) - weights.begin(), rows, most_entries);
   }
-  PackProbe(rows, input, probe);
+  PackProbe(rows, job, probe);
 }
 
 pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
@@ -185,7 +217,7 @@ pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
   const pb::LevelTable table = TableOf(job);
   const pb::TablePlan& plan = table.plan();
   if (!table.has_plan() || job.latest_level()) return {};
-  const Rows all = UnpackProbe(table.probe(), job.input());
+  const Rows all = UnpackProbe(table.probe(), job);
   const size_t leaving = table.probe().leaving();
   const Rows renewed = RowsFrom(all, leaving, all.size());
   // The effects of the table's columns are measured apart, so they must be no part of the renewal.

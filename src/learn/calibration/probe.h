@@ -15,9 +15,12 @@
 
 namespace nightjar {
 
+// The probe of a PyTorch module holds whole rows, which may have so many entries on average.
+constexpr size_t kMostMeanEntriesOfModule = 4096;
+
 // Gives the probe the job's columns, and replaces `share` of its rows with rows of `sample`. An
-// empty probe gets all its rows.
-void RenewProbe(const pb::InputSpec& input, const Rows& sample, double share, uint32_t job,
+// empty probe gets all its rows. `number` is the job's in its table.
+void RenewProbe(const pb::JobSpec& job, const Rows& sample, double share, uint32_t number,
                 pb::ProbeRows& probe);
 
 // `score` gives rows their margins, and gets about `most_rows` at a time.

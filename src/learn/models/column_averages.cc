@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "job/eval_sums.h"
+#include "job/outputs.h"
 #include "learn/calibration/column_averages.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/models/covariance_finder.h"
@@ -151,6 +152,17 @@ void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job) {
   }
   for (const std::string& name : job.input().columns()) {
     *averages.add_columns() = known.try_emplace(name, unknown).first->second;
+  }
+}
+
+void InheritAveragesOfOutputs(const pb::JobSpec* previous, pb::JobSpec& job) {
+  InheritAverages(previous, job);
+  for (int output = 0; output < job.input().outputs_size(); ++output) {
+    pb::JobSpec view = ViewOfOutput(job, output);
+    const pb::JobSpec earlier =
+        previous != nullptr ? ViewOfOutput(*previous, output) : pb::JobSpec();
+    InheritAverages(previous != nullptr ? &earlier : nullptr, view);
+    SetAveragesOf(output, view.averages(), *job.mutable_averages());
   }
 }
 

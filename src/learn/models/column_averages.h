@@ -46,6 +46,8 @@ class ColumnAverage {
 // Gives a job that has its matrices the averages that it starts with. `previous` is the model of a
 // warm start, or null. Absent columns keep theirs in the job's input.
 void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job);
+// The same for each of a network's outputs.
+void InheritAveragesOfOutputs(const pb::JobSpec* previous, pb::JobSpec& job);
 
 // Notes the features of `rows`, which `batch` has scored, that L1 has left without a weight.
 void AddZeros(const pb::JobSpec& job, const Batch& batch, const Rows& rows, pb::EvalSums& sums);

@@ -18,7 +18,7 @@ class ModelFinisher final : public Finisher {
 
   bool NeedsSettlement() const override { return kind_.NeedsCalibration(job_); }
   // A network's level lies in the report, and not in a bias on the servers.
-  bool SettlementChangesParts() const override { return job_.model() != pb::JobSpec::DEEP; }
+  bool SettlementChangesParts() const override { return !kind_.traits().has_network; }
   std::string Sums() const override { return sums_.SerializeAsString(); }
 
   bool Add(const std::string& serialized) override {

@@ -78,6 +78,11 @@ const ModelKind& KindOf(pb::JobSpec::Model model);
 inline bool HasCustomWorker(pb::JobSpec::Model model) {
   return KindOf(model).traits().custom_worker;
 }
+// A PyTorch module gets a level table only with --event-time, since scorers then need that column.
+inline bool HasLevelTable(pb::JobSpec::Model model, const pb::InputSpec& input) {
+  return model == pb::JobSpec::TORCH ? !input.event_time().empty()
+                                     : KindOf(model).traits().has_day_levels;
+}
 inline std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) {
   return KindOf(job.model()).NewBatch(job);
 }

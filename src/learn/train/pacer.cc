@@ -33,6 +33,7 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
   if (first) return;
   job_.Add(*job_rows_ - before, counted);
   if (step.rows > 0) own_.Add(step.rows, step.period - step.waited);
+  achieved_.Add(step.rows, step.period);
   if (job_.rows == 0 || own_.seconds == 0) return;
 
   // A task that holds the others back also drags the average down, so it must aim well below it.
@@ -42,7 +43,10 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
   slow_ = speed < kSlowSpeed;
   const double share = (holding ? 0.5 : 0.92) * speed;
   const double fair = std::clamp(share, 1.0 / 16, 1.0) * step_rows_;
-  const double timely = std::max(kLongestPeriod * average, kFewestRows);
+  // The average counts the tasks that have finished, so it says little about the last few. A task
+  // that achieves over twice the average sizes its steps by its own speed.
+  const double expected = std::max(average, achieved_.rows / achieved_.seconds / 2);
+  const double timely = std::max(kLongestPeriod * expected, kFewestRows);
   // The average tends to 0 while the job stands still.
   const std::chrono::duration<double> period(
       std::min(std::min<double>(step_rows_, timely) / average, kLongestPeriod));

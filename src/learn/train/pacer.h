@@ -57,6 +57,7 @@ class Pacer {
   size_t quota_;
   bool slow_ = false;
   Speed own_;
+  Speed achieved_;  // This task's, with its waits.
   Speed job_;
   std::optional<uint64_t> job_rows_;
   Duration pace_age_{};         // Of that count, at the step before.

@@ -46,6 +46,19 @@ TEST(Pacer, LargeStepsShrinkUntilEachTakesAFewSecondsOfASlowJob) {
   EXPECT_NEAR(pacer.quota(), 40'000, 400);
 }
 
+// A step takes 20 ms whatever its size, and the other 99 tasks have finished.
+TEST(Pacer, TheLastTaskOfAJobKeepsWholeSteps) {
+  constexpr uint32_t kLargeRows = 66'000;
+  Pacer pacer(kLargeRows, 100);
+  Pace pace;
+  for (int i = 0; i < 40; ++i) {
+    const auto rows = static_cast<uint32_t>(pacer.quota());
+    pace.job_rows += rows;
+    pacer.Observe({rows, 20ms + rows * 4us, 10ms}, pace);
+  }
+  EXPECT_EQ(pacer.quota(), kLargeRows);
+}
+
 TEST(Pacer, OneLateStepShortensTheNextAtOnceAndNoLaterOne) {
   constexpr uint32_t kLargeRows = 240'000;
   Pacer pacer(kLargeRows, kWorkers);

@@ -7,7 +7,7 @@
 
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/sampler.h"
-#include "registry/gate/series.h"
+#include "registry/gate/hourly_rates.h"
 
 namespace nightjar {
 namespace {
@@ -21,12 +21,17 @@ pb::Night NightOfLabel(const pb::FurtherLabel& label) {
   return night;
 }
 
+// It has no rows if the night lacks the label.
+pb::Night LabelInNight(const pb::Night& night, const std::string& name) {
+  const auto found = std::ranges::find(night.further_labels(), name, &pb::FurtherLabel::name);
+  return found == night.further_labels().end() ? pb::Night() : NightOfLabel(*found);
+}
+
 Nights EarlierNightsOfLabel(const pb::GatePlan& plan, const std::string& name) {
   Nights earlier;
   if (!plan.parent_binds()) return earlier;
   for (const pb::Night& night : plan.parent().nights()) {
-    const auto found = std::ranges::find(night.further_labels(), name, &pb::FurtherLabel::name);
-    if (found != night.further_labels().end()) *earlier.Add() = NightOfLabel(*found);
+    if (const pb::Night own = LabelInNight(night, name); own.rows() > 0) *earlier.Add() = own;
   }
   return earlier;
 }
@@ -53,10 +58,19 @@ absl::Status CountFurtherLabels(const pb::JobSpec& job, const SpreadRows& sample
   return absl::OkStatus();
 }
 
-void CheckFurtherLabels(const pb::GatePlan& plan, Findings& findings) {
+void CheckFurtherLabels(const pb::InputSpec& spec, const pb::GatePlan& plan, Findings& findings) {
   for (const pb::FurtherLabel& label : plan.further_labels()) {
     const Nights earlier = EarlierNightsOfLabel(plan, label.name());
-    const std::optional<std::string> odd_rate = OddClickRate(earlier, NightOfLabel(label));
+    const auto in_record = [&](const pb::Night& night) {
+      return LabelInNight(night, label.name());
+    };
+    const HoursVerdict by_hours = JudgeByHours(spec, plan, {NightOfLabel(label), in_record});
+    std::optional<std::string> odd_rate;
+    if (by_hours.odd) {
+      odd_rate = DescribeClickRate(*by_hours.odd);
+    } else if (!by_hours.is_known) {
+      odd_rate = OddClickRate(earlier, NightOfLabel(label));
+    }
     // A rare label may miss the sample. That passes once the series has shown it to be so rare.
     if (label.positive_rows() == 0 && label.rows() >= kLeastRowsOfANight &&
         (earlier.empty() || odd_rate)) {

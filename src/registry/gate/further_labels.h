@@ -12,6 +12,6 @@ absl::Status CountFurtherLabels(const pb::JobSpec& job, const SpreadRows& sample
                                 pb::GatePlan& plan);
 
 // Applies `one-class` and `click-rate` to each of them.
-void CheckFurtherLabels(const pb::GatePlan& plan, Findings& findings);
+void CheckFurtherLabels(const pb::InputSpec& spec, const pb::GatePlan& plan, Findings& findings);
 
 }  // namespace nightjar

@@ -149,19 +149,19 @@ bool Covers(const pb::HourCount& before, const pb::HourCount& now) {
   return lost <= kMostLost + 4 / places || std::pow(std::max(1 - lost, 0.0), rows) > 1e-9;
 }
 
-// Such as "0-5, 9".
-std::string ListLostHours(const pb::HourCount& now) {
+}  // namespace
+
+std::string ListHours(uint32_t hours) {
+  const auto has = [&](int hour) { return hour < kHoursOfADay && (hours >> hour & 1) != 0; };
   std::vector<std::string> runs;
   for (int hour = 0; hour < kHoursOfADay; ++hour) {
-    if (ShareOf(now, hour) > 0) continue;
+    if (!has(hour)) continue;
     const int first = hour;
-    while (hour + 1 < kHoursOfADay && ShareOf(now, hour + 1) == 0) ++hour;
+    while (has(hour + 1)) ++hour;
     runs.push_back(first == hour ? absl::StrCat(hour) : absl::StrCat(first, "-", hour));
   }
   return absl::StrJoin(runs, ", ");
 }
-
-}  // namespace
 
 // A sample passes over quiet hours. Names miss none, but may number something else.
 bool SpansADay(const pb::HourCount& count) {
@@ -268,7 +268,8 @@ std::optional<std::string> MissingHours(const Nights& nights, const pb::HourCoun
   if (2 * days <= nights.size() || std::ranges::any_of(earlier, covered)) return std::nullopt;
   return absl::StrFormat(
       "going by %s, the hours %s are missing, which held %.0f%% of the parent's input",
-      now.source(), ListLostHours(now), 100 * std::min(LostShare(*earlier.back(), now), 1.0));
+      now.source(), ListHours(~HoursWithShare(now, 1 / kWholeShare)),
+      100 * std::min(LostShare(*earlier.back(), now), 1.0));
 }
 
 std::string ColumnOfCount(const pb::HourCount& count) {

@@ -27,6 +27,8 @@ uint32_t HoursWithShare(const pb::HourCount& count, double least_share);
 // The share of the input that lies in the hours with a bit in `hours`.
 double ShareOfHours(const pb::HourCount& count, uint32_t hours);
 bool SpansADay(const pb::HourCount& count);
+// The hours with a bit in `hours`, such as "0-5, 9".
+std::string ListHours(uint32_t hours);
 
 // Says which hours are missing, if the series has whole days and no recent night was as short.
 std::optional<std::string> MissingHours(const Nights& nights, const pb::HourCount& now);

@@ -215,7 +215,8 @@ class RepeatJudge {
                              .changed = AtKnownPlaces(nights, files, found.partly)};
       const char* const doubt =
           ids_ ? ". If the rows are new and only their ids recur, add the date's column to --id"
-               : "";
+               : ". If the rows are new, as those of small sorted nights may be, let --id name "
+                 "the columns that identify a row";
       verdict_.set_overlap(DescribeOverlap(model, files, known) + doubt);
     };
     if (shared.any()) return refuse(job_.init(), earlier_, shared);

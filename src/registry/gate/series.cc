@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "registry/gate/findings.h"
 #include "registry/model_io/metrics.h"
@@ -35,7 +36,7 @@ std::vector<double> SortedValues(const Nights& nights, Field field) {
 
 double MedianOf(const std::vector<double>& sorted) { return sorted[sorted.size() / 2]; }
 
-pb::Night Pooled(const pb::Night& a, const pb::Night& b) {
+pb::Night PooledPair(const pb::Night& a, const pb::Night& b) {
   pb::Night both;
   both.set_rows(Impressions(a) + Impressions(b));
   const double share =
@@ -56,7 +57,7 @@ double RateDeviations(const pb::Night& a, const pb::Night& b) {
   const auto nats = [](const pb::Night& night) {
     return static_cast<double>(Impressions(night)) * Entropy(night.label_mean());
   };
-  return std::sqrt(2 * std::max(nats(Pooled(a, b)) - nats(a) - nats(b), 0.0));
+  return std::sqrt(2 * std::max(nats(PooledPair(a, b)) - nats(a) - nats(b), 0.0));
 }
 
 // Each night, pooled with those that differ from it only by chance. Alone, a night of few clicks
@@ -74,7 +75,7 @@ Nights PoolLikeNights(const Nights& nights) {
     for (int j = 0; j < nights.size(); ++j) {
       if (starts[i] != starts[j] || RateDeviations(nights[i], nights[j]) > kAlikeDeviations)
         continue;
-      pool = Pooled(pool, nights[j]);
+      pool = PooledPair(pool, nights[j]);
     }
   }
   return pools;
@@ -84,8 +85,19 @@ Nights PoolLikeNights(const Nights& nights) {
 
 bool RatesDiffer(const pb::Night& a, const pb::Night& b, double factor) {
   const auto [low, high] = std::minmax({a.label_mean(), b.label_mean()});
-  const double pooled = Pooled(a, b).label_mean();
+  const double pooled = PooledPair(a, b).label_mean();
   return high > low * factor && MeansDifferSurely(a, b, pooled * (1 - pooled));
+}
+
+bool RateIsOff(const pb::Night& usual, const pb::Night& tonight, double factor) {
+  const auto [low, high] = std::minmax({usual.label_mean(), tonight.label_mean()});
+  return high > low * factor &&
+         RateDeviations(usual, tonight) >
+             (low == tonight.label_mean() ? kFallDeviations : kRiseDeviations);
+}
+
+pb::Night Pooled(const Nights& nights) {
+  return std::accumulate(nights.begin(), nights.end(), pb::Night(), PooledPair);
 }
 
 // More rows than usual harm nothing, and follow every night that was skipped.
@@ -128,12 +140,7 @@ std::optional<std::string> OddClickRate(const Nights& nights, const pb::Night& t
   const std::vector<double> rates = SortedValues(pools, &pb::Night::label_mean);
   const double seen = rates.back() > 0 ? rates.front() / rates.back() : 1;
   const double factor = std::max(kRateFactor * seen, kLeastRateFactor);
-  const auto differs = [&](const pb::Night& night) {
-    const auto [low, high] = std::minmax({night.label_mean(), tonight.label_mean()});
-    return high > low * factor &&
-           RateDeviations(night, tonight) >
-               (low == tonight.label_mean() ? kFallDeviations : kRiseDeviations);
-  };
+  const auto differs = [&](const pb::Night& night) { return RateIsOff(night, tonight, factor); };
   if (!std::ranges::all_of(pools, differs)) return std::nullopt;
   return absl::StrFormat("%.3g%% of the rows are clicks, where a night has had %.3g%%",
                          100 * tonight.label_mean(), 100 * MedianOf(rates));

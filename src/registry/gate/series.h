@@ -37,5 +37,10 @@ std::optional<std::string> OddMeanRating(const Nights& nights, const pb::Night& 
 
 // Whether two click rates differ by more than `factor`, and beyond chance.
 bool RatesDiffer(const pb::Night& a, const pb::Night& b, double factor);
+// The same with the lower bar for chance that OddClickRate has, for exact totals.
+bool RateIsOff(const pb::Night& usual, const pb::Night& tonight, double factor);
+
+// The impressions of all the nights, and their click rate.
+pb::Night Pooled(const Nights& nights);
 
 }  // namespace nightjar

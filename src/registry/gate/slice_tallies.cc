@@ -171,6 +171,16 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
   return slices;
 }
 
+std::string SlicesOfColumn(const std::string& tallies, uint32_t key) {
+  std::string own;
+  for (size_t at = 0; at + sizeof(StoredSlice) <= tallies.size(); at += sizeof(StoredSlice)) {
+    StoredSlice stored{};
+    std::memcpy(&stored, &tallies[at], sizeof stored);
+    if (stored.column == key) own.append(tallies, at, sizeof stored);
+  }
+  return own;
+}
+
 std::string WithoutSlices(const std::string& tallies, const absl::flat_hash_set<uint32_t>& values) {
   std::string rest;
   for (size_t at = 0; at + sizeof(StoredSlice) <= tallies.size(); at += sizeof(StoredSlice)) {

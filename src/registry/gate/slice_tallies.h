@@ -11,7 +11,7 @@
 
 namespace nightjar {
 
-// A week and a day, so that each weekday is there. Older nights drop their slices.
+// A week and a day, so that each weekday is there. Older nights keep only their hours' slices.
 constexpr int kNightsOfSlices = 8;
 
 // Where no column follows the input's order, this many equal stretches of it stand in for hours.
@@ -42,6 +42,9 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
                        const pb::SampleProfile& profile);
 
 NightSlices UnpackSlices(const pb::Slices& slices);
+
+// The part of Slices.tallies that has the column with this key.
+std::string SlicesOfColumn(const std::string& tallies, uint32_t key);
 
 // Slices.tallies without the values whose features have these low bits.
 std::string WithoutSlices(const std::string& tallies, const absl::flat_hash_set<uint32_t>& values);

@@ -4,6 +4,7 @@
 
 #include "base/numbers.h"
 
+#include "core/master/sizing.h"
 #include "core/master/state/cluster.h"
 #include "core/table/arithmetic.h"
 #include "core/table/matrix_spec.h"
@@ -143,7 +144,8 @@ const Process* Audit::ProcessOf(const pb::ProcessId& process) const {
 // Moves are planned: off a machine with too few cores, or to make up for other machines' faults.
 void Audit::Replaced(const pb::Replacement& entry) {
   const pb::ProcessId& process = entry.process();
-  const bool is_crowded = scenario_.cores <= (IsElastic(scenario_.job) ? 2 : 1);
+  const bool is_crowded =
+      scenario_.cores <= (IsElastic(scenario_.job) ? 2 : CoresOfWorker(scenario_.job));
   const bool has_reason = is_crowded || scenario_.trial == Trial::kPreemption ||
                           scenario_.two_jobs || scenario_.weather > Weather::kMasterFaults;
   if (entry.cause() == pb::Replacement::MOVED && has_reason) {

@@ -322,7 +322,7 @@ void Faults::HangSuccessor(const std::string& name) {
 }
 
 // Once a start has been cut off, the next may honestly be a long one and gets more than the
-// promised time. So does the scoring of a first attempt that had too few steps to warm up.
+// promised time. So does a first attempt that may have got the held-out split of such a start.
 void Faults::EndHangsLikeLongStarts(const StagedJob& job) {
   pb::MasterState state;
   NJ_CHECK(state.ParseFromString(job.saved.state.value_or("")));
@@ -339,9 +339,12 @@ void Faults::EndHangsLikeLongStarts(const StagedJob& job) {
       }
     }
   }
+  const bool scorer_was_cut = std::ranges::any_of(state.tasks(), [](const pb::TaskState& task) {
+    return task.done() && task.attempt().cut_starts() > 0;
+  });
   for (const auto& [task, process] : hung) {
-    const bool first_scores = task->done() && task->attempt().number() == 1;
-    if (task->attempt().cut_starts() == 0 && !first_scores) continue;
+    const bool inherits_cut = scorer_was_cut && task->done() && task->attempt().number() == 1;
+    if (task->attempt().cut_starts() == 0 && !inherits_cut) continue;
     if (warmed_up_.contains(process)) continue;
     world_.Trace("== ", process->name(), " was only slow to start");
     process->hangs = 0;

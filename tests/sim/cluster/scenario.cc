@@ -204,6 +204,9 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   if (overrides.spread) SpreadReplicas(random);
   if (overrides.elastic && !trial) cores = std::min(cores, 2U);  // So that seats are scarce.
   if (overrides.two_jobs) ShareCluster(random);
+  // A worker of `deep` takes all cores of its machine, so servers have to move in beside one.
+  if (hosts_steal() && !overrides.elastic && !two_jobs && job.seed() % 3 == 0)
+    job.set_threads(cores);
   if (weather != Weather::kLasting) return;
   using enum LastingDamage;
   damage = overrides.damage.value_or(

@@ -23,7 +23,8 @@ struct StallShape {
   size_t uncommitted_bytes = ServerLimits().uncommitted_bytes;
   uint32_t spare_server_machines = 0;
   uint32_t master_machines = 3;
-  uint64_t seed = 1;  // Of the world. The job stays the same.
+  bool takes_turns = false;  // One worker trains at a time, and the others wait at shard 0.
+  uint64_t seed = 1;         // Of the world. The job stays the same.
 };
 
 // A calm cluster with a machine for each server.
@@ -111,6 +112,10 @@ class StalledJob {
                           .trial = Trial::kHangs,
                           .step_ms = 100});
     scenario.job.set_custom_worker(shape.custom_worker);
+    if (shape.takes_turns) {
+      scenario.job.set_rows_in_flight(scenario.job.step_rows());
+      scenario.job.set_standing_turns(false);
+    }
     scenario.job.set_step_timeout_ms(shape.step_timeout_ms);
     scenario.job.set_start_timeout_ms(shape.start_timeout_ms);
     scenario.job.set_snapshot_log_bytes(shape.snapshot_log_bytes);

@@ -9,6 +9,13 @@ constexpr Duration kSharedProgressLimit = 30s;
 // A drain may have to wait for the other job's recovery.
 constexpr Duration kGatheringLimit = 2 * kSharedProgressLimit;
 
+// A job that is suspended loses its processes, wherever they run.
+void NoteSuspension(Stage& stage) {
+  if (SuspendedJobs(stage.store.current.job).empty()) return;
+  stage.audit.probes.Hit(Probe::kJobSuspended);
+  for (MachineId id = 0; id < stage.scenario.machines(); ++id) stage.audit.Struck(id);
+}
+
 // Does what `train` does: asks a delegate for the agents, until there is room for the job.
 class SecondCommand : public Node {
  public:
@@ -28,6 +35,7 @@ class SecondCommand : public Node {
     if (!next.ok()) return;
     stage_.world.Trace("== the second job starts: ", next->ShortDebugString());
     current = {*next, current.version + 1};
+    NoteSuspension(stage_);  // The scheduler may end it before the next look.
     next_ = Time::max();
   }
   void OnClosed(Time, ConnectionId) override {}
@@ -55,10 +63,7 @@ class SecondCommand : public Node {
 }  // namespace
 
 TwoJobs::TwoJobs(Stage& stage, std::deque<Machine>& machines, Masters& first)
-    : stage_(stage),
-      machines_(machines),
-      first_(first),
-      second_(stage, stage.second->job, machines) {
+    : stage_(stage), first_(first), second_(stage, stage.second->job, machines) {
   Process& command = stage_.world.Spawn("command", stage_.scenario.machines());
   command.Host(std::make_unique<SecondCommand>(stage_, command, second_.FirstRecord()));
   Watch();
@@ -72,10 +77,7 @@ void TwoJobs::Watch() {
   Audit& audit = stage_.audit;
   audit.probes.Hit(Probe::kJobsSideBySide,
                    RunningJobs(current).size() == 2 && trains(first_) && trains(second_));
-  if (!SuspendedJobs(current).empty()) {
-    audit.probes.Hit(Probe::kJobSuspended);
-    for (const Machine& machine : machines_) audit.Struck(machine.id());
-  }
+  NoteSuspension(stage_);
   const std::string& violation = stage_.second->audit.violation();
   audit.Require(violation.empty(), "the second job", violation);
   stage_.world.After(50ms, [this] { Watch(); });

@@ -18,7 +18,6 @@ class TwoJobs {
   void Watch();
 
   Stage& stage_;
-  std::deque<Machine>& machines_;
   Masters& first_;
   Masters second_;
 };

@@ -8,6 +8,7 @@
 
 #include "core/master/judgement/link_survey.h"
 #include "core/master/judgement/placement.h"
+#include "core/protocol/data_frames.h"
 
 namespace nightjar {
 namespace {
@@ -70,6 +71,18 @@ bool ReachesAnotherMachine(const Cluster& cluster, TaskIndex task) {
     if (wait.shard() < cluster.shards.size()) reached.erase(leader(wait.shard()));
   }
   return !reached.empty();
+}
+
+// A worker that waits for its turn asks only one shard, so its own report understates a cut.
+bool AgentMissesEveryLeader(const Cluster& cluster, TaskIndex task) {
+  const MachineId own = cluster.task(task).attempt().machine();
+  std::set<MachineId> sites;
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    if (cluster.PrimaryReport(shard) == nullptr) continue;
+    sites.insert(cluster.server(cluster.config(shard).primary().server()).attempt().machine());
+  }
+  sites.erase(own);
+  return sites.size() > 1 && std::ranges::includes(cluster.observed.reach.CutFrom(own), sites);
 }
 
 }  // namespace
@@ -235,8 +248,13 @@ std::vector<Links::Complaint> Links::Complaints() {
       const bool is_known = is_cut || cluster_.MachineOf(from)->cut_from == server;
       const Duration excused = is_known || cluster_.IsIdle(wait.shard()) ? Duration{} : kOneFault;
       if (wait.first_contact()) SurveyLinksTo(server, since);
-      complaints.push_back(
-          {task, server, Confirm(from, to, since + excused, limit), wait.first_contact()});
+      // If the worker may reach no server at all, only a survey shows which end is cut off.
+      const bool is_surveyed = cluster_.observed.reach.last_ended() >= began + kSurveyInterval;
+      const bool may_await_turn = AsksForTurns(cluster_.job) && wait.shard() == kTurnKeeper;
+      const bool proven =
+          Confirm(from, to, since + excused, limit) &&
+          (is_surveyed || (!may_await_turn && ReachesAnotherMachine(cluster_, task)));
+      complaints.push_back({task, server, proven});
     }
   }
   return complaints;
@@ -271,23 +289,25 @@ std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
     missing[complaint.task].insert(site);
   }
   const auto is_in_touch = [&](TaskIndex task) {
-    return missing[task].size() == 1 || ReachesAnotherMachine(cluster_, task);
+    return (missing[task].size() == 1 || ReachesAnotherMachine(cluster_, task)) &&
+           !AgentMissesEveryLeader(cluster_, task);
   };
-  // New workers that reach no server at all may share a cut rack, however many they are.
+  // Workers that reach no server at all may share a cut rack, however many they are.
   // They count against the servers only if a survey has found no better machine for them.
+  const Reach& reach = cluster_.observed.reach;
   const bool has_answers = surveyed_ && cluster_.clock.Since(*surveyed_) >= kWitnessedLimit;
-  const auto is_cut_off = [&](const MachineView& machine) {
-    return machine.cut_from || (has_answers && machine.doubted_link);
+  const auto has_no_better_machine = [&](TaskIndex task) {
+    return EveryLodging(cluster_, task, [&](const MachineView& machine) {
+      const auto id = static_cast<MachineId>(&machine - cluster_.machines.data());
+      const auto misses = [&](MachineId site) { return reach.Misses(id, site) > 0; };
+      return machine.cut_from || (has_answers && machine.doubted_link) ||
+             std::ranges::any_of(missing[task], misses);
+    });
   };
-  std::map<TaskIndex, bool> is_newcomer;
-  for (const Complaint& complaint : complaints) {
-    is_newcomer.try_emplace(complaint.task, true).first->second &= complaint.first_contact;
-  }
   for (const auto& [task, sites] : missing) {
     // Nor does a task count that reached them all until it was moved for a third replica.
     if (cluster_.task(task).attempt().moved_for_spare()) continue;
-    if (is_newcomer[task] && !is_in_touch(task) && !EveryLodging(cluster_, task, is_cut_off))
-      continue;
+    if (!is_in_touch(task) && !has_no_better_machine(task)) continue;
     for (const MachineId site : sites) complaining[site].insert(machine_of(task));
   }
   std::vector<Blame> blames;

@@ -34,7 +34,6 @@ class Links {
     TaskIndex task;
     ServerId server;
     bool proven;  // Else it only shows how widely a fault is felt.
-    bool first_contact;
   };
   // Machines whose workers were moved because of one machine's servers alone.
   struct History {

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/master/judgement/median.h"
+#include "core/master/state/strain.h"
 
 namespace nightjar {
 namespace {
@@ -25,7 +26,9 @@ double Ratio(uint64_t own, double usual) { return own == 0 ? 1 : static_cast<dou
 
 }  // namespace
 
-double ShareOfACore(const MachineView& machine) { return std::min(1.0, machine.capacity()); }
+double ShareOfACore(const MachineView& machine) {
+  return std::min(1.0, machine.capacity()) * ShareOfItsTime(machine);
+}
 
 MachineSpeeds::MachineSpeeds(const Cluster& cluster)
     : usual_cpu_(Usual(cluster, &pb::AgentReport::cpu_speed)),

@@ -5,7 +5,7 @@
 
 namespace nightjar {
 
-// What its quota allows one server. Unlike the measurements, this is exact.
+// What the machine's quota and its host allow one server. Unlike the measurements, this is exact.
 double ShareOfACore(const MachineView& machine);
 
 class MachineSpeeds {
@@ -16,8 +16,8 @@ class MachineSpeeds {
   double Of(const MachineView& machine) const;
   // Likewise for a worker, which needs no disk.
   double OfProcessor(const MachineView& machine) const;
-  // Lower is faster, within its quota. Machines within a tenth of each other mostly have the same
-  // rank.
+  // Lower is faster, within its share of a core. Machines within a tenth of each other mostly have
+  // the same rank.
   int Rank(MachineId id) const { return ranks_[id]; }
 
  private:

@@ -96,6 +96,8 @@ void PaceSurvey::SampleTasks(Duration elapsed) {
     const pb::ReplicaReport* report = cluster_.PrimaryReport(id);
     // A shard that is slow to commit may already have the steps that its readers wait for.
     if (report == nullptr || !cluster_.shards[id].calm_since) continue;
+    // A silent primary's last report does not say whom reads wait for now.
+    if (!cluster_.Responsive(cluster_.servers[cluster_.config(id).primary().server()])) continue;
     if (!FewHoldReads(*report)) continue;
     holding.insert(report->holding_tasks().begin(), report->holding_tasks().end());
   }
@@ -342,6 +344,7 @@ bool PaceSurvey::Survey() {
     };
     const bool explained = next->has_more_work() || !std::ranges::all_of(cluster_.servers, settled);
     if (explained && !next->severe()) lagged_seconds_ = 0;
+    next->lagged_seconds = lagged_seconds_;
     next->slow_machine &= lagged_seconds_ >= Seconds(Limit(slot));
   }
   laggard_ = std::move(next);

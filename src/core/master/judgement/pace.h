@@ -29,6 +29,7 @@ struct Laggard {
   std::vector<double> work = {};
   // If it is a worker: those on its machine that are as slow.
   std::vector<TaskIndex> neighbours = {};
+  double lagged_seconds = 0;  // Without a break, and counting mild lag for less.
 };
 
 class PaceSurvey {

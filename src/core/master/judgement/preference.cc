@@ -160,13 +160,18 @@ std::vector<MachineId> SpareMachines(const Cluster& cluster, Slot slot) {
   std::optional<PeerSites> peers;
   if (slot.is_server()) peers.emplace(Arrangement(cluster), slot.id);
   const Needs needs(cluster.job, cluster.draft);
+  // Where workers' threads take every core, a server shares its cores wherever it goes.
+  const double pressure_here = Occupancy(cluster.job, *cluster.MachineOf(slot)).Pressure(cluster);
+  const auto has_core = [&](Occupancy after) {
+    return !after.overloaded() ||
+           (slot.is_server() && after.threads > 1 && after.Pressure(cluster) <= pressure_here);
+  };
   std::vector<MachineId> spares;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     const MachineView& machine = cluster.machines[id];
     const Occupancy after = Occupancy(cluster.job, machine).With(slot);
-    if (Accepts(cluster, machine, slot) && &machine != cluster.MachineOf(slot) &&
-        !after.overloaded() && machine.servers.empty() &&
-        !(peers && (peers->Excludes(id) || peers->IsWorseKind(id))) &&
+    if (Accepts(cluster, machine, slot) && &machine != cluster.MachineOf(slot) && has_core(after) &&
+        machine.servers.empty() && !(peers && (peers->Excludes(id) || peers->IsWorseKind(id))) &&
         !InTrouble(cluster, machine, slot) && IsSteady(cluster, machine) &&
         HasRoom(machine, slot, after, needs)) {
       spares.push_back(id);

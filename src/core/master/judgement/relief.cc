@@ -144,7 +144,13 @@ std::optional<Relief> ChooseRelief(const Cluster& cluster, const Laggard& laggar
   const bool may_hand_over = laggard.slow_primary && !FoundSlow(cluster, *machine);
   const double unmoved =
       may_hand_over ? std::min(worthwhile, forecast.SecondsWithoutItsLead()) : worthwhile;
-  if (forecast.SecondsIfItMoves(spares) < unmoved) return Relief{spare};
+  if (forecast.SecondsIfItMoves(spares) < unmoved) {
+    // Most spells of slowness end by themselves. So a server moves only once it has lagged for as
+    // long as its move would hold up the job, or for 30 s. See journal/spare-machines.md.
+    const double patience =
+        std::min(kWhileCopying * SecondsToCopy(cluster, slot.id), Seconds(kPromise));
+    return laggard.lagged_seconds >= patience ? std::optional(Relief{spare}) : std::nullopt;
+  }
   return unmoved < worthwhile ? std::optional(Relief{}) : std::nullopt;
 }
 

@@ -22,10 +22,22 @@ bool HasStarted(const WorkerView& worker) {
           worker.last_heard - worker.first_heard >= kAWhile);
 }
 
+// How many attempts before this one were cut off as they started. A task's first attempt has no
+// predecessor, but the held-out split that it scores may have come from another task.
+uint32_t CutsBefore(const Cluster& cluster, TaskIndex task) {
+  const pb::AttemptState& attempt = cluster.task(task).attempt();
+  const std::optional<uint32_t>& split = cluster.workers[task].sent.scoring;
+  if (!split || attempt.number() > 1) return attempt.cut_starts();
+  const auto cuts = cluster.observed.scoring_cut_starts.find(*split);
+  return cuts == cluster.observed.scoring_cut_starts.end() ? 0 : cuts->second;
+}
+
 // While most tasks are still starting, they may all be compiling. So only one is cut off, and the
-// others follow once a successor has shown that this helps.
+// others follow once a successor has shown that this helps. A scorer may get no successor, since an
+// idle task can take its split, so scorers do not wait for one.
 bool MayCutStart(const Cluster& cluster, TaskIndex task) {
-  if (cluster.task(task).attempt().cut_starts() > 0) return true;
+  if (cluster.task(task).attempt().cut_starts() > 0 || cluster.workers[task].sent.scoring)
+    return true;
   int balance = 0;
   bool another_was_cut = false;
   for (TaskIndex other = 0; other < cluster.workers.size(); ++other) {
@@ -77,11 +89,10 @@ std::optional<Verdict> JudgeByTimeout(const Cluster& cluster, TaskIndex task,
   // tell. It may also be a compilation with a cold cache, so nobody is blamed. A short
   // --step-timeout says nothing about starts.
   Duration start_limit = std::max(quick_start, kDefaultStepTimeout);
-  for (uint32_t cut = 0; cut < attempt.cut_starts() && start_limit < start; ++cut) {
+  for (uint32_t cuts = CutsBefore(cluster, task); cuts > 0 && start_limit < start; --cuts) {
     start_limit *= kStartLimitGrowth;
   }
-  const bool starts =
-      !compares && !warmed_up && !(cluster.task(task).done() && attempt.number() == 1);
+  const bool starts = !compares && !warmed_up;
   const bool cuts_start = !timed_out && starts && cluster.job.start_timeout_ms() == 0 &&
                           exceeds(start_limit) && MayCutStart(cluster, task);
   if (!timed_out && !cuts_start) return std::nullopt;

@@ -153,6 +153,21 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
   return status;
 }
 
+// A job that has yet to load its save point is in the stall that it inherited: see FirstState.
+Chronicle::Chronicle(const Cluster& cluster) : cluster_(cluster) {
+  if (!cluster.job.has_base() || !IsLoading(cluster)) return;
+  const std::chrono::duration<double> inherited(cluster.draft.summary().longest_stall_seconds());
+  advanced_ = cluster.clock.now() - std::chrono::duration_cast<Duration>(inherited);
+  steps_ = CountSteps();
+}
+
+// The count rises whenever the job advances. Loading the rows of a save point is no advance.
+uint64_t Chronicle::CountSteps() const {
+  uint64_t steps = std::max(cluster_.draft.summary().rows_trained(), cluster_.job.base().rows());
+  for (const pb::TaskState& task : cluster_.draft.tasks()) steps += task.steps();
+  return steps;
+}
+
 pb::JobStatus Chronicle::Update(double saved_share) {
   pb::JobStatus summary = cluster_.draft.summary();
   double cpu_seconds = cluster_.draft.past_cpu_seconds();
@@ -175,10 +190,10 @@ pb::JobStatus Chronicle::Update(double saved_share) {
     summary.set_progress(std::max(summary.progress(), std::min(share, 0.999)));
 
   // Workers time their own waits, but none may be left to do so.
-  uint64_t steps = summary.rows_trained();
-  for (const pb::TaskState& task : cluster_.draft.tasks()) steps += task.steps();
+  const uint64_t steps = CountSteps();
   const bool advanced = std::exchange(steps_, steps) != steps;
-  if (advanced_ && summary.state() == pb::JobStatus::RUNNING) {
+  const bool takes_over = cluster_.job.has_base() && summary.state() == pb::JobStatus::STARTING;
+  if (advanced_ && (summary.state() == pb::JobStatus::RUNNING || takes_over)) {
     const Duration stall = cluster_.clock.Since(*advanced_) - cluster_.clock.overdue();
     summary.set_longest_stall_seconds(std::max(summary.longest_stall_seconds(), Seconds(stall)));
   }

@@ -10,13 +10,14 @@ namespace nightjar {
 // Works out the job's figures over time: progress, rates, history, stalls and CPU.
 class Chronicle {
  public:
-  explicit Chronicle(const Cluster& cluster) : cluster_(cluster) {}
+  explicit Chronicle(const Cluster& cluster);
 
   // Returns the draft's summary with those figures brought up to date. `saved_share` is the share
   // of splits that are wholly saved.
   pb::JobStatus Update(double saved_share);
 
  private:
+  uint64_t CountSteps() const;
   void UpdateRates(const pb::Sample& sample, pb::JobStatus& summary);
   double ForecastSeconds(const pb::Sample& now, const pb::JobStatus& summary) const;
 

@@ -11,7 +11,9 @@ namespace {
 
 // After a failed try, the job trains for this many times as long as it stood still.
 constexpr int kTrainingPerPause = 2;
-constexpr uint32_t kMostDoublingsOfPatience = 7;
+// The least that it trains for doubles with each failed try, from this.
+constexpr Duration kFirstRest = kOneFault / 4;
+constexpr uint32_t kMostDoubledTries = 7;
 
 // Only such a task can commit a step before it hears of a pause. Any other gets that news together
 // with the servers' addresses.
@@ -29,7 +31,7 @@ bool AllTrainingTasks(const Cluster& cluster, absl::FunctionRef<bool(const Worke
 uint32_t Resizer::ChooseTry() {
   if (cluster_.clock.now() < next_look_ && !IsCalledOff()) return 0;
   next_look_ = cluster_.clock.now() + kSurveyInterval;
-  if (IsCalledOff()) failed_tries_ = 0;
+  if (IsCalledOff()) failed_tries_ = long_tries_ = 0;
   request_of_try_ = requested_;
   const bool is_running = cluster_.phase() == pb::JobStatus::RUNNING;
   const bool looks = requested_ == 0 && is_running && cluster_.continuation.may_grow;
@@ -54,16 +56,18 @@ bool Resizer::AllTasksHavePaused() const {
 }
 
 Duration Resizer::Patience() const {
-  return kOneFault * (1 << std::min(failed_tries_, kMostDoublingsOfPatience));
+  return kOneFault * (1 << std::min(long_tries_, kMostDoubledTries));
 }
 
 void Resizer::OnFailed(const std::string& reason) {
   state_.SetPause(0);
   state_.NoteResizeObstacle("the last try failed: " + reason);
-  const Duration rest = kTrainingPerPause * cluster_.clock.Since(try_began_);
-  next_look_ =
-      cluster_.clock.now() + std::max<Duration>(rest, std::min(Patience() / 4, 2 * kPromise));
-  ++failed_tries_;
+  const Duration paused = cluster_.clock.Since(try_began_);
+  const Duration backoff = kFirstRest * (1 << std::min(failed_tries_++, kMostDoubledTries));
+  next_look_ = cluster_.clock.now() +
+               std::max<Duration>(kTrainingPerPause * paused, std::min(backoff, 2 * kPromise));
+  // A try that failed sooner, as on full storage, does not show that the next needs more time.
+  if (paused >= Patience()) ++long_tries_;
 }
 
 std::optional<std::string> Resizer::FindObstacle() const {

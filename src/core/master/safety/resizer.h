@@ -17,7 +17,8 @@ class Resizer {
   // The rest are about the latest try.
   bool IsCalledOff() const { return requested_ != request_of_try_; }
   bool AllTasksHavePaused() const;
-  // How long training may stand still while the try gets nowhere. It doubles with each failed one.
+  // How long training may stand still while the try gets nowhere. It doubles with each one that has
+  // failed after so long.
   Duration Patience() const;
   void OnFailed(const std::string& reason);
   // Why the job cannot be resized after all, now that its save point is written.
@@ -32,6 +33,7 @@ class Resizer {
   uint32_t request_of_try_ = 0;  // 0 if the job grows by itself.
   uint32_t servers_ = 0;
   uint32_t failed_tries_ = 0;
+  uint32_t long_tries_ = 0;  // Those of them that outlasted their patience.
   Moment try_began_{};
   Moment next_look_{};
 };

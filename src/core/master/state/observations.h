@@ -206,6 +206,8 @@ struct Observations {
   std::vector<ShardId> cut_exports;  // The shards that the latest left without a part.
   // By held-out split, which passes from task to task: how often its scoring was cut off as hung.
   std::map<uint32_t, uint32_t> scoring_stalls;
+  // The same for attempts that had not warmed up, and so may only have been compiling.
+  std::map<uint32_t, uint32_t> scoring_cut_starts;
   Moment publishing_advanced{};
   std::vector<Moment> task_advanced;  // When each was last seen to save a step, in any attempt.
   std::map<TaskIndex, std::pair<uint64_t, uint64_t>> task_places;  // Saved split and record.

@@ -315,6 +315,7 @@ uint32_t StateEditor::CountTimeout(TaskIndex id) {
 void StateEditor::NoteCutStart(TaskIndex id) {
   pb::AttemptState& attempt = this->attempt(Slot::Worker(id));
   attempt.set_cut_starts(attempt.cut_starts() + 1);
+  if (const auto split = cluster_.workers[id].sent.scoring) ++observed_.scoring_cut_starts[*split];
   observed_.machines[attempt.machine()].start_was_cut = true;
 }
 

@@ -57,6 +57,11 @@ pb::MasterState FirstState(const MasterSetup& setup) {
   state.set_cuts(setup.origin.cuts());
   *state.mutable_summary()->mutable_save_points() = setup.origin.save_points();
   if (!setup.job.has_base()) return state;
+  // Training has stood still since a resize's cut, or at least since the job before gave up.
+  const double stopped =
+      setup.origin.resizes() ? setup.job.base().seconds() : setup.origin.seconds();
+  state.mutable_summary()->set_longest_stall_seconds(
+      std::max(0.0, Seconds(setup.job_age) - stopped));
   if (setup.manifest.ok()) {
     ResumeFromSavePoint(*setup.manifest, state);
   } else {

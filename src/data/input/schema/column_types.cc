@@ -233,6 +233,20 @@ bool ComeBackLikeIds(const ColumnSample& column, const Numbers& numbers) {
   return returns > std::min(2 * by_chance, rows / 2) + 20;
 }
 
+// The weekday that unseen ones are read as. A first Monday is more like Friday than like Sunday, so
+// this is the latest seen day of the same kind as the next unseen one, or else the `latest` day.
+uint32_t StandInAfter(uint32_t latest, uint32_t unseen) {
+  const auto is_unseen = [&](uint32_t day) { return (unseen >> day % 7 & 1) != 0; };
+  const auto is_weekend = [](uint32_t day) { return day % 7 == 0 || day % 7 == 6; };
+  if (unseen == 0) return latest;
+  uint32_t next = latest + 1;
+  while (!is_unseen(next)) ++next;
+  for (uint32_t day = latest + 7; day > latest; --day) {
+    if (!is_unseen(day) && is_weekend(day) == is_weekend(next)) return day % 7;
+  }
+  return latest;
+}
+
 }  // namespace
 
 bool Varies(std::span<const std::string> values) {
@@ -381,7 +395,7 @@ void NoteWeekdays(const ColumnSample& column, bool has_day_levels, pb::ColumnEnc
   encoding.set_unseen_weekdays(unseen);
   for (uint32_t day = 0; day < rows.size(); ++day) {
     if (rows[day] >= all / 50 && rows[(day + 1) % rows.size()] < all / 50) {
-      encoding.set_last_weekday(day);
+      encoding.set_last_weekday(has_day_levels ? StandInAfter(day, unseen) : day);
     }
   }
 }

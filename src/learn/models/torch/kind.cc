@@ -5,7 +5,11 @@
 
 #include "data/input/encode/column_names.h"
 #include "data/input/encode/values.h"
+#include "data/input/read/level_sample.h"
 #include "job/module.h"
+#include "learn/calibration/output_levels.h"
+#include "learn/calibration/probe.h"
+#include "learn/models/column_averages.h"
 #include "learn/models/deep/kind.h"
 #include "learn/models/deep/layout.h"
 #include "learn/models/feature_matrices.h"
@@ -155,13 +159,45 @@ pb::MatrixSpec MatrixOfValues(const ModelRequest& request, const pb::JobSpec& jo
   return matrix;
 }
 
+// About how many a row has. Each item of a list counts as embedded by the widest table.
+size_t EmbeddedValues(const ModelRequest& request) {
+  size_t values = 0;
+  size_t widest = 0;
+  for (const pb::ModuleTable& table : request.options.module.tables()) {
+    values += size_t{table.width()} * table.columns_size();
+    widest = std::max<size_t>(widest, table.width());
+  }
+  const size_t entries = request.input.sample.features.size() / (request.input.sample.size() + 1);
+  return values +
+         widest * (entries - std::min<size_t>(entries, WidthOfVectors(request.input.spec)));
+}
+
+// The module has base_odds for a start, so its bias begins at 0.
+absl::Status PlanModuleLevel(const ModelRequest& request, pb::JobSpec& job) {
+  const Rows& sample = request.input.sample;
+  if (sample.features.size() > kMostMeanEntriesOfModule * sample.size()) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "the level table of --event-time keeps some rows, and a module's may have at most ",
+        kMostMeanEntriesOfModule, " items and numbers of vectors on average"));
+  }
+  InheritAveragesOfOutputs(request.previous, job);
+  // As in `deep`, what rows teach their own ids cancels in one pass over unweighted clicks.
+  const bool keeps_slopes =
+      !sample.weights.empty() || job.input().outputs_size() > 1 || job.epochs() > 1;
+  *job.mutable_level_sample() =
+      PlanLevelSample(sample, request.input.estimated_rows, job.epochs(), job.servers(),
+                      /*gradients_of_feature=*/0, keeps_slopes ? EmbeddedValues(request) : 0);
+  job.mutable_level_sample()->set_keeps_slopes(keeps_slopes);
+  return absl::OkStatus();
+}
+
 class Torch : public ModelKind {
  public:
   ModelTraits traits() const override {
     ModelTraits traits = KindOf(pb::JobSpec::DEEP).traits();
     traits.custom_worker = true;
     traits.infers_types = false;
-    traits.has_day_levels = false;
+    traits.has_day_levels = false;  // But see HasLevelTable.
     traits.octave_bits =
         1;  // Finer buckets overfit, unless neighbours learn together as deep's do.
     return traits;
@@ -179,7 +215,14 @@ class Torch : public ModelKind {
     for (const pb::ModuleTensor& tensor : module.tensors()) {
       *job.add_matrices() = MatrixOfValues(request, job, tensor);
     }
-    return CheckModuleFits(job);
+    NJ_RETURN_IF_ERROR(CheckModuleFits(job));
+    return HasLevelTable(job.model(), job.input()) ? PlanModuleLevel(request, job)
+                                                   : absl::OkStatus();
+  }
+
+  pb::Calibration Calibrate(const pb::JobSpec& job, const pb::EvalSums& sample,
+                            const pb::TrainedTotals& totals) const override {
+    return CalibrateOutputs(job, sample, totals);
   }
 
   bool Accepts(const pb::JobSpec& /*job*/) const override { return false; }
@@ -189,6 +232,7 @@ class Torch : public ModelKind {
 // The input column behind one that a table embeds. A timestamp T also gives T.weekday.
 const std::string& SourceOfEmbedded(const std::string& name, const pb::InputSpec& input) {
   const auto gives = [&](const std::string& time) { return time + ".weekday" == name; };
+  if (gives(input.event_time())) return input.event_time();
   const auto time = std::ranges::find_if(input.timestamps(), gives);
   return time == input.timestamps().end() ? name : *time;
 }
@@ -241,6 +285,24 @@ absl::Status AddModuleInput(const pb::ModuleSpec& module, pb::InputSpec& input) 
   if (input.features().empty() && input.crosses().empty()) {
     input.mutable_features()->Add(read.begin(), read.end());
   }
+  return absl::OkStatus();
+}
+
+absl::Status AddEventTime(const pb::ModuleSpec& module, const pb::InputSpec& previous,
+                          pb::InputSpec& input) {
+  if (input.event_time().empty()) input.set_event_time(previous.event_time());
+  const std::string& time = input.event_time();
+  if (time.empty() || input.format() != pb::InputSpec::CSV) return absl::OkStatus();
+  const auto is_among = [&](const auto& names) {
+    return NameIndex({names.begin(), names.end()}).Find(time).has_value();
+  };
+  if (is_among(module.numbers())) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--event-time names ", Excerpt(time),
+                     ", which Numbers reads. Embed it for its hour, or name a copy of the column"));
+  }
+  if (!is_among(input.timestamps())) input.add_timestamps(time);
+  if (!input.features().empty() && !is_among(input.features())) input.add_features(time);
   return absl::OkStatus();
 }
 

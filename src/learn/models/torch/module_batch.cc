@@ -10,8 +10,10 @@
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/encode/values.h"
 #include "job/module.h"
+#include "learn/calibration/day_levels.h"
 #include "learn/models/lr/kernels.h"
 #include "learn/models/output_slopes.h"
+#include "learn/models/served_matrix.h"
 #include "registry/model_io/features.h"
 
 namespace nightjar {
@@ -96,7 +98,8 @@ ModuleBatch::ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic, Puller p
     : job_(job),
       arithmetic_(std::move(arithmetic)),
       pull_(std::move(pull)),
-      values_(job.matrices_size()) {
+      values_(job.matrices_size()),
+      levels_(OutputCount(job.input())) {
   const pb::ModuleSpec& module = job.module();
   const pb::InputSpec& input = job.input();
   const NameIndex columns({input.columns().begin(), input.columns().end()});
@@ -132,6 +135,9 @@ ModuleBatch::ModuleBatch(const pb::JobSpec& job, Arithmetic arithmetic, Puller p
 
 void ModuleBatch::Clear() {
   targets_.Clear();
+  for (std::vector<float>& levels : levels_) levels.clear();
+  sampled_.clear();
+  own_.Clear();
   for (std::vector<double>& column : numbers_) column.clear();
   for (Table& table : tables_) {
     table.ids.Clear();
@@ -148,6 +154,11 @@ void ModuleBatch::Add(const Rows& rows) {
     }
   }
   targets_.Add(rows);
+  for (int output = 0; job_.has_level_sample() && output < std::ssize(levels_); ++output) {
+    levels_[output].resize(targets_.size());
+    AddDayLevels(AveragesOf(job_.averages(), output), rows,
+                 std::span(levels_[output]).last(rows.size()));
+  }
   for (size_t i = 0; i < numbers_.size() && number_places_[i] < rows.numbers.size(); ++i) {
     const std::vector<double>& more = rows.numbers[number_places_[i]];
     numbers_[i].insert(numbers_[i].end(), more.begin(), more.end());
@@ -204,8 +215,10 @@ void ModuleBatch::SealTable(MatrixId matrix, std::vector<KeyedValues>& parts) {
 
 std::vector<KeyedValues> ModuleBatch::Seal() {
   margins_.resize(OutputCount(job_.input()) * targets_.size());
+  residuals_.assign(targets_.size(), 0);
   std::vector<KeyedValues> parts;
   for (MatrixId matrix = 0; matrix < tables_.size(); ++matrix) SealTable(matrix, parts);
+  for (const size_t row : sampled_) AddOwnRow(row);
   for (MatrixId matrix = tables_.size(); matrix < values_.size(); ++matrix) {
     const pb::MatrixSpec& spec = job_.matrices(static_cast<int>(matrix));
     KeyedValues& part = parts.emplace_back(KeyedValues{.matrix = matrix});
@@ -239,6 +252,7 @@ void ModuleBatch::Compute(RowRange rows, bool learns) {
   if (rows.count == 0) return;
   if (pull_ && !has_constants_) PullConstants();
   current_ = rows;
+  learns_ = learns;
   arithmetic_(*this, learns);
   has_constants_ = true;
 }
@@ -285,6 +299,68 @@ std::span<const float> ModuleBatch::Score() {
   return margins_;
 }
 
+void ModuleBatch::NoteSampled(size_t row) {
+  if (job_.level_sample().keeps_slopes()) sampled_.push_back(row);
+}
+
+void ModuleBatch::AddOwnRow(size_t row) {
+  std::vector<OwnGradients::Use> uses;
+  for (uint32_t table = 0; table < tables_.size(); ++table) {
+    if (job_.module().tables(static_cast<int>(table)).frozen()) continue;
+    for (uint32_t column = 0; column < tables_[table].columns.size(); ++column) {
+      for (const uint32_t id : tables_[table].columns[column].IdsOf(row)) {
+        uses.push_back({table, column, id});
+      }
+    }
+  }
+  own_.AddRow(row, uses);
+}
+
+void ModuleBatch::AddOwnGradients(uint64_t job_rows, size_t row,
+                                  std::vector<float>& gradients) const {
+  own_.Append(job_rows, row, gradients);
+}
+
+void ModuleBatch::Unlearn(const Rows& sample, const std::function<void()>& pull_squares,
+                          std::span<float> scores) {
+  if (sample.gradients.empty()) return;
+  const std::vector<float> as_trained = margins_;
+  const std::span of_tables = std::span(values_).first(tables_.size());
+  const std::vector<PlainVector<float>> values(of_tables.begin(), of_tables.end());
+  pull_squares();
+  for (size_t row = 0; row < sample.size(); ++row) AddOwnRow(row);
+  own_.FindSteps(sample, scores, of_tables);
+  // The parts of Seal point into `values_`, which must therefore keep its memory.
+  for (size_t matrix = 0; matrix < values.size(); ++matrix) {
+    std::ranges::copy(values[matrix], values_[matrix].begin());
+  }
+  Score();
+  for (size_t i = 0; i < scores.size(); ++i) scores[i] += margins_[i] - as_trained[i];
+}
+
+void ModuleBatch::Gather(const EmbeddingLookup& lookup, float* tensor) const {
+  GatherRows(lookup, values_.at(lookup.table).data(), tensor);
+  own_.TakeBack(lookup, tensor);
+}
+
+void ModuleBatch::Scatter(const EmbeddingLookup& lookup, const float* tensor) {
+  Table& table = tables_.at(lookup.table);
+  AddToRows(lookup, tensor, table.gradients.data());
+  if (sampled_.empty()) return;
+  // An id without a row reads as its noise. Of its occurrences until then, only the one that admits
+  // it is applied.
+  const uint32_t min_count = job_.matrices(static_cast<int>(lookup.table)).min_count();
+  const std::optional<Noise> noise = NoiseOf(job_, lookup.table);
+  std::vector<float> unseen;
+  own_.Note(lookup, tensor, [&](uint32_t id) {
+    if (min_count <= 1) return 1.0F;
+    unseen.assign(lookup.width, 0);
+    if (noise) noise->Fill(table.ids.keys()[id], unseen);
+    const auto values = std::span(values_[lookup.table]).subspan(id * lookup.width, lookup.width);
+    return std::ranges::equal(values, unseen) ? 1 / static_cast<float>(min_count) : 1;
+  });
+}
+
 // A module adds the same base odds to all of its outputs. So of a further output, or of an amount,
 // those odds stand for the mean of the series' first night.
 void ModuleBatch::SetOutputs(RowRange rows, std::span<const float> outputs) {
@@ -299,6 +375,8 @@ void ModuleBatch::SetOutputs(RowRange rows, std::span<const float> outputs) {
         OfOutput(std::span(margins_), targets_.size(), output).subspan(rows.first);
     for (size_t row = 0; row < rows.count; ++row)
       own[row] = gain * outputs[row * width + output % width] + shift;
+    for (size_t row = 0; learns_ && !levels_[output].empty() && row < rows.count; ++row)
+      own[row] += levels_[output][rows.first + row];
   }
 }
 
@@ -339,7 +417,9 @@ EmbeddingLookup ModuleBatch::FindColumns(uint32_t table, std::span<const uint32_
   const std::vector<Column>& all = tables_.at(table).columns;
   EmbeddingLookup lookup{.table = table,
                          .width = job_.matrices(static_cast<int>(table)).width(),
-                         .slot_count = rows.count * columns.size()};
+                         .slot_count = rows.count * columns.size(),
+                         .first_row = rows.first,
+                         .slots_of_row = columns.size()};
   const bool is_plain = std::ranges::none_of(
       columns, [&](uint32_t column) { return all.at(column).tag.has_value(); });
   if (is_plain) lookup.ids.resize(lookup.slot_count);
@@ -362,7 +442,9 @@ EmbeddingLookup ModuleBatch::FindSequences(uint32_t table, uint32_t column, RowR
   const Column& own = tables_.at(table).columns.at(column);
   EmbeddingLookup lookup{.table = table,
                          .width = job_.matrices(static_cast<int>(table)).width(),
-                         .slot_count = rows.count * length};
+                         .slot_count = rows.count * length,
+                         .first_row = rows.first,
+                         .slots_of_row = length};
   for (size_t i = 0; i < rows.count; ++i) {
     const std::span<const uint32_t> ids = own.IdsOf(rows.first + i);
     for (size_t slot = i * length; const uint32_t id : ids.last(std::min(ids.size(), length))) {

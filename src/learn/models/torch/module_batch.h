@@ -8,6 +8,7 @@
 #include "learn/models/grouped_ids.h"
 #include "learn/models/targets.h"
 #include "learn/models/torch/lookup.h"
+#include "learn/models/torch/own_gradients.h"
 
 namespace nightjar {
 
@@ -50,6 +51,11 @@ class ModuleBatch final : public Batch {
   std::optional<KeyedValues> NarrowedPush(MatrixId matrix) override;
   std::vector<double> OutputSums() const override { return output_sums_; }
   std::span<const float> Score() override;
+  std::span<const float> residuals() const override { return residuals_; }
+  void NoteSampled(size_t row) override;
+  void AddOwnGradients(uint64_t job_rows, size_t row, std::vector<float>& gradients) const override;
+  void Unlearn(const Rows& sample, const std::function<void()>& pull_squares,
+               std::span<float> scores) override;
 
   // The rest is for the arithmetic. A table's columns are numbered as in its ModuleTable.
   struct RowRange {
@@ -63,7 +69,10 @@ class ModuleBatch final : public Batch {
   const std::vector<std::vector<double>>& numbers() const { return numbers_; }
   // For one of ModuleSpec.vectors: [row][number], with NaN for each that is missing.
   std::span<const float> Vectors(size_t index, RowRange rows) const;
-  // Takes what the module has returned for some rows: one or more values for each.
+  // By row: what the level table adds to the first output. Empty if the job has none.
+  const std::vector<float>& levels() const { return levels_.front(); }
+  // Takes what the module has returned for some rows: one or more values for each. While it learns,
+  // this adds the rows' levels.
   void SetOutputs(RowRange rows, std::span<const float> outputs);
   // After that, in a job that lists its outputs: the slopes of the rows' weighted losses, by the
   // module's outputs, as [row][output].
@@ -83,6 +92,9 @@ class ModuleBatch final : public Batch {
   // For a tensor of [row][length], which has each list's last items in order, and then zeros.
   EmbeddingLookup FindSequences(uint32_t table, uint32_t column, RowRange rows,
                                 size_t length) const;
+  // These two fill a lookup's tensor, and take its gradient.
+  void Gather(const EmbeddingLookup& lookup, float* tensor) const;
+  void Scatter(const EmbeddingLookup& lookup, const float* tensor);
 
  private:
   struct Column {
@@ -111,6 +123,7 @@ class ModuleBatch final : public Batch {
 
   static void AddColumn(const Rows& rows, Table& table, size_t number);
   void SealTable(MatrixId matrix, std::vector<KeyedValues>& parts);
+  void AddOwnRow(size_t row);
   bool IsConstant(MatrixId matrix) const;
   void PullConstants();
   void Compute(RowRange rows, bool learns);
@@ -127,9 +140,14 @@ class ModuleBatch final : public Batch {
 
   Targets targets_;
   std::vector<std::vector<double>> numbers_;
-  std::vector<float> margins_;  // [output][row]
+  std::vector<float> margins_;              // [output][row]
+  std::vector<std::vector<float>> levels_;  // [output][row]
+  std::vector<float> residuals_;            // All 0: a module's sample needs only its gradients.
+  std::vector<size_t> sampled_;
+  OwnGradients own_{job_};
   std::vector<double> output_sums_;
   RowRange current_{};
+  bool learns_ = false;
 };
 
 }  // namespace nightjar
