@@ -1,0 +1,60 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""HANG. A custom worker without --data that always crashes at the same point is restarted for ever.
+
+The worker keeps its place in the cursor, as the manual offers. After its last record it commits
+`staleness + 1` empty steps, so that a pull shows all tasks' updates, and then writes a summary of the
+weights. That has a bug, and raises. Each successor finds its input done, commits the empty steps, and
+raises again. The job never fails, and `run` never exits: there are dozens of attempts in half a minute,
+each with a log file of its own. With --data, or without the empty steps, the fourth crash fails the job.
+
+It breaks docs/reference/liveness.md: a job "fails if a task crashes 4 times without making progress
+through its input". These attempts push nothing, and do not move the cursor.
+
+The cause: SessionImpl::MakeReport and Commit in src/core/session/session.cc report a saved record and
+note seeking steps only if HasInput(). So the master's StateEditor, in
+src/core/master/state/state_editor.cc, takes any saved step of such a job for progress, and forgives
+the crashes.
+
+The cure that I would try is to count no step as progress that neither pushes nor moves the cursor.
+
+--control: the worker commits no empty steps."""
+
+import rig
+
+WORKER = f"""
+import numpy, nightjar
+from nightjar import Position, StepSummary
+task = nightjar.join()
+keys = task.route(0, numpy.arange(64))
+while (record := task.position.record) < 20:
+    task.push(keys, numpy.ones(64, int))
+    task.commit(StepSummary(Position(0, record), Position(0, record + 1), rows=1))
+for _ in range({0 if rig.CONTROL else "task.job.staleness + 1"}):
+    task.tick(0)
+    task.commit()
+(counts,) = task.pull([keys]).wait()
+numpy.save("no-such-folder/summary.npy", counts)
+task.finish()
+"""
+
+rig.begin(120)
+command = rig.start_worker(
+    rig.COUNTER, WORKER, "--workers", 1, "--state", "state", "--out", "model"
+)
+
+
+def attempts():
+    return max(
+        (task["attempt"] for task in rig.status("--state", "state").get("tasks", [])), default=0
+    )
+
+
+rig.until(
+    lambda: command.code is not None or attempts() > 40, 100, "the job's end or 40 crashes", 0.5
+)
+if command.code is not None:
+    rig.conclude(command.code == 0, f"run exited {command.code}: {command.last}")
+rig.conclude(
+    True, f"the task is at attempt {attempts()}, each with the same crash, and the job runs on"
+)

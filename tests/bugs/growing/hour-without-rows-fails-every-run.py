@@ -1,0 +1,36 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""FALSE REFUSAL. Under --only-new, an hour without traffic whose writer leaves a file with only a
+header makes that run and every later one exit 2 with "--data holds no rows". No --accept lifts it.
+The guide has operators alert on exit code 2, so the alert never clears. The same file is taken
+without a word if it happens to arrive together with another one.
+
+docs/your-logs.md tells writers to do just that: "For an hour without rows, write a file with only a
+header or a blank line." It breaks the promises of docs/reference/growing-folders.md that a run
+exits 0 if there is nothing to train, and that a refusal can be ended with an --accept.
+
+The cause is in FindNewFiles (src/cli/submit/new_files.cc), which passes over only files of 0 bytes.
+SurveyJobInput (src/cli/submit/input_options.cc) then refuses the job. TrainNewFiles notes the file
+in MODEL/_refused, from where it is always tried alone, and so is always refused again.
+
+The cure to try: under --only-new, treat a job whose files hold no rows as nothing new.
+
+--control gives that hour rows."""
+
+from rig import CONTROL, end, give_up
+from rig.cron_hours import ROWS, cron, deliver, place_of, rows_held, write_hour
+
+for hour in range(24):
+    write_hour(hour)
+if cron().code != 0:
+    give_up("the first day was not trained")
+write_hour(24) if CONTROL else deliver(place_of(24), "click,site,user\n")
+runs = [cron()]
+for hour in 25, 26, 27:
+    write_hour(hour)
+    runs.append(cron())
+runs.append(cron("--accept", "all"))
+end(
+    any(run.code != 0 for run in runs[1:]) or rows_held() < 27 * ROWS,
+    f"the runs exited {[run.code for run in runs]}, the last with --accept all: {runs[-1].last}",
+)

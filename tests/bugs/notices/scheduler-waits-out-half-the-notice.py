@@ -1,0 +1,36 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""LOSS. Two jobs have three machines each. Those of the urgent job get SIGTERM. A copy of a server takes about 13 s, well
+within the default --drain-seconds of 20. But the scheduler does nothing for 10 s before it suspends the job of the lower
+priority, so the copy is cut off, and all replicas go with their machines.
+
+It breaks the first promise, "on SIGTERM an agent hands over its replicas", and "jobs run side by side by priority".
+
+The cause is in Scheduler::Decide (src/cluster/sharing/scheduler.cc). kStuckPatience waits for machines that only
+restart, and is applied to machines with notice too. A cure is to act at once when a job is crowded out by a drain.
+
+The slow links stand for a large model on quick ones. --control: there is no other job. Needs root and etcd.
+"""
+
+import rig
+from rig.fleets import Fleet
+
+fleet = Fleet(rig.begin(200), ["master"] * 2 + ["server,worker"] * 6)
+fleet.submit("urgent", "--servers", 3, "--agents", 8, "--priority", 10, megabytes=40)
+fleet.await_whole("urgent")
+if not rig.CONTROL:
+    fleet.submit("night", "--servers", 3)
+    fleet.await_whole("night")
+before = fleet.await_whole("urgent", 200)
+fleet.limit_intake(fleet.boxes[2:], "27mbit")
+left = fleet.preempt(fleet.servers_of(before))
+took = fleet.advances("urgent", 35, beyond=sum(rig.steps_of(before)))
+moved = [
+    (entry["id"], round(entry["seconds"] - before["seconds"]))
+    for entry in fleet.status_of("urgent")["timeline"]
+    if entry["role"] == "server"
+]
+rig.conclude(
+    took is None,
+    f"the agents left after {left} s; servers were replaced at {moved}; {fleet.describe('urgent')}",
+)

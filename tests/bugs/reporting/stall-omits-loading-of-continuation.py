@@ -1,0 +1,58 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""UNTRUE STATEMENT. A job loses all three machines of its shards, and gives them up after 10 s. Its
+continuation takes 12 s more to load the save point from slow storage. The report's `longest_stall_seconds`
+has only the wait. So a stall of over 30 s can be reported as one within the fifth promise.
+
+It breaks the promise of docs/reference/continuations.md that `longest_stall_seconds` covers the whole
+chain. The known issues except only the loading after a resize.
+
+The cause is in MasterShell (src/cli/roles/master_shell.cc), which reports the greatest of the jobs' own
+stalls. The first job's ends when it gives up (src/core/master/safety/giving_up.cc), and the continuation's
+begins only once it has advanced (`advanced_` in src/core/master/reporting/status.cc).
+
+The cure to try is to hand the second of the last advance on to the continuation, and to measure from there.
+
+--control: storage is quick. Needs root and etcd.
+"""
+
+import json
+import signal
+import time
+
+import rig
+from rig.steady_jobs import await_saved, longest_gap, steady_job
+
+folder = rig.begin(200)
+worker, words = steady_job(rows=150_000)
+storage, asked = rig.S3(), []
+
+
+def slow_parts(request, serve):
+    if request.command == "GET" and "-part.snapshot" in request.path and not rig.CONTROL:
+        asked.append(rig.clock())
+        time.sleep(max(0, asked[0] + 12 - rig.clock()))
+    return serve()
+
+
+storage.hook = slow_parts
+store = rig.Etcd().url
+rig.agent(store, "head", "--roles", "master,worker", "--", *worker)
+ring = [rig.agent(store, f"first{n}", "--roles", "server") for n in range(3)]
+options = ["--servers", 3, "--agents", 4, "--give-up-after", "10s", "--save-every", "2s"]
+job = rig.start(*words, *options, "--store", store, "--out", "s3://bucket/model", "--json")
+await_saved(200)
+(rig.ask("status", store) or {}).get("save_point") or rig.give_up("no save point was made")
+pids = [pid for agent in ring for pid in rig.machines.family(agent.pid)]
+for number in signal.SIGSTOP, signal.SIGKILL:
+    rig.signal_all(pids, number)
+for n in range(3):
+    rig.agent(store, f"second{n}", "--roles", "server")
+time.sleep(1)
+await_saved(100, 90)
+rig.write("end", "")
+job.wait(90) == 0 or rig.give_up(f"the job exited {job.code}: {job.last}")
+said, stood = json.loads(job.out)["longest_stall_seconds"], longest_gap()
+rig.conclude(
+    said < stood - 6, f"no step was saved for {stood:.1f} s, and the report says {said:.1f}"
+)

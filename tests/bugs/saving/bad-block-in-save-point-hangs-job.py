@@ -1,0 +1,93 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""HANG: one unreadable block in the newest save point stops a continuation for good.
+
+A job has two save points in a folder, and loses the three machines of its servers. Reading one part
+of the newest save point gives EIO, as a bad sector does. Every other file in --out can be read, and
+the save point before is whole. The continuation neither goes back to that one nor fails: its servers
+are "loading" for ever, and are replaced as hung at ever longer gaps. It was watched for seven
+minutes. Status never names the file or the error. A bad block in the manifest hangs the job in the
+same way, without a master. In the control the part can be read.
+
+It breaks docs/reference/save-points.md: if a part is damaged, "the continuation fails as it loads
+that part, and another takes over from the save point before", and if no server can read its save
+point, the job fails. A flipped bit in the same place costs only seconds. A resize's save point is
+read by the same code.
+
+The cause: CodeOf in src/io/blob/open_file.cc makes EIO Unavailable, and AssignBlame in
+src/registry/model_io/save_points.cc passes that on as an outage, although the files beside it answer.
+ReadRangeOfPart then waits five minutes, but the master replaces the server as hung before that, and a
+hang counts towards no limit. So FindDamageToBase in src/core/master/safety/giving_up.cc never hears
+of it. MasterSeat::Retry waits for the manifest without any limit.
+
+The cure that I would try is to report a part as unreadable once it has failed for half a minute while
+the job's list of inputs could be read, and to go back a save point when two machines say so.
+"""
+
+import glob
+import os
+import time
+
+import rig
+from rig import chains
+
+# Reads fail for the file to which the link $BAD_FILE leads.
+BAD_BLOCK = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+ssize_t pread(int fd, void *to, size_t size, off_t at) {
+  char link[40], name[4096] = "", bad[4096] = "";
+  sprintf(link, "/proc/self/fd/%d", fd);
+  if (at < 4096 && readlink(getenv("BAD_FILE"), bad, sizeof bad - 1) > 0 &&
+      readlink(link, name, sizeof name - 1) > 0 && !strcmp(name, bad)) {
+    errno = EIO;
+    return -1;
+  }
+  return ((ssize_t(*)(int, void *, size_t, off_t))dlsym(RTLD_NEXT, "pread"))(fd, to, size, at);
+}
+"""
+
+rig.begin(260)
+rig.apply_brake()
+libraries = f"{rig.ENV['LD_PRELOAD']} {rig.preload('bad.so', BAD_BLOCK)}"
+rig.ENV.update(LD_PRELOAD=libraries, BAD_FILE=rig.path("bad"))
+store = rig.Etcd().url
+rig.agents(store, 1, "--roles", "master,worker", prefix="hub")
+ring = rig.agents(store, 3, "--roles", "server", prefix="old")
+options = ["--out", "model", "--store", store, "--workers", 2, "--step-rows", 20]
+options += ["--save-every", "1s", "--give-up-after", "10s"]
+job = rig.start("train", *chains.write_night(300_000), *options)
+chains.await_training(
+    store, "two save points", lambda now: (now["save_point"] or {}).get("number", 0) > 1
+)
+
+for machine in ring:
+    chains.power_off(machine)
+time.sleep(2)
+newest = rig.until(lambda: chains.status(store), 20, "status")["save_point"]["number"]
+if not rig.CONTROL:
+    (part,) = glob.glob(rig.path(f"model/parts/*-save{newest}-shard1-part.snapshot"))
+    os.symlink(part, "bad")
+for number in range(3):
+    rig.agent(store, f"new{number}", "--roles", "server")
+
+
+def goes_on_or_ends():
+    now = chains.status(store)
+    return job.code is not None or (now.get("continues") and now["state"] == "running")
+
+
+if rig.wait_for(goes_on_or_ends, 130, 0.5):
+    rig.conclude(False, f"the job did not hang: {chains.last_continuation(job)}")
+now = chains.status(store)
+rig.conclude(
+    True,
+    f"two minutes into the continuation, after {len(now.get('timeline', []))} replacements, it is "
+    f"{now.get('state')}: {now.get('explanation')}",
+)
