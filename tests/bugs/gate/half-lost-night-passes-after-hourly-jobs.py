@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A series has three nights, and then a day of hourly jobs. The click rate has a daily cycle. The next
 job is a whole night again, and it has lost the clicks of every other row, as in the guide's example of
 a bad night. The gate must refuse it, as it does when the day before was trained as one night.

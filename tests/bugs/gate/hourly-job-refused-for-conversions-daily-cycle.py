@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The guide's hourly recipe, with clicks and conversions. People convert less at night, by the same
 amount on every day. After a base of two whole days, the hours after midnight arrive one by one.
 They are just like those hours of the two days before, so each run must publish them.

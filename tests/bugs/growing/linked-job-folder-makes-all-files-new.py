@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """FALSE REFUSAL. The hourly recipe of docs/nightly.md is followed word for word, on a machine where
 /srv/clicks is a link to a data disk. The base is trained in that folder with `nightjar train
 clicks.toml`, and cron runs `nightjar train /srv/clicks/clicks.toml`. The first cron run takes every

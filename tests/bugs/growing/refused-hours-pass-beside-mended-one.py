@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """WRONG ANSWER. Under --only-new, three hours lose half their clicks, and the gate refuses each of
 them. The operator mends the first. The next run publishes all three and exits 0, although two are as
 bad as when they were refused and nobody gave --accept. The model then predicts about 0.7 of the

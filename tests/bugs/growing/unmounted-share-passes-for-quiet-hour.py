@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """UNTRUE STATEMENT. The hourly logs are on a share that /etc/fstab lists. It is not mounted after a reboot.
 Each run of the --only-new command then says "No new files have arrived" and exits 0, while hours arrive and
 the model ages. The guide tells operators to alert on exit codes. Without --only-new, the same empty folder is

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """UNTRUE STATEMENT: after a resize or a continuation, the report calls the earlier training "planning".
 
 A job plans for under a second, trains for 15 s, and is resized. Its report, and `status --json`,

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """WRONG ANSWER. A night of a million rows keeps its 4,900 clicks and one unclicked row in 1,000. Its weights still say
 450, from before the sampling was changed. The held-out rows are right, and have 24,000 clicks. The job's own report says
 that the model predicts over twice those clicks, and yet the gate passes it and the command exits 0. The same error on
