@@ -77,3 +77,9 @@ foreach(flaw SWAP_WITHOUT_CLAIM PUBLISH_WITHOUT_CLAIM SWAP_WHILE_PUBLISHING STAR
         VERSION_BY_OWN_ID)
   check_model(${flaw} fails -D${flaw})
 endforeach()
+
+set(model fallback)
+check_model(fallback holds)
+foreach(flaw DISCARD_AT_ONCE OPEN_BEFORE_SNAPSHOTS GREET_BEFORE_SAVE FALL_BACK_ONCE_OPEN)
+  check_model(${flaw} fails -D${flaw})
+endforeach()

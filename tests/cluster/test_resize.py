@@ -1,5 +1,6 @@
 """A running job gets another number of servers, and trains nothing again."""
 
+import json
 import os
 import shutil
 import signal
@@ -8,7 +9,7 @@ import time
 
 import pytest
 from audit import CountedInput
-from harness import BUILD, NIGHTJAR, ROOT, SANITIZED
+from harness import BUILD, NIGHTJAR, ROOT, SANITIZED, wait_until
 from storage_servers import Proxy, start_nginx
 from test_continuations import TORCH, Ring, needs_python
 
@@ -87,6 +88,79 @@ def test_it_outlasts_its_command_storage_the_master_a_worker_and_a_ring(brake, l
         counted.check(job)
         report = job.finish()
     assert len(report["continuations"]) == 2 and resizes_in(report) == [(3, 6)]
+
+
+def spoil_a_part(out):
+    part = max(out.glob("parts/*-shard1-part.snapshot"), key=lambda file: file.stat().st_mtime)
+    data = bytearray(part.read_bytes())
+    data[len(data) // 2] ^= 1
+    part.write_bytes(data)
+
+
+def replicas_of(lab, status):
+    return list(lab.folder.glob(f"*/servers/{status['job']}/*"))
+
+
+@pytest.mark.parametrize("where", ["local", "on agents"])
+def test_the_old_job_goes_on_if_the_resized_one_cannot_load(brake, lab, etcd, counted, where):
+    """A manifest is written only once every part has been read back."""
+    out, harms = lab.folder / "web/model", [spoil_a_part]
+
+    def spoil_at_manifest(request, forward):
+        if request.command == "PUT" and ".manifest" in request.path and harms:
+            harms.pop()(out)
+        return forward()
+
+    options = {"save_every": "never"}
+    if where == "on agents":
+        Ring(lab, etcd.url)
+        options |= {"store": etcd.url, "agents": 4}
+    with Proxy(start_nginx(lab, lab.folder / "web"), spoil_at_manifest) as web:
+        job = lab.train(**counted.slow_options(out=f"{web.url}/model", **options))
+        job.out = out
+        first = job.wait_for_progress()
+        undone = resize(job, 6, check=False)
+        assert undone.returncode != 0 and "goes on with 3 servers: " in undone.stderr
+        assert "a checksum is wrong" in undone.stderr
+        second = job.wait_for_progress(first)
+        assert (second["job"], len(second["servers"])) == (first["job"], 3)
+        assert replicas_of(lab, first)
+
+        resize(job, 6)
+        wait_until(lambda: not replicas_of(lab, first), "the old replicas to go")
+        counted.check(job)
+        report = job.finish()
+    assert len(report["continuations"]) == 1 and resizes_in(report) == [(3, 6)]
+    assert "could not load" in job.process.output and "from 3 to 6 servers" in job.process.output
+
+
+def test_a_resized_job_restarts_without_its_save_point(brake, lab, counted):
+    job = lab.train(**counted.slow_options())
+    job.wait_for_progress()
+    resize(job, 4)
+    resized = job.wait_for_progress()
+    for part in job.out.glob("parts/*.snapshot"):
+        part.unlink()
+    for server in resized["servers"]:
+        os.kill(server["pid"], signal.SIGKILL)
+    counted.check(job)
+    report = job.finish()
+    assert len(report["continuations"]) == 1 and resizes_in(report) == [(3, 4)]
+
+
+def test_it_is_refused_if_no_loan_could_hold_it(brake, lab, etcd, counted):
+    Ring(lab, etcd.url, cores=2).add(3)
+    agents = wait_until(lambda: len(all := list_agents(lab, etcd.url)) == 7 and all, "the agents")
+    cores = 2 + 3 * max(agent["cores"] for agent in agents if agent["roles"] == ["server"])
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=7, max_cores=cores, workers=1))
+    job.wait_for_progress()
+    refused = resize(job, 5, check=False)
+    assert "--max-cores" in refused.stderr and "5 servers need 5 machines" in refused.stderr
+    assert job.status()["resize"] is None
+
+
+def list_agents(lab, store):
+    return json.loads(lab.run("agents", "--store", store, "--json", check=False).stdout or "[]")
 
 
 def test_the_longest_stall_covers_the_pause_and_the_load_together(brake, lab, counted):

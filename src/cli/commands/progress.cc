@@ -83,6 +83,8 @@ void ProgressDisplay::ShowCrash(const pb::JobStatus& status) {
 }
 
 void ProgressDisplay::ShowContinuations(const pb::JobRecord& job) {
+  // A resize that was undone has left the list.
+  shown_continuations_ = std::min(shown_continuations_, job.continuations_size());
   while (shown_continuations_ < job.continuations_size()) {
     const pb::Continuation& shown = job.continuations(shown_continuations_++);
     const std::string& next = shown_continuations_ < job.continuations_size()
@@ -101,6 +103,15 @@ void ProgressDisplay::ShowContinuations(const pb::JobRecord& job) {
                   base != nullptr ? absl::StrCat("save point ", base->number()) : "the beginning",
                   shown.rows_trained_again());
   }
+}
+
+void ProgressDisplay::ShowUndoneResize(const pb::CurrentJob& job) {
+  const std::string& cause = job.undone_resize();
+  if (std::exchange(undone_resize_, cause) == cause || cause.empty()) return;
+  absl::FPrintF(stderr,
+                "%sThe resized job could not load: %s. Job %s goes on with its old servers, and "
+                "trains nothing again.\n",
+                terminal_ ? kClearLine : "", cause, job.job());
 }
 
 void AnnounceJob(const Submission& submission) {

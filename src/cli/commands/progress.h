@@ -26,6 +26,7 @@ class ProgressDisplay {
   void ShowCrash(const pb::JobStatus& status);
   // Likewise each continuation of the job's chain that has not been shown.
   void ShowContinuations(const pb::JobRecord& job);
+  void ShowUndoneResize(const pb::CurrentJob& job);
 
  private:
   const bool terminal_;
@@ -33,6 +34,7 @@ class ProgressDisplay {
   Time next_;
   bool shown_ = false;
   std::string page_url_;
+  std::string undone_resize_;
   int shown_continuations_ = 0;
   std::set<std::string> shown_crashes_;  // By last line, since paths differ between machines.
 };

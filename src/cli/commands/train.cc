@@ -92,6 +92,7 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
     display.ShowContinuations(continuation);
     followed = record->job();
   }
+  display.ShowUndoneResize(*record);
   if (!record->ended() && record->deadline_unix_ms() != 0) {
     guard.SetDeadline(record->deadline_unix_ms());
   }

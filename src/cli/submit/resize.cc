@@ -9,6 +9,7 @@
 #include "cli/submit/offer.h"
 #include "cli/submit/roster.h"
 #include "cluster/records/continuations.h"
+#include "cluster/sharing/division.h"
 #include "cluster/status/status_text.h"
 #include "core/protocol/save_points.h"
 #include "core/table/snapshot_chunk.h"
@@ -47,18 +48,12 @@ absl::Status CheckLevelSampleFits(const pb::JobRecord& job, uint32_t servers) {
   return absl::OkStatus();
 }
 
-// The job's present replicas are deleted before the new ones are written.
-absl::StatusOr<Offer> OfferToResizedJob(const JobStore& store,
-                                        const std::optional<StateFolder>& local,
-                                        const std::string& job) {
+// Where the disks lack room for both, the job's replicas are deleted before the new ones are
+// written.
+Offer OfferToResizedJob(const PresentAgents& agents, const std::string& job) {
   Offer offer;
-  if (local) {
-    offer = {OfferOfLocalCluster(*local)};
-  } else {
-    NJ_ASSIGN_OR_RETURN(const Roster live, ReadRoster(store));
-    for (const pb::AgentRecord& agent : live.ours) {
-      if (!agent.machine().draining()) offer.push_back(agent.machine());
-    }
+  for (const pb::AgentRecord* agent : agents) {
+    if (!agent->machine().draining()) offer.push_back(agent->machine());
   }
   for (pb::AgentReport& machine : offer) {
     const auto own = machine.replica_bytes().find(job);
@@ -66,6 +61,46 @@ absl::StatusOr<Offer> OfferToResizedJob(const JobStore& store,
       machine.set_disk_bytes(machine.disk_bytes() + own->second);
   }
   return offer;
+}
+
+absl::Status CheckLogsFit(const pb::JobRecord& job, const pb::JobSpec& resized,
+                          const Offer& offer) {
+  if (!job.options().contains(kLogLengthOption)) return absl::OkStatus();
+  const uint64_t longest = DefaultSnapshotLogBytes(resized, offer);
+  if (longest >= std::min(resized.snapshot_log_bytes(), DefaultSnapshotLogBytes(job.spec(), offer)))
+    return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      absl::StrCat("on ", resized.servers(), " servers, the disks have room for logs of ", longest,
+                   " bytes, and the job was given --snapshot-bytes ", resized.snapshot_log_bytes(),
+                   ". Ask for fewer servers, or use more machines"));
+}
+
+// The resized job must fit the cluster, and the part of it that the scheduler could lend.
+absl::Status CheckRoomForResize(const ClusterView& view, const std::optional<StateFolder>& local,
+                                const pb::JobRecord& job, uint32_t servers) {
+  Roster roster;
+  if (local) {
+    *roster.ours.emplace_back().mutable_machine() = OfferOfLocalCluster(*local);
+  } else {
+    NJ_ASSIGN_OR_RETURN(roster, ReadRoster(view.store()));
+  }
+  PresentAgents agents;
+  for (const pb::AgentRecord& agent : roster.ours) agents.push_back(&agent);
+  const std::string& id = OwnIdOf(job);
+  const pb::JobSpec resized = WithServers(job.spec(), servers);
+  NJ_RETURN_IF_ERROR(CheckFits(resized, OfferToResizedJob(agents, id)));
+  NJ_RETURN_IF_ERROR(CheckLogsFit(job, resized, OfferToResizedJob(agents, id)));
+
+  NJ_ASSIGN_OR_RETURN(pb::CurrentJob current, view.Current());
+  pb::CurrentJob* own = FindJobRecord(current, id);
+  if (local || own == nullptr || !IsRunning(*own) || !IsShared(current)) return absl::OkStatus();
+  *own->mutable_demand() = DemandOf(ShapeOf(resized), Needs(ShapeOf(resized)));
+  const absl::Status fits =
+      CheckFits(resized, OfferToResizedJob(Division(current, agents).AgentsOf(id), id));
+  if (fits.ok()) return fits;
+  return {fits.code(), absl::StrCat("counting only the machines that ",
+                                    own->max_cores() > 0 ? "--max-cores and " : "",
+                                    "the other jobs leave to this one, ", fits.message())};
 }
 
 absl::Status CheckMayResize(const pb::CurrentJob& record, const pb::JobRecord& job,
@@ -100,8 +135,7 @@ absl::Status RequestResize(const ClusterView& view, const std::optional<StateFol
   const bool stays = record.spec().servers() == servers;
   if (!stays) {
     NJ_RETURN_IF_ERROR(CheckMayResize(seen, record, servers));
-    NJ_ASSIGN_OR_RETURN(const Offer offer, OfferToResizedJob(view.store(), local, seen.job()));
-    NJ_RETURN_IF_ERROR(CheckFits(WithServers(record.spec(), servers), offer));
+    NJ_RETURN_IF_ERROR(CheckRoomForResize(view, local, record, servers));
   }
   return view.store().UpdateCurrent([&](pb::CurrentJob& current) {
     pb::CurrentJob* own = FindJobRecord(current, seen.job());
@@ -111,8 +145,10 @@ absl::Status RequestResize(const ClusterView& view, const std::optional<StateFol
   });
 }
 
-// OK once the job trains on that many servers. Unavailable, with the reason, until then.
-absl::Status LookAtResize(const ClusterView& view, const std::string& job, uint32_t servers) {
+// OK once the job trains on that many servers. Unavailable, with the reason, until then. `run` is
+// the job's from before the request.
+absl::Status LookAtResize(const ClusterView& view, const std::string& job, uint32_t servers,
+                          uint32_t run) {
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob last, ReadEndOfChain(view, job));
   NJ_ASSIGN_OR_RETURN(const pb::JobRecord record, view.store().ReadJob(last.job()));
   const bool has_them = record.spec().servers() == servers;
@@ -121,9 +157,12 @@ absl::Status LookAtResize(const ClusterView& view, const std::string& job, uint3
     const auto& chain = record.continuations();
     const bool has_lost_base =
         last.resize_to() == 0 && !chain.empty() && !chain.rbegin()->resizes();
-    return absl::AbortedError(absl::StrCat(
-        "job ", last.job(), " goes on with ", record.spec().servers(), " servers: ",
-        has_lost_base ? chain.rbegin()->cause() : "another command has replaced the request"));
+    const bool is_undone = last.run() != run && !last.undone_resize().empty();
+    return absl::AbortedError(
+        absl::StrCat("job ", last.job(), " goes on with ", record.spec().servers(), " servers: ",
+                     is_undone       ? last.undone_resize()
+                     : has_lost_base ? chain.rbegin()->cause()
+                                     : "another command has replaced the request"));
   }
   if (last.suspended()) return absl::UnavailableError("the job is suspended");
   if (!last.ended()) {
@@ -143,13 +182,14 @@ absl::Status LookAtResize(const ClusterView& view, const std::string& job, uint3
 
 absl::Status ResizeJob(const ClusterView& view, const std::optional<StateFolder>& local,
                        const std::string& job, uint32_t servers) {
+  NJ_ASSIGN_OR_RETURN(const pb::CurrentJob before, ReadEndOfChain(view, job));
   absl::Status status;
   do {
     status = RequestResize(view, local, job, servers);
   } while (absl::IsAborted(status));
   NJ_RETURN_IF_ERROR(status);
   for (std::string said;; std::this_thread::sleep_for(kBetweenResizeLooks)) {
-    status = LookAtResize(view, job, servers);
+    status = LookAtResize(view, job, servers, before.run());
     if (!absl::IsUnavailable(status)) return status;
     // Reasons count seconds and servers, and a line is worth printing only if more has changed.
     std::string reason(status.message());

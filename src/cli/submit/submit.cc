@@ -86,7 +86,8 @@ class Submitter {
     if (local_) {
       const std::string& job = current_.record.job();
       NJ_ASSIGN_OR_RETURN(const MasterLog master, store_.ReadMaster(job));
-      NJ_RETURN_IF_ERROR(local_->CheckStoreIsNotOlder(job, master.sequence()));
+      NJ_RETURN_IF_ERROR(
+          local_->CheckStoreIsNotOlder(job, master.sequence(), NewestJob(current_.record)));
     }
     if (own_ == nullptr) return ExamineNew();
 

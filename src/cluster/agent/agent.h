@@ -67,6 +67,7 @@ class Agent : public Node {
   bool TellWork();
   void CleanUp();
   void ReportCrash(Time now);
+  void StandAsideWithoutOut(Time now);
   void Schedule(Time now);
   // Swaps in the cluster's record with this one of the agent's job.
   void SwapJob(Time now, pb::CurrentJob job);

@@ -34,11 +34,40 @@ void StartContinuation(pb::CurrentJob& current, const std::string& ended, const 
   if (base != nullptr && base->resizes() && ServersAfter(*base) == after.resize_to())
     after.clear_resize_to();
   after.set_agents(continuation.agents());
+  after.clear_undone_resize();
+  if (continuation.keeps_replicas()) after.set_fallback(ended);
 
-  // Its replicas can never be used again, and the continuation needs their room.
+  // No command may resume it. Unless it is the fallback, its replicas go at once.
   before->set_continued_by(next);
   before->set_discarded(true);
   before->set_starts_since_end(1);
+  current = PutFirst(std::move(current), std::move(after));
+}
+
+void FallBack(pb::CurrentJob& current, const std::string& ended,
+              const pb::Continuation& continuation) {
+  pb::CurrentJob* failed = FindJobRecord(current, ended);
+  NJ_CHECK(failed != nullptr && failed->ended() && failed->abandoned().empty());
+  const pb::CurrentJob* kept = FindJobRecord(current, failed->fallback());
+  NJ_CHECK(kept != nullptr && continuation.falls_back());
+
+  // A command may have resumed the failed job with another deadline, or other logins.
+  pb::CurrentJob after = *failed;
+  ForgetMasters(after);
+  after.clear_ended();
+  after.clear_fallback();
+  after.set_job(kept->job());
+  after.set_run(failed->run() + 1);
+  after.set_attempt(kept->attempt());
+  after.set_first_job(kept->first_job());
+  after.set_continues(kept->continues());
+  *after.mutable_demand() = kept->demand();
+  after.set_agents(continuation.agents());
+  after.set_undone_resize(continuation.cause());
+
+  failed->set_continued_by(kept->job());
+  failed->set_discarded(true);
+  failed->set_starts_since_end(1);
   current = PutFirst(std::move(current), std::move(after));
 }
 

@@ -6,6 +6,10 @@
 //
 // One swap of the cluster's record ends a job and starts its continuation, so a chain never has two
 // jobs that run. spec/continuation.pml shows that it then publishes at most once.
+//
+// A resized job keeps its replicas as its continuation's *fallback*, until that one opens to its
+// workers. If the continuation ends before then, another swap lets the old job go on under its old
+// id. spec/fallback.pml shows that this loses no acknowledged step.
 #pragma once
 
 #include "cluster/records/earlier_jobs.h"
@@ -33,6 +37,10 @@ bool MayBeContinued(const pb::CurrentJob& job, bool advanced);
 // ended it. The id must be above NewestJob.
 void StartContinuation(pb::CurrentJob& current, const std::string& ended, const std::string& next,
                        const pb::Continuation& continuation);
+
+// Lets the fallback of `ended` go on in its place, on the same terms.
+void FallBack(pb::CurrentJob& current, const std::string& ended,
+              const pb::Continuation& continuation);
 
 // The record of the last job in the chain that has this job. Null if the cluster has forgotten it.
 const pb::CurrentJob* FindEndOfChain(const pb::CurrentJob& current, const std::string& job);

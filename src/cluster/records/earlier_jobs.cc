@@ -54,11 +54,12 @@ pb::CurrentJob Succeed(pb::CurrentJob current, pb::CurrentJob next) {
   next = PutFirst(std::move(current), std::move(next));
   int resumable = 0;
   int unreported = 0;
+  const pb::CurrentJob all = next;
   for (pb::CurrentJob& job : std::exchange(*next.mutable_earlier(), {})) {
     if (job.ended()) job.set_starts_since_end(job.starts_since_end() + 1);
     const bool stays = !job.ended() || (NeedsReplicas(job) && ++resumable <= kMostRemembered) ||
                        (AwaitsItsCommand(job) && ++unreported <= kMostRemembered) ||
-                       job.starts_since_end() <= kAlwaysRemembered;
+                       job.starts_since_end() <= kAlwaysRemembered || IsFallback(all, job.job());
     if (stays) *next.add_earlier() = std::move(job);
   }
   return next;
@@ -90,6 +91,7 @@ void ForgetMasters(pb::CurrentJob& job) {
   job.clear_stranded();
   job.clear_exposed();
   job.clear_failed_on();
+  job.clear_attempt_without_out();
   job.clear_last_crash();
   job.clear_silent();
   job.clear_copiers();

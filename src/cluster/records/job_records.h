@@ -74,6 +74,14 @@ inline bool NeedsReplicas(const pb::CurrentJob& job) {
   return !job.succeeded() && !job.discarded();
 }
 
+// Whether some job of the cluster may yet fall back on the job with this id.
+inline bool IsFallback(const pb::CurrentJob& current, const std::string& id) {
+  const auto falls_back = [&](const pb::CurrentJob& job) {
+    return NeedsReplicas(job) && job.fallback() == id;
+  };
+  return falls_back(current) || std::ranges::any_of(current.earlier(), falls_back);
+}
+
 // It may go on, but has no master now to look after its replicas.
 inline bool IsDormant(const pb::CurrentJob& job) {
   return !job.job().empty() && NeedsReplicas(job) && !IsRunning(job);

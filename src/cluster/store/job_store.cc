@@ -241,9 +241,7 @@ absl::StatusOr<pb::JobRecord> JobStore::ReadJob(const std::string& job) const {
     NJ_ASSIGN_OR_RETURN(pb::JobRecord first, ReadJob(stored.record.spec().id()));
     first.MergeFrom(stored.record);
     const pb::SavePoint* base = NewestSavePoint(*first.continuations().rbegin());
-    if (base != nullptr && !base->servers().empty()) {
-      *first.mutable_spec() = WithServers(first.spec(), ServersAfter(*base));
-    }
+    if (base != nullptr) *first.mutable_spec() = ShapedBy(first.spec(), *base);
     return first;
   }
   UpgradeJobRecord(stored.record);

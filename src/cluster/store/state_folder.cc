@@ -66,6 +66,7 @@ uint64_t BytesUnder(const fs::path& folder) {
   return bytes;
 }
 
+// Apart from a fallback's, which go before the job that replaces it trains.
 bool KeepsReplicasOf(const pb::CurrentJob& current, const std::string& job) {
   if (job == current.job() || job > NewestJob(current)) return true;
   const pb::CurrentJob* earlier = FindJobRecord(current, job);
@@ -189,7 +190,9 @@ void StateFolder::RemoveServersOfOtherJobs(const std::string& job,
 }
 
 void StateFolder::RemoveSpentJobs(const pb::CurrentJob& current, const std::string& cluster) const {
-  const auto is_needed = [&](const std::string& job) { return KeepsReplicasOf(current, job); };
+  const auto is_needed = [&](const std::string& job) {
+    return KeepsReplicasOf(current, job) || IsFallback(current, job);
+  };
   for (const pb::CurrentJob& listed : JobRecords(current)) {
     if (!is_needed(listed.job())) RemoveServers(listed.job());  // A full disk takes no note.
     NoteJob(listed.job(), cluster);
@@ -237,7 +240,8 @@ void StateFolder::NoteStoreSequence(const std::string& job, uint32_t servers,
   }
 }
 
-absl::Status StateFolder::CheckStoreIsNotOlder(const std::string& job, uint64_t sequence) const {
+absl::Status StateFolder::CheckStoreIsNotOlder(const std::string& job, uint64_t sequence,
+                                               const std::string& newest_job) const {
   const auto older_than = [&](const fs::path& folder) {
     return absl::FailedPreconditionError(absl::StrCat(
         "the store in ", store_folder().string(), " is older than the servers' state in ",
@@ -245,7 +249,7 @@ absl::Status StateFolder::CheckStoreIsNotOlder(const std::string& job, uint64_t 
         "start over with --fresh"));
   };
   for (const std::string& other : JobsIn(root_ / "servers")) {
-    if (other > job) return older_than(root_ / "servers" / other);
+    if (other > std::max(job, newest_job)) return older_than(root_ / "servers" / other);
   }
   if (job.empty()) return absl::OkStatus();
   for (const uint32_t id : ServersOf(job)) {

@@ -78,7 +78,9 @@ class StateFolder {
   // master marks their folders with each write's sequence number, before it acts on that write.
   void NoteStoreSequence(const std::string& job, uint32_t servers, uint64_t sequence) const;
   // Fails if a server here has seen more than a store whose current job is at `sequence`.
-  absl::Status CheckStoreIsNotOlder(const std::string& job, uint64_t sequence) const;
+  // `newest_job` is the store's, which is above `job` if that has gone on as a fallback.
+  absl::Status CheckStoreIsNotOlder(const std::string& job, uint64_t sequence,
+                                    const std::string& newest_job = "") const;
 
  private:
   Path OfJob(const char* kind, const std::string& job) const;

@@ -203,6 +203,7 @@ class MasterImpl final : public Master {
     for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) {
       const pb::ReplicaReport* primary = cluster_.PrimaryReport(shard);
       if (primary == nullptr || !primary->serving()) return;
+      if (cluster_.job.has_base() && NeedsBase(cluster_, shard)) return;
     }
     state_.AdmitWorkers();
   }

@@ -35,6 +35,9 @@ struct ContinuationPolicy {
   bool is_spent = false;
   std::optional<Duration> save_every;  // The least time between cuts. Nothing: there are none.
   bool may_grow = false;               // It gets more servers by itself if its tables need them.
+  bool scales_log = true;              // False if the user gave JobShape.snapshot_log_bytes.
+  bool has_fallback = false;           // As in CurrentJob.
+  bool is_fallback = false;            // It goes on because its resized job could not load.
 };
 
 struct MasterSetup {

@@ -54,10 +54,6 @@ void Checkpointer::DemandDelta(LogIndex from) {
   demanded_from_ = std::min(from, demanded_from_.value_or(from));
 }
 
-bool Checkpointer::MayInterrupt() const {
-  return !underway_ || !(hurried_ || finishing() || underway_->wanted_bytes > 0);
-}
-
 void Checkpointer::BeginSnapshotNow(std::function<void()> on_finished) {
   NJ_CHECK(MayInterrupt());
   if (underway_) {

@@ -33,7 +33,12 @@ class Checkpointer {
   void DemandDelta(LogIndex from);
   // The weights have one frozen view, so a snapshot that cannot wait discards the checkpoint under
   // way. That is allowed only if nobody waits for that one, and its files are not about to change.
-  bool MayInterrupt() const;
+  bool MayInterrupt() const { return !IsAwaited() && !finishing(); }
+  bool IsAwaited() const { return underway_ && (hurried_ || underway_->wanted_bytes > 0); }
+  // Writes the rest of the checkpoint under way at full speed, even if a slow joiner follows it.
+  void WriteRest() {
+    if (underway_) underway_->wanted_bytes = UINT64_MAX;
+  }
   // Begins a snapshot of what is applied, at full speed. `on_finished` runs once it has its name.
   void BeginSnapshotNow(std::function<void()> on_finished);
   uint64_t snapshots_begun() const { return snapshots_begun_; }

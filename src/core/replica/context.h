@@ -36,6 +36,7 @@ struct ServerContext {
   bool checkpoint_underway = false;      // In one of this server's replicas.
   std::optional<Time> slow_write_ended;  // The latest piece of disk work that took long.
   std::optional<ExportStart> latest_export;
+  std::optional<Time> lacked_out;  // See NoteUseOfOut.
   TimesByStage stage_times;
   LogTurns log_turns;
   LinkShare link_share;
@@ -49,6 +50,13 @@ struct ServerContext {
     member.set_server(setup.id);
     member.set_attempt(setup.attempt);
     return member;
+  }
+  // Takes the result of a call to --out. Returns whether it failed in a way that may be this
+  // machine's alone. The master then prefers other machines for such work.
+  bool NoteUseOfOut(const absl::Status& status) {
+    if (!absl::IsFailedPrecondition(status) && !absl::IsPermissionDenied(status)) return false;
+    lacked_out = now;
+    return true;
   }
   uint32_t MillisSince(Time then) const { return ToMilliseconds(now - then); }
   void AddSilence(google::protobuf::RepeatedPtrField<pb::Silence>& list, uint32_t id,

@@ -147,7 +147,7 @@ absl::Status GatherPart(const ServerSetup& setup, ShardId from, ShardId shard,
     head.MergeFrom(more);
     return absl::OkStatus();
   };
-  NJ_ASSIGN_OR_RETURN(const StoredPart part, setup.open_base(from));
+  NJ_ASSIGN_OR_RETURN(const StoredPart part, setup.open_part(setup.job.base().number(), from));
   NJ_ASSIGN_OR_RETURN(const std::vector<Extent> index,
                       ReadIndex(part, PartHeaderRecord(setup.job.base(), from).view()));
   for (const Extent& extent : index) {
@@ -164,6 +164,15 @@ absl::Status GatherPart(const ServerSetup& setup, ShardId from, ShardId shard,
 std::unique_ptr<AppendFile> DealPart(const ServerSetup& setup, const pb::SavePoint& save_point,
                                      ShardId shard, std::unique_ptr<AppendFile> file) {
   return std::make_unique<PartDealer>(setup, ServersAfter(save_point), shard, std::move(file));
+}
+
+absl::Status CheckDealtPart(const StoredPart& part, const pb::SavePoint& save_point, ShardId shard,
+                            std::atomic<uint64_t>& bytes_read) {
+  NJ_RETURN_IF_ERROR(ReadIndex(part, PartHeaderRecord(save_point, shard).view()).status());
+  return ReadRecordsOfPart(part, 0, part.size, [&](ByteView record) {
+    bytes_read += record.size();
+    return absl::OkStatus();
+  });
 }
 
 // Every replica reads the parts in the same order, and so gives its rows the same places.

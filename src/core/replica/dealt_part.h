@@ -11,6 +11,8 @@
 // All parts hold the same steps, so every new shard takes the lines of part 0's ledger.
 #pragma once
 
+#include <atomic>
+
 #include "core/replica/replica_state.h"
 #include "core/replica/server.h"
 
@@ -20,6 +22,10 @@ namespace nightjar {
 // outlive the result.
 std::unique_ptr<AppendFile> DealPart(const ServerSetup& setup, const pb::SavePoint& save_point,
                                      ShardId shard, std::unique_ptr<AppendFile> file);
+
+// Reads all of the part, and gives DataLoss unless it is whole and sound. It blocks on storage.
+absl::Status CheckDealtPart(const StoredPart& part, const pb::SavePoint& save_point, ShardId shard,
+                            std::atomic<uint64_t>& bytes_read);
 
 // A new shard's ledger and weights, from all parts of JobShape.base. It blocks on storage.
 absl::StatusOr<ReplicaState> GatherDealtParts(const ServerSetup& setup, ShardId shard);

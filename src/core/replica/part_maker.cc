@@ -16,10 +16,9 @@ namespace {
 // The master repeats its order every few seconds. Without one, that master is gone.
 constexpr Duration kOrderLasts = 20s;
 constexpr Duration kRoomCheckInterval = 500ms;
-// Each shard has two lanes here, above those of disk_lanes.h. Storage may block the first.
-constexpr uint32_t kFirstLane = uint32_t{1} << 30;
-
-uint32_t UploadLane(ShardId shard) { return kFirstLane + 2 * shard.value(); }
+// The sync of a large file shows no progress either, so each write that is given up doubles this.
+constexpr Duration kFirstWritePatience = 1min;
+constexpr uint32_t kMostDoubledWrites = 5;
 
 // Whether a save point that resizes says from and to how many servers.
 bool NamesItsServers(const pb::SavePoint& save_point) {
@@ -68,7 +67,19 @@ void PartMaker::Poll() {
   if (context_.now - part_->last_order >= (part_->snapshot ? kOrderLasts : kLongestHold)) {
     return Abandon(part_->snapshot ? "the master is gone" : "it was busy with a checkpoint");
   }
+  if (WriteHangs()) {
+    ++hung_writes_;
+    return Abandon("storage has stopped taking it");
+  }
   part_->snapshot ? CheckRoom() : TryToBegin();
+}
+
+bool PartMaker::WriteHangs() {
+  if (!part_->write_advanced) return false;
+  const Time progress = part_->upload->progress;
+  if (std::exchange(part_->progress, progress) != progress) part_->write_advanced = context_.now;
+  return context_.now - *part_->write_advanced >=
+         kFirstWritePatience * (1 << std::min(hung_writes_, kMostDoubledWrites));
 }
 
 void PartMaker::TryToBegin() {
@@ -115,8 +126,9 @@ void PartMaker::WriteOn() {
                       save_point = part_->save_point](Upload& upload) -> absl::Status {
     if (upload.stop.stop_requested()) return absl::CancelledError();
     NameThread("upload", shard);
-    const StoppableStorage stoppable(upload.stop.get_token());
+    const StoppableStorage stoppable(upload.stop.get_token(), &upload.progress);
     if (!upload.file) {
+      NJ_RETURN_IF_ERROR(setup.check_out());
       NJ_ASSIGN_OR_RETURN(upload.file, setup.create_part(save_point.number(), shard));
       if (save_point.resizes())
         upload.file = DealPart(setup, save_point, shard, std::move(upload.file));
@@ -126,11 +138,13 @@ void PartMaker::WriteOn() {
     NJ_RETURN_IF_ERROR(upload.file->Append(std::array{records->view()}));
     return last ? upload.file->Sync() : absl::OkStatus();
   };
+  part_->write_advanced = context_.now;
   context_.background.Run(
-      UploadLane(storage_.shard()),
-      [write, upload = part_->upload] { upload->status = write(*upload); },
+      lane_.number(), [write, upload = part_->upload] { upload->status = write(*upload); },
       WhileOpen([this, last, bytes = records->size()] {
+        part_->write_advanced.reset();
         const absl::Status status = part_->upload->status;
+        context_.NoteUseOfOut(status);
         if (!status.ok()) return Abandon(std::string(status.message()));
         report_.set_bytes(report_.bytes() + bytes);
         if (!last) return ReadOn();
@@ -151,7 +165,7 @@ void PartMaker::CheckRoom() {
                           (is_third ? 3 * ShardMap(context_.job()).replicas_per_server() : 1);
   const auto has_room = std::make_shared<bool>();
   context_.background.Run(
-      UploadLane(storage_.shard()) + 1,
+      StorageLane(StorageLane::kRoomCheck, storage_.shard()).number(),
       [&setup = context_.setup, needed, has_room] {
         *has_room = setup.free_disk_bytes() >= needed;
       },
@@ -177,7 +191,8 @@ void PartMaker::Close() {
   storage_.Close(std::move(part->source));
   part->upload->stop.request_stop();
   context_.background.Run(
-      UploadLane(storage_.shard()), [upload = part->upload] { upload->file.reset(); }, [] {});
+      lane_.number(), [upload = part->upload] { upload->file.reset(); }, [] {});
+  if (part->write_advanced) lane_.Leave();
 }
 
 }  // namespace nightjar

@@ -6,9 +6,11 @@
 // goes wrong here only costs that save point.
 #pragma once
 
+#include <atomic>
 #include <stop_token>
 
 #include "core/replica/acknowledgement_hold.h"
+#include "core/replica/storage_lane.h"
 
 namespace nightjar {
 
@@ -33,6 +35,7 @@ class PartMaker {
     std::stop_source stop;
     std::unique_ptr<AppendFile> file;
     absl::Status status;
+    std::atomic<Time> progress;
   };
   struct Part {
     pb::SavePoint save_point;
@@ -40,6 +43,9 @@ class PartMaker {
     Time last_order;
     std::optional<uint64_t> snapshot;  // As in Checkpointer::snapshots_begun. Nothing until begun.
     Time next_room_check;
+    // While a write is under way: when it began or last got somewhere, and the lane's sign of that.
+    std::optional<Time> write_advanced;
+    Time progress;
     bool is_wanted = false;  // The cut has passed the master's check.
     std::shared_ptr<ReplicaStorage::OpenFiles> source;
     std::optional<ReplicaStorage::CheckpointRun> unsent;
@@ -53,6 +59,7 @@ class PartMaker {
   void ReleaseAcknowledgements();
   void ReadOn();
   void WriteOn();
+  bool WriteHangs();
   void CheckRoom();
   void Abandon(std::string_view reason);
   void Close();
@@ -60,6 +67,8 @@ class PartMaker {
   ServerContext& context_;
   ReplicaStorage& storage_;
   AcknowledgementHold* hold_ = nullptr;
+  StorageLane lane_{StorageLane::kUpload, storage_.shard()};
+  uint32_t hung_writes_ = 0;
   std::shared_ptr<Part> part_;
   pb::UploadReport report_;
 };

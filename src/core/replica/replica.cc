@@ -111,7 +111,11 @@ void Replica::OnExportOrder(const pb::ExportOrder& order) {
 }
 
 void Replica::OnCutOrder(ConnectionId master, const pb::CutOrder& order) {
-  if (storage_.ready()) parts_.OnOrder(master, order);
+  if (order.step() == pb::CutOrder::READ) return reader_.Read(order.save_point());
+  if (order.step() == pb::CutOrder::DROP) reader_.Stop(order.save_point().number());
+  if (!storage_.ready()) return;
+  if (order.step() != pb::CutOrder::PREPARE) return parts_.OnOrder(master, order);
+  if (!storage_.checkpointer().MayInterrupt()) storage_.checkpointer().WriteRest();
 }
 
 void Replica::OnClosed(ConnectionId connection) {
@@ -156,15 +160,21 @@ void Replica::Export() {
   auto part = std::make_shared<absl::StatusOr<std::string>>();
   context_.background.Run(
       TakeExportLane(),
-      [this, part, settlement = export_order_->settlement(),
+      [this, part, order = *export_order_,
        keyed = storage_.state().ledger.totals().keyed_counters.Serialize()] {
         NameThread("export", storage_.shard());
-        *part = context_.setup.export_part({storage_.shard(), *exporting_, settlement, keyed});
+        const absl::Status seen =
+            order.is_last_resort() ? absl::OkStatus() : context_.setup.check_out();
+        *part = seen.ok() ? context_.setup.export_part(
+                                {storage_.shard(), *exporting_, order.settlement(), keyed})
+                          : seen;
       },
-      [this, part] {
+      [this, part, is_last_resort = export_order_->is_last_resort()] {
         exporting_.reset();
-        exported_ = *part;
         context_.report_soon = true;
+        // The master moves the lead to another machine, or orders this export as its last resort.
+        if (context_.NoteUseOfOut(part->status()) && !is_last_resort) return export_order_.reset();
+        exported_ = *part;
       });
 }
 
@@ -198,7 +208,10 @@ void Replica::Report(pb::ServerReport& report) const {
   replica.set_files_damaged(storage_.files_damaged());
   replica.set_damage_recurs(storage_.damage_recurs());
   if (parts_.report().number() > 0) *replica.mutable_upload() = parts_.report();
+  reader_.Report(replica);
   if (!storage_.ready()) return;
+  replica.set_needs_base(storage_.needs_base());
+  replica.set_delays_cut(storage_.checkpoint_is_awaited());
   const ReplicaState& state = storage_.state();
   replica.mutable_last()->set_term(LastTerm(state.log));
   replica.mutable_last()->set_index(state.last());

@@ -4,6 +4,7 @@
 
 #include "core/replica/backup.h"
 #include "core/replica/part_maker.h"
+#include "core/replica/part_reader.h"
 #include "core/replica/primary.h"
 
 namespace nightjar {
@@ -46,6 +47,7 @@ class Replica {
   Time left_out_until_;
   std::unique_ptr<Primary> primary_;
   PartMaker parts_{context_, storage_};
+  PartReader reader_{context_, storage_.shard()};
 
   // Messages for the primary that arrived before the placement did, or while the replica loaded.
   std::map<ConnectionId, pb::Hello> early_hellos_;

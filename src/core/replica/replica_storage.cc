@@ -295,6 +295,9 @@ void ReplicaStorage::TendCheckpoints() {
     const bool mends = files_damaged_ || state_->applied() >= *damaged_through_;
     mends && !checkpointer_->underway() ? checkpointer_->DemandSnapshot() : checkpointer_->Hurry();
   }
+  // A continuation opens only once its replicas can restart from their own disks.
+  if (needs_base() && state_->applied() > 0 && !checkpointer_->busy())
+    checkpointer_->DemandSnapshot();
   checkpointer_->Poll();
 
   const std::pair stage(state_->generations.newest().generation, state_->checkpoint_index);
@@ -310,6 +313,7 @@ void ReplicaStorage::TendCheckpoints() {
 
 // Damaged log is of no use to a backup, so nothing holds it back.
 void ReplicaStorage::OnSnapshot(LogIndex index) {
+  context_.report_soon |= context_.job().has_base();
   if (std::exchange(files_damaged_, false)) DropLog(index);
   if (damaged_through_ && *damaged_through_ <= index) {
     DropLog(std::min(index, pin_.value_or(index)));

@@ -86,10 +86,13 @@ class ReplicaStorage {
   // Closing a file that has been replaced frees its blocks, which is no work for the event loop.
   void Close(std::shared_ptr<OpenFiles> source);
 
-  // Call checkpointer() and checkpoints_settled() only while ready(). No checkpoint advances while
-  // another thread has the weights from LendWeights.
+  // Call the next four only while ready().
   Checkpointer& checkpointer() { return *checkpointer_; }
   bool checkpoints_settled() const { return !checkpointer_->finishing(); }
+  bool checkpoint_is_awaited() const { return checkpointer_->IsAwaited(); }
+  // Its first state came from a save point, and its disk has no snapshot yet.
+  bool needs_base() const { return context_.job().has_base() && state_->checkpoint_index == 0; }
+  // No checkpoint advances while another thread has the weights from LendWeights.
   bool can_checkpoint() const { return ready() && lent_weights_.expired(); }
   bool checkpoint_underway() const { return can_checkpoint() && checkpointer_->busy(); }
   // While some replica is not in sync, as much log as the disk has room for is kept for its return.

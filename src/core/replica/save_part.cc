@@ -18,7 +18,7 @@ absl::StatusOr<ReplicaState> ReadOwnPart(const ServerSetup& setup, ShardId shard
     if (std::exchange(has_header, true)) return loader.Take(record);
     return record == header.view() ? absl::OkStatus() : absl::DataLossError("it is another's");
   };
-  NJ_ASSIGN_OR_RETURN(const StoredPart part, setup.open_base(shard));
+  NJ_ASSIGN_OR_RETURN(const StoredPart part, setup.open_part(setup.job.base().number(), shard));
   NJ_RETURN_IF_ERROR(ReadRecordsOfPart(part, 0, part.size, take_record));
   if (!is_whole()) return absl::DataLossError("it is cut short");
   return ReplicaState{.ledger = std::move(loader.state()->ledger),

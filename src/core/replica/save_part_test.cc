@@ -17,7 +17,7 @@ class SavePartTest : public testing::Test {
     matrix.set_rows(8);
     matrix.set_width(1);
     setup_.job.mutable_base()->set_number(3);
-    setup_.open_base = [this](ShardId) {
+    setup_.open_part = [this](uint32_t, ShardId) {
       const auto read = [this](uint64_t begin, uint64_t end, const StoredPart::TakePiece& take) {
         return take(part_.view().substr(begin, end - begin));
       };

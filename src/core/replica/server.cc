@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kLongestWakingGap = 300ms;
+constexpr Duration kLackLasts = 5min;  // Then a machine that lacked --out is tried again.
 constexpr Duration kAlarmingDiskWait = 1s;
 
 // Every server sees the same tasks fall behind, so each names only those that matter most.
@@ -244,6 +245,7 @@ class ServerNode final : public Server {
     if (context_.slow_write_ended)
       report.set_since_slow_write_ms(context_.MillisSince(*context_.slow_write_ended));
     report.set_link_is_slow(context_.link_share.IsSlow(context_.now));
+    report.set_lacks_out(context_.lacked_out && context_.now - *context_.lacked_out < kLackLasts);
     report.set_load_wait_ms(ToMilliseconds(load_wait_));
     report.set_disk_busy_us(disk_busy_ / 1us);
     *report.mutable_stage_times() = context_.stage_times;

@@ -77,9 +77,12 @@ struct ServerSetup {
   // These three are for save points, and run as background work too. The first makes the file for a
   // part of the save point with that number. Nothing of it shows in storage before its one Sync.
   std::function<absl::StatusOr<std::unique_ptr<AppendFile>>(uint32_t number, ShardId)> create_part;
-  // Opens a part of job.base. DataLoss if that is gone.
-  std::function<absl::StatusOr<StoredPart>(ShardId)> open_base;
+  // DataLoss if the part is gone.
+  std::function<absl::StatusOr<StoredPart>(uint32_t number, ShardId)> open_part;
   std::function<uint64_t()> free_disk_bytes;
+  // FailedPrecondition if this machine lacks the mount of --out, so that files would land on its
+  // own disk. It runs as background work, before a part or an export is written.
+  std::function<absl::Status()> check_out = absl::OkStatus;
   // When such work last got anywhere, as in base/storage_progress.h.
   std::function<Time()> storage_progress = [] { return Time(); };
   // Makes the empty weights into which a snapshot is restored.

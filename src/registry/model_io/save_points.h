@@ -13,6 +13,9 @@
 
 namespace nightjar {
 
+// FailedPrecondition if --out is a path, and this machine does not find the job's files there.
+absl::Status CheckOutIsMounted(const pb::JobSpec& job);
+
 // Nothing of the part shows in storage before the file's one Sync.
 absl::StatusOr<std::unique_ptr<AppendFile>> CreateSavePart(const pb::JobSpec& job, uint32_t number,
                                                            ShardId shard);

@@ -1,27 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""HANG: one unreadable block in the newest save point stops a continuation for good.
+"""One unreadable block in the newest save point must not stop a continuation for good.
 
 A job has two save points in a folder, and loses the three machines of its servers. Reading one part
-of the newest save point gives EIO, as a bad sector does. Every other file in --out can be read, and
-the save point before is whole. The continuation neither goes back to that one nor fails: its servers
-are "loading" for ever, and are replaced as hung at ever longer gaps. It was watched for seven
-minutes. Status never names the file or the error. A bad block in the manifest hangs the job in the
-same way, without a master. In the control the part can be read.
-
-It breaks docs/reference/save-points.md: if a part is damaged, "the continuation fails as it loads
-that part, and another takes over from the save point before", and if no server can read its save
-point, the job fails. A flipped bit in the same place costs only seconds. A resize's save point is
-read by the same code.
-
-The cause: CodeOf in src/io/blob/open_file.cc makes EIO Unavailable, and AssignBlame in
-src/registry/model_io/save_points.cc passes that on as an outage, although the files beside it answer.
-ReadRangeOfPart then waits five minutes, but the master replaces the server as hung before that, and a
-hang counts towards no limit. So FindDamageToBase in src/core/master/safety/giving_up.cc never hears
-of it. MasterSeat::Retry waits for the manifest without any limit.
-
-The cure that I would try is to report a part as unreadable once it has failed for half a minute while
-the job's list of inputs could be read, and to go back a save point when two machines say so.
+of the newest save point gives EIO, as a bad sector does. Every other file in --out can be read, so
+the job must go on from the save point before. In the control the part can be read.
 """
 
 import glob
@@ -84,7 +66,7 @@ def goes_on_or_ends():
 
 
 if rig.wait_for(goes_on_or_ends, 130, 0.5):
-    rig.conclude(False, f"the job did not hang: {chains.last_continuation(job)}")
+    rig.conclude(job.code, f"the job did not hang: {chains.last_continuation(job)}")
 now = chains.status(store)
 rig.conclude(
     True,

@@ -1,20 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""UNTRUE STATEMENT, which enlarges a LOSS. A job has --save-every 5s. Its storage takes 5 s for a save
-point, which costs training nothing, so one comes every 25 s. The worker is preempted once while a save
-point is being uploaded, and its successor needs 4 s to start. The master charges those seconds to the
-save point, and puts the next off for about two minutes, by its formula. Status gives no reason.
-The script waits 70 s. So the job goes unsaved just when machines are being lost, and a lost shard then costs five times as much training.
+"""Training that a fault costs must not put off the next save point.
 
-It breaks the promise of docs/reference/save-points.md that the job rests four times as long as a save
-point took, and longer only "if that is needed to keep their cost under 3%".
-
-The cause is in Cuts::SecondsLost and Cuts::End (src/core/master/safety/cuts.cc). All training that was
-lost between the cut and the manifest counts as the save point's cost, whatever stopped it, and the rest
-is 33 times that. One such reading decides, and nothing ever shortens the rest.
-
-The cure to try is to leave the cost out when an attempt was replaced or a laggard named meanwhile, and
-to take the lesser of the last two readings.
+A job has --save-every 5s. Its storage takes 5 s for a save point, which costs training nothing, so
+one comes every 25 s. The worker is preempted once while a save point is being uploaded, and its
+successor needs 4 s to start. The next save point must come within 70 s.
 
 --control: the worker is preempted just after the save point. Needs root and etcd.
 """

@@ -1,19 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. One server's machine has come up before its share, so --out is an empty folder there. A resize then throws
-away every acknowledged update of a healthy job, although no process, machine or disk is lost.
-
-That machine's primary creates the missing folders on its own disk, writes its part there, and reports success. The
-master names the save point without looking for its parts, ends the job, and all nine replicas are deleted. The
-continuation cannot find the part, nor that of any earlier save point, and starts from step 0.
-
-It breaks the first promise, and "resize trains nothing again". docs/reference/save-points.md also says that no save
-point is dropped because a machine lacks the mount of --out.
-
-The cause is in Cuts::WriteManifest (src/core/master/safety/cuts.cc), which calls Resizer::Complete on the uploaders'
-word alone, and in src/cluster/records/continuations.cc, which discards the old replicas at once. A cure is to read
-every part back from the master's machine before the job is ended, to let an upload fail if the job's folder does not
-exist, and to keep the old replicas until the new job has opened.
+"""One server's machine has come up before its share, so --out is an empty folder there. A resize of a
+custom job must succeed all the same, and lose no acknowledged step.
 
 --control: every machine has its mount. Needs root and etcd.
 """
@@ -51,7 +38,8 @@ else:
 said = rig.last_line((folder / "resize.out").read_text())
 rig.conclude(
     any(new < old for new, old in zip(rig.steps_of(now), least, strict=False))
-    or now["state"] == "failed",
+    or now["state"] != "running"
+    or len(now["servers"]) != 6,
     f"before the resize the tasks had saved {least} steps, and the save point was "
     f"{(before['save_point'] or {}).get('number')}; after it they are at {rig.steps_of(now)} "
     f"on {len(now['servers'])} servers, and the job is {now['state']}. The command said: {said}",

@@ -1,23 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""HANG: a resize to more servers is accepted, fills the machines' disks, and stops the job for good.
+"""A resize to more servers must not fill the machines' disks.
 
 Three machines with small disks run a job of three servers, whose checkpoints `train` has made more
-frequent to suit them. `nightjar resize --servers 9` exits 0. Each machine now holds nine replicas in
-the place of three, and each still lets its log grow as long as before. Within seconds all disks are
-full, the servers keep failing, and the job stands still. The control submits the job with nine
-servers, and trains on within the same disks. The disks are small only to keep this short: by default
-each replica's log may grow to 290 MB, which makes 2.6 GB for nine.
-
-It breaks docs/reference/resize.md, by which a resize is refused if the machines lack disk, and the
-fifth promise. A job that grows by itself, which it may do for lack of disk, keeps the same length.
-
-The cause: DefaultSnapshotLogBytes in src/cli/submit/offer.cc divides a disk among the servers that
-the job has at its submission, and CheckFits counts on that. WithServers in
-src/core/table/snapshot_chunk.h changes the number of servers, and leaves snapshot_log_bytes as it was.
-
-The cure that I would try is to work that length out again for the new number, unless the user gave
-it, and to keep it in the save point. A resize should be refused if a given length does not fit.
+frequent to suit them. After `nightjar resize --servers 9`, each machine holds nine replicas in the
+place of three, so their logs must be shorter. The control submits the job with nine servers.
 """
 
 import os

@@ -1,25 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""HANG: a job that was resized from two servers to three stops for good when one machine is lost.
+"""A job that was resized from two servers to three must survive the loss of one machine.
 
-A job starts with default options on two machines for servers, so it has two servers and two
-replicas. A third machine comes, and `nightjar resize --servers 3` succeeds. Then one of the three
-machines is lost. The two that are left have room for everything, but no task ever advances again,
-and no continuation starts. A job that is submitted with `--servers 3 --replicas 2` to the same three
-machines goes on within seconds of the same loss, which is the control.
-
-It breaks the fifth promise, whose condition is only that each shard has room for two replicas. It
-also breaks docs/reference/liveness.md: "After losses, a ring goes on with any two machines that
-have room", and any job with two replicas and more than two servers is spread.
-
-The cause: CanSpreadReplicas in src/cli/submit/offer.cc never lets a job with two replicas and more
-than two servers be a ring, because a lost server of such a ring needs a machine apart from both its
-neighbours. But the layout is chosen once, at submission. WithServers in
-src/core/table/snapshot_chunk.h changes only the number, so a resize, or a job that grows by itself,
-makes the very ring that `train` avoids.
-
-The cure that I would try is to choose the layout again for the new number, and to keep it in the
-save point beside that number.
+It starts with default options on two machines for servers, so it has two replicas. In a ring of three
+such servers, a lost one would need a third machine, so the resize must spread the replicas, as `train`
+does for `--servers 3 --replicas 2`. That job is the control.
 """
 
 import time

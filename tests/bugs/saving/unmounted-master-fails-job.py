@@ -1,15 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL. A job's master is lost, and the next one runs on a machine that has come up before its share, so --out
-is an empty folder there. That master writes its manifests to its own disk, and names those save points in status. When
-the job later loses a ring, it waits 45 s for storage. The continuation's first master then runs on the same machine and
-fails the job, although a sound machine for masters is idle.
-
-docs/reference/liveness.md says that a machine that lacks a mount does not fail the job while others are untried, and
-docs/reference/save-points.md that a master that cannot read its save point is replaced.
-
-The cause is in MasterShell::AskOut (src/cli/roles/master_shell.cc), which ends the job on what one machine sees. A cure
-is to have such a master stand aside, as a crashing one does, and to fail the job only when others see the same.
+"""A job's master is lost, and the next one runs on a machine that has come up before its share, so --out
+is an empty folder there. The job then loses a ring. A sound machine for masters is idle, so the job
+must go on, from a save point that was made after its first master was lost.
 
 --control: every machine has its mount. Needs root and etcd.
 """
@@ -32,6 +24,7 @@ for box in first, *fleet.boxes[2:]:
 words = ["share/model", "--servers", 3, "--give-up-after", "10s", "--save-every", "2s"]
 job = fleet.submit(*words, "--agents", 7)
 fleet.await_whole("share/model", 300)
+early = fleet.await_whole("share/model")["save_point"]["number"]
 late.boot()
 time.sleep(2)
 first.crash()
@@ -50,6 +43,7 @@ def continuation():
 rig.until(lambda: job.poll() is not None or continuation(), 100, "a continuation", 0.1)
 said = rig.last_line((folder / "share-model.out").read_text())
 rig.conclude(
-    job.poll(),
-    f"the master was on {before['master']['host']}; exit code {job.poll()}: ...{said[-130:]}",
+    job.poll() or before["save_point"]["number"] <= early + 2,
+    f"the master was on {before['master']['host']}; save point {early} was followed by "
+    f"{before['save_point']['number']}; exit code {job.poll()}: ...{said[-130:]}",
 )

@@ -11,7 +11,7 @@ Chain::Chain(Stage& stage, std::deque<Machine>& machines, Masters& first)
 }
 
 StagedJob& Chain::last_job() const {
-  return stage_.continuations.empty() ? stage_.first : stage_.continuations.back().job;
+  return last_ == 0 ? stage_.first : stage_.continuations[last_ - 1].job;
 }
 
 bool Chain::HasStopped() const {
@@ -34,10 +34,12 @@ bool Chain::HasLostShard() const {
 }
 
 // Damage that came after the job had loaded its save point, and that it never met, is no excuse.
+// Nor is any once the job has opened, since its replicas then have snapshots of their own.
 bool Chain::HasDamagedBase() const {
   const pb::SavePoint* base = NewestSavePoint(last_job().origin);
+  const pb::MasterState saved = last_masters().SavedState();
   return base != nullptr && stage_.saves.IsDamaged(base->number()) &&
-         !last_masters().SavedState().base_failure().empty();
+         !saved.base_failure().empty() && !saved.opened();
 }
 
 // A continuation may pass over only the damaged ones among the save points that the store has
@@ -67,7 +69,11 @@ void Chain::CheckResize(const pb::Continuation& continuation, const Scenario& ne
   const uint32_t servers = before.scenario.job.servers();
   if (!continuation.resizes()) {
     const bool was_resized = before.origin.resizes();
-    audit.probes.Hit(Probe::kResizeUndone, was_resized && next.job.servers() != servers);
+    const bool is_undone = was_resized && next.job.servers() != servers;
+    audit.Require(!is_undone || !before.origin.keeps_replicas() ||
+                      last_masters().SavedState().opened() || !audit.history_holds(),
+                  "a resize loses no work", "the old replicas are passed over");
+    audit.probes.Hit(Probe::kResizeUndone, is_undone);
     audit.probes.Hit(Probe::kContinuedAfterResize, was_resized && next.job.servers() == servers);
     return;
   }
@@ -95,6 +101,7 @@ void Chain::Continue(const pb::Continuation& continuation) {
                 " is continued twice");
   audit.Require(!before.audit.published() || !audit.history_holds(), "a chain publishes once", id,
                 " has published, and is continued");
+  if (continuation.falls_back()) return GoBack(continuation);
   // No fault but the loss of a machine lasts as long as the default patience.
   const bool was_asked = continuation.resizes() && stage_.scenario.weather == Weather::kResizes;
   audit.Require(was_asked || HasLostShard() || HasDamagedBase() ||
@@ -108,18 +115,34 @@ void Chain::Continue(const pb::Continuation& continuation) {
 
   Scenario scenario = stage_.scenario.StartingFrom(NewestSavePoint(continuation));
   CheckResize(continuation, scenario);
-  scenario.job.set_id(id + "+");
-  const uint32_t first_folder = before.first_folder + ShardMap(before.scenario.job).servers();
+  const StagedJob& newest = masters_.empty() ? stage_.first : stage_.continuations.back().job;
+  scenario.job.set_id(newest.scenario.job.id() + "+");
+  const uint32_t first_folder = newest.first_folder + ShardMap(newest.scenario.job).servers();
   OtherJob& next = stage_.continuations.emplace_back(
-      stage_.world, std::move(scenario), stage_.audit, first_folder, before.name_suffix + "+");
+      stage_.world, std::move(scenario), stage_.audit, first_folder, newest.name_suffix + "+");
   next.job.origin = continuation;
   if (const pb::SavePoint* base = NewestSavePoint(continuation)) {
     if (const auto* heritage = stage_.saves.HeritageOf(*base)) next.audit.Inherit(*heritage);
   }
   masters_.emplace_back(stage_, next.job, machines_).TakeAgeFrom(first_);
+  if (continuation.resizes()) resized_ = last_;
+  last_ = masters_.size();
   StartContinuation(stage_.store.current.job, id, next.scenario.job.id(), continuation);
   inherited_request_ = !continuation.resizes() && stage_.store.current.job.resize_to() != 0;
   if (masters_.size() == 1) ForwardViolations();
+}
+
+// The old job's own audit goes on, and so finds any step that it has lost meanwhile.
+void Chain::GoBack(const pb::Continuation& continuation) {
+  Audit& audit = stage_.audit;
+  for (size_t id = resized_; id < stage_.continuations.size() && audit.history_holds(); ++id) {
+    audit.Require(!masters_[id].SavedState().opened(), "a resize loses no work",
+                  "a job that has opened is passed over");
+  }
+  audit.probes.Hit(Probe::kFellBack);
+  FallBack(stage_.store.current.job, continuation.continues(), continuation);
+  last_ = resized_;
+  for (const Machine& machine : machines_) audit.Struck(machine.id());  // Its processes have ended.
 }
 
 void Chain::ForwardViolations() {
@@ -136,7 +159,7 @@ void Chain::DemandSuccess() {
   std::string progress;
   for (Time since; !HasStopped(); world.RunFor(100ms)) {
     const pb::JobStatus& status = last_masters().last_answer();
-    std::string seen = absl::StrCat(masters_.size(), " ", status.state());
+    std::string seen = absl::StrCat(last_, " ", status.state());
     for (const pb::ProcessStatus& task : status.tasks()) absl::StrAppend(&seen, " ", task.steps());
     if (std::exchange(progress, seen) != seen) since = world.now();
     if (world.now() - since >= kPromise) {

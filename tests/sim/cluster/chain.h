@@ -13,7 +13,7 @@ class Chain {
   // Whether the last job has ended with none to follow it, or a check has failed.
   bool HasStopped() const;
   StagedJob& last_job() const;
-  const Masters& last_masters() const { return masters_.empty() ? first_ : masters_.back(); }
+  const Masters& last_masters() const { return last_ == 0 ? first_ : masters_[last_ - 1]; }
 
   // Once faults have stopped: some job of the chain must publish an exact model, unless a shard is
   // lost after the last continuation that a chain may have.
@@ -21,6 +21,7 @@ class Chain {
 
  private:
   void Continue(const pb::Continuation& continuation);
+  void GoBack(const pb::Continuation& continuation);
   void ForwardViolations();
   bool HasLostShard() const;
   bool HasDamagedBase() const;
@@ -31,6 +32,9 @@ class Chain {
   std::deque<Machine>& machines_;
   Masters& first_;
   std::deque<Masters> masters_;
+  // The job that runs, and the last one that was resized. 0 is the first job.
+  size_t last_ = 0;
+  size_t resized_ = 0;
   bool inherited_request_ = false;  // The last job began with a request for a resize.
   uint32_t in_a_row_ = 0;           // Continuations since the last save point.
 };

@@ -84,6 +84,16 @@ void LoseRing(Stage& stage, std::deque<Machine>& machines, const Chain& chain) {
                  4 * kPromise);
 }
 
+// Waits a while for the old job to go on.
+void DamageBase(Stage& stage, const std::deque<Machine>& machines, const Chain& chain) {
+  const StagedJob* resized = &chain.last_job();
+  if (!resized->origin.resizes()) return;
+  stage.saves.Damage(NewestSavePoint(resized->origin)->number());
+  for (const Machine& machine : machines) stage.audit.Struck(machine.id());
+  stage.world.RunUntil([&] { return chain.HasStopped() || &chain.last_job() != resized; },
+                       kOneFault);
+}
+
 void RequestServers(Stage& stage, uint32_t servers) {
   stage.world.Trace("== the job is asked to have ", servers, " servers");
   FindEndOfChain(stage.store.current.job, stage.scenario.job.id())->set_resize_to(servers);
@@ -119,7 +129,12 @@ void ResizeOften(Stage& stage, std::deque<Machine>& machines, const Chain& chain
     world.RunFor(random.Between(0s, 10 * stage.scenario.step_time));
     RequestServers(stage, servers);
     if (random.OneIn(6)) stage.saves.GoAway(random.Between(0s, 20s));
-    if (random.OneIn(3)) {
+    if (random.OneIn(6)) stage.saves.SpoilNextDealtPart();
+    if (random.OneIn(4)) {
+      world.RunUntil(has_ended, kPromise);
+      world.RunFor(random.Between(0s, random.OneOf<Duration>({1ms, 300ms, 3s})));
+      DamageBase(stage, machines, chain);
+    } else if (random.OneIn(3)) {
       if (random.OneIn(2)) world.RunUntil(has_ended, kPromise);
       world.RunFor(random.Between(0s, 2s));
       if (chain.HasStopped() || !chain.last_job().saved.state) continue;

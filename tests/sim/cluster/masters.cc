@@ -59,9 +59,9 @@ class Masters::Host : public Node, public MasterHost {
     ceilings_.OnSave(stage_.world.now(), state, job_.audit);
     std::string bytes = state.SerializeAsString();
     masters_.cost_.largest_state = std::max(masters_.cost_.largest_state, bytes.size());
-    const auto finish = [this, done = std::move(done)](bool saved) {
+    const auto finish = [this, opened = state.opened(), done = std::move(done)](bool saved) {
       ++version_;
-      if (saved) heartbeat_.OnSaved();
+      if (saved) heartbeat_.OnSaved(opened);
       done(saved);
     };
     const Time previous = std::exchange(save_began_, stage_.world.now());
@@ -165,6 +165,8 @@ class Masters::Host : public Node, public MasterHost {
     if (base != nullptr) setup.manifest = stage_.saves.ReadManifest(*base);
     if (MayBeContinued(record, /*advanced=*/true)) setup.continuation = job_.scenario.continuation;
     setup.continuation.is_spent = !MayBeContinued(record, /*advanced=*/false);
+    setup.continuation.has_fallback = !record.fallback().empty();
+    setup.continuation.is_fallback = !record.undone_resize().empty();
     if (store.state) {
       setup.saved = masters_.SavedState();
       replaced_ = static_cast<int>(setup.saved->summary().attempts_replaced());
@@ -199,7 +201,9 @@ class Masters::Host : public Node, public MasterHost {
     const Stopwatch stopwatch(masters_.cost_.checking);
     job_.audit.Shown(status, before);
     // A deposed master may wake, and answer an old query, after the job has ended.
-    if (!HasEnded(masters_.last_answer_.state())) masters_.last_answer_ = status;
+    const pb::JobStatus& last = masters_.last_answer_;
+    const bool goes_on = last.has_continuation() && status.run() > last.run();
+    if (!HasEnded(last.state()) || goes_on) masters_.last_answer_ = status;
   }
 
   void TraceReplacements(const pb::JobStatus& summary) {
@@ -242,6 +246,8 @@ class Masters::Host : public Node, public MasterHost {
         stage.saves.CheckNamed(stored, job.audit);
         stage.audit.probes.Hit(Probe::kResizeDropped,
                                stored.summary().resize().obstacle().starts_with("the last try"));
+        stage.audit.probes.Hit(Probe::kSpoiltPartFound, stored.summary().resize().obstacle().find(
+                                                            "read back") != std::string::npos);
         masters.losses_.OnStored(std::move(stored), decided_after);
       }
       if (stage.scenario.weather != Weather::kCalm && random.OneIn(100)) {

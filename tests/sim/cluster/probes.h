@@ -80,6 +80,8 @@ enum class Probe {
   kResizedInSpan,
   kResizedAfterLoss,
   kResizeDropped,
+  kSpoiltPartFound,
+  kFellBack,
   kResizeUndone,
   kContinuedAfterResize,
   kCount,
@@ -155,6 +157,8 @@ constexpr std::array<const char*, static_cast<size_t>(Probe::kCount)> kProbeName
     "a job was resized inside a span",
     "a continuation made the resize that was asked of its predecessor",
     "a try at a resize was dropped",
+    "a part of a resize could not be read back",
+    "a resized job could not load, and the old one went on",
     "damage to a save point undid a resize",
     "a resized job lost a ring, and kept its number of servers",
 };

@@ -92,6 +92,11 @@ class SaveStorage::Upload : public AppendFile {
   absl::Status Sync() override {
     NJ_RETURN_IF_ERROR(storage_.Reach());
     storage_.files_[number_].parts[shard_] = bytes_;
+    // An ordinary part ends with an empty record.
+    const ByteView tail = ByteView(bytes_).substr(bytes_.size() - kRecordHeaderBytes);
+    const bool is_dealt = !FirstRecord(tail) || !IsIntactRecord(tail);
+    if (is_dealt && std::exchange(storage_.spoils_dealt_part_, false))
+      storage_.Spoil(storage_.files_[number_], shard_);
     return absl::OkStatus();
   }
 
@@ -138,10 +143,9 @@ absl::Status SaveStorage::WriteManifest(const pb::SavePointManifest& manifest, A
 // It uses the parts' weights and the worker's own rule for resuming, and nothing of FindFlawInCut.
 void SaveStorage::Check(const pb::SavePointManifest& manifest, Audit& audit) {
   const Scenario scenario = audit.scenario().StartingFrom(&manifest.save_point());
-  const uint32_t number = manifest.save_point().number();
   Audit unprobed(world_, scenario);
   ServerSetup setup{.job = scenario.job,
-                    .open_base = std::bind_front(&SaveStorage::OpenPart, this, number),
+                    .open_part = std::bind_front(&SaveStorage::OpenPart, this),
                     .create_weights = std::bind_front(CreateAuditedWeights, std::ref(unprobed))};
   const ShardMap map(scenario.job);
   Audit::Heritage heritage{.maker = &audit, .state = manifest.state()};
@@ -218,22 +222,24 @@ void SaveStorage::Damage(uint32_t number) {
   if (files.parts.empty() || !damaged_.insert(number).second) return;
   world_.Trace("== save point ", number, " is damaged");
   Random& random = world_.random();
-  const auto part = std::next(files.parts.begin(), random.Below(files.parts.size()));
-  std::string& bytes = part->second;
-  switch (random.Below(6)) {
-    case 0:
-      return files.manifest.reset();
-    case 1:
-      files.parts.erase(part);
-      return;
-    case 2:
-      return bytes.resize(random.Below(bytes.size()));
-    case 3:
-      bytes = (part == files.parts.begin() ? files.parts.rbegin()->second
-                                           : files.parts.begin()->second);
-      return;
-    default:
-      bytes[random.Below(bytes.size())] ^= 1;
+  if (random.OneIn(6)) return files.manifest.reset();
+  Spoil(files, std::next(files.parts.begin(), random.Below(files.parts.size()))->first);
+}
+
+void SaveStorage::Spoil(Files& files, ShardId shard) {
+  Random& random = world_.random();
+  std::string& bytes = files.parts.at(shard);
+  const auto& [other, its_bytes] =
+      files.parts.begin()->first == shard ? *files.parts.rbegin() : *files.parts.begin();
+  const uint64_t kind = random.Below(5);
+  if (kind == 0) {
+    files.parts.erase(shard);
+  } else if (kind == 1) {
+    bytes.resize(random.Below(bytes.size()));
+  } else if (kind == 2 && other != shard) {
+    bytes = its_bytes;
+  } else {
+    bytes[random.Below(bytes.size())] ^= 1;
   }
 }
 

@@ -31,6 +31,8 @@ class SaveStorage {
   void GoAway(Duration span) { away_until_ = world_.now() + span; }
   // Spoils or removes one of the save point's files.
   void Damage(uint32_t number);
+  // The next part of a resize is spoilt or lost on its way, and its maker is told of no error.
+  void SpoilNextDealtPart() { spoils_dealt_part_ = true; }
   bool IsDamaged(uint32_t number) const { return damaged_.contains(number); }
 
   // What a continuation's audit begins with. Null unless the manifest was written.
@@ -44,10 +46,12 @@ class SaveStorage {
   };
 
   absl::Status Reach() const;
+  void Spoil(Files& files, ShardId shard);
   void Check(const pb::SavePointManifest& manifest, Audit& audit);
 
   World& world_;
   Time away_until_;
+  bool spoils_dealt_part_ = false;
   std::map<uint32_t, Files> files_;
   std::set<uint32_t> damaged_;
   std::set<uint32_t> last_named_;

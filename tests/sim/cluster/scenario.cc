@@ -225,7 +225,7 @@ void Scenario::OrderSamples() {
 Scenario Scenario::StartingFrom(const pb::SavePoint* base) const {
   Scenario next = *this;
   if (base == nullptr) return next;
-  if (!base->servers().empty()) next.job = WithServers(job, ServersAfter(*base));
+  next.job = ShapedBy(job, *base);
   *next.job.mutable_base() = *base;
   next.OrderSamples();
   return next;

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "cluster/records/earlier_jobs.h"
 #include "core/replica/server.h"
 #include "sim/cluster/audited_weights.h"
 #include "sim/cluster/workload.h"
@@ -128,8 +129,21 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     }
     return servers;
   }
-  // A run ends with its jobs.
-  void RemoveSpentJobs(const pb::CurrentJob&) override {}
+  // A run ends with its chains, so only a resized job's replicas matter.
+  void RemoveSpentJobs(const pb::CurrentJob& current) override {
+    for (const OtherJob& next : stage_.continuations) {
+      const std::string& id = next.job.origin.continues();
+      const pb::CurrentJob* record = FindJobRecord(current, id);
+      if (!self_.alive() || !next.job.origin.resizes() || record == nullptr ||
+          NeedsReplicas(*record) || IsFallback(current, id))
+        continue;
+      const StagedJob& spent = stage_.JobOf(id);
+      for (const ServerId server : ServersOf(spent)) {
+        const ServerId folder = spent.first_folder + server.value();
+        if (machine_.server(folder) == nullptr) machine_.RemoveFolder(folder);
+      }
+    }
+  }
   void RemoveServers(const std::string&) override {}
 
   absl::StatusOr<pb::ProcessReport> Start(const pb::Launch& launch, size_t) override {
@@ -264,7 +278,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
         .initial_weights = std::bind_front(create, std::cref(job_->scenario.job)),
         .export_part = export_part,
         .create_part = std::bind_front(&SaveStorage::CreatePart, &stage_.saves),
-        .open_base = std::bind_front(&SaveStorage::OpenPart, &stage_.saves, base.number()),
+        .open_part = std::bind_front(&SaveStorage::OpenPart, &stage_.saves),
         .free_disk_bytes =
             [seed = job_->scenario.job.seed()] { return seed % 2 == 0 ? 16'000 : UINT64_MAX; },
         .storage_progress = [exported] { return *exported; },

@@ -13,13 +13,17 @@ constexpr double kLeastHeadroom = 1.2;
 // not worth the pause.
 constexpr std::array kWantedHeadrooms = {4.0, 2.0, 1.5};
 
+Needs NeedsOfResized(const Cluster& cluster, const pb::JobShape& resized, double growth) {
+  const auto& shards = cluster.draft.shards();
+  const auto largest = std::ranges::max_element(shards, {}, &pb::ShardState::bytes)->bytes();
+  return Needs{resized, static_cast<uint64_t>(growth * static_cast<double>(largest) *
+                                              shards.size() / resized.servers())};
+}
+
 // Workers keep the memory that they have.
 bool HasRoomForGrownTables(const Cluster& cluster, uint32_t servers, double growth) {
   const pb::JobShape job = WithServers(cluster.job, servers);
-  const auto& shards = cluster.draft.shards();
-  const auto largest = std::ranges::max_element(shards, {}, &pb::ShardState::bytes)->bytes();
-  const Needs needs(
-      job, static_cast<uint64_t>(growth * static_cast<double>(largest) * shards.size() / servers));
+  const Needs needs = NeedsOfResized(cluster, job, growth);
   uint64_t room = 0;
   for (const MachineView& machine : cluster.machines) {
     if (!cluster.Responsive(machine) || machine.report.draining()) continue;
@@ -38,6 +42,22 @@ bool HasRoomForGrownTables(const Cluster& cluster, uint32_t servers, double grow
 
 bool HasRoomOnServers(const Cluster& cluster, uint32_t servers) {
   return HasRoomForGrownTables(cluster, servers, 1);
+}
+
+bool HasDiskForBoth(const Cluster& cluster, uint32_t servers) {
+  const pb::JobShape resized = WithServers(cluster.job, servers);
+  const uint64_t old_bytes =
+      Needs(cluster.job, cluster.draft).server_disk +
+      2 * cluster.job.snapshot_log_bytes() * cluster.map.replicas_per_server();
+  const uint64_t new_bytes = NeedsOfResized(cluster, resized, 1).server_memory;
+  const auto is_used = [](const MachineView& machine) { return !machine.servers.empty(); };
+  const uint64_t used = std::max<uint64_t>(std::ranges::count_if(cluster.machines, is_used), 1);
+  // A machine's share of the new servers, and one more from a machine that is lost.
+  const uint64_t share = (ShardMap(resized).servers() + used - 1) / used + 1;
+  return std::ranges::all_of(cluster.machines, [&](const MachineView& machine) {
+    return !is_used(machine) ||
+           machine.report.disk_bytes() >= machine.servers.size() * old_bytes + share * new_bytes;
+  });
 }
 
 uint32_t ServersForGrowth(const Cluster& cluster) {

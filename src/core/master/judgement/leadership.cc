@@ -19,6 +19,7 @@ struct Doubts {
   bool silent;
   bool unreadable;
   bool draining;
+  bool lacks_out;     // The primary writes the shard's parts of save points and of the model.
   bool export_hangs;  // Another export would wait behind that one.
   bool slow;
   bool in_trouble;
@@ -26,8 +27,8 @@ struct Doubts {
   bool strained;    // Its machine loses too much time to its host, or lately did.
   bool crowded;     // Its machine leads another shard.
   auto rank() const {
-    return std::tuple(silent, unreadable, draining, export_hangs, slow, in_trouble, catches_up,
-                      strained, crowded);
+    return std::tuple(silent, unreadable, draining, lacks_out, export_hangs, slow, in_trouble,
+                      catches_up, strained, crowded);
   }
   bool only_about_load() const {
     return rank() <= Doubts{.strained = true, .crowded = true}.rank();
@@ -66,6 +67,7 @@ Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& memb
   return {!cluster.Responsive(cluster.servers[member.server()]),
           cluster.servers[member.server()].HasUnreadableDisk(),
           machine == nullptr || machine->report.draining(),
+          LacksOut(cluster, member.server()),
           OutlastsCutExport(cluster, member.server()),
           machine != nullptr && FoundSlow(cluster, *machine),
           (machine != nullptr && InTrouble(cluster, *machine, Slot::Server(0))) ||
@@ -134,6 +136,7 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
       IsReadyBackup(cluster, shard, best) && !doubts(best).silent && !doubts(best).draining;
   const bool draining = doubts(config.primary()).draining;
   const bool unreadable = doubts(config.primary()).unreadable && !doubts(best).unreadable;
+  const bool lacks_out = doubts(config.primary()).lacks_out && !doubts(best).lacks_out;
   const bool slow = doubts(config.primary()).slow && !doubts(best).slow;
   // A backup with a machine to itself leads at full speed, so then the lead need not go back.
   const bool evens_load = cluster.map.spread()
@@ -142,7 +145,8 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   const bool preferred = evens_load && !doubts(best).in_trouble && !doubts(best).strained;
   const bool exporting = cluster.phase() == pb::JobStatus::EXPORTING;
   const bool hangs = ExportShouldMove(cluster, shard) && !doubts(best).export_hangs;
-  return ready && (draining || unreadable || hangs || ((slow || preferred) && !exporting))
+  return ready && (draining || unreadable || lacks_out || hangs ||
+                   ((slow || preferred) && !exporting))
              ? best
              : config.primary();
 }

@@ -9,6 +9,7 @@
 #include "core/master/judgement/seats.h"
 #include "core/master/judgement/step_timeout.h"
 #include "core/master/safety/ending.h"
+#include "core/master/safety/giving_up.h"
 #include "core/master/state/program.h"
 
 namespace nightjar {
@@ -198,9 +199,9 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   if (IsOwnFault(cluster_, slot, verdict)) {
     state_.CountCrash(slot);
     if (CrashedTooOften(cluster_, slot, verdict)) {
-      return state_.Fail(absl::StrCat(slot.Name(), " failed ", attempt.crashes(),
-                                      " times without progress, last on ", cluster_.HostOf(slot),
-                                      ": ", verdict.detail));
+      return FailOrFallBack(state_, absl::StrCat(slot.Name(), " failed ", attempt.crashes(),
+                                                 " times without progress, last on ",
+                                                 cluster_.HostOf(slot), ": ", verdict.detail));
     }
   }
   if (verdict.cause == pb::Replacement::KILLED) state_.CountKill(slot);

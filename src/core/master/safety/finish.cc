@@ -18,6 +18,15 @@ bool Exporting(const pb::MasterState& state) {
   return state.summary().state() == pb::JobStatus::EXPORTING;
 }
 
+bool AnotherMachineMayExport(const Cluster& cluster, ShardId shard) {
+  const MachineView* own =
+      cluster.MachineOf(Slot::Server(cluster.config(shard).primary().server()));
+  return std::ranges::any_of(cluster.map.ServersOf(shard), [&](ServerId id) {
+    return cluster.MachineOf(Slot::Server(id)) != own && cluster.Responsive(cluster.servers[id]) &&
+           !LacksOut(cluster, id);
+  });
+}
+
 }  // namespace
 
 Finish::Finish(StateEditor& state, Outbox& outbox, MasterHost& host,
@@ -178,7 +187,7 @@ void Finish::Send() {
 void Finish::OrderExports() {
   for (ShardId id = 0; id < exports_.size(); ++id) {
     if (cluster_.shard(id).has_part() || !exports_[id].Due(cluster_, id)) continue;
-    outbox_.OrderExport(cluster_.RouteToPrimary(id), id);
+    outbox_.OrderExport(cluster_.RouteToPrimary(id), id, !AnotherMachineMayExport(cluster_, id));
   }
 }
 

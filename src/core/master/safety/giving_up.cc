@@ -119,6 +119,12 @@ pb::Continuation PlanContinuation(const Cluster& cluster, const std::string& cau
   return continuation;
 }
 
+// No worker learns where the servers are until `opened` is saved, and an ended job saves it never.
+// So the fallback's replicas then hold every acknowledged step of the chain.
+bool MayFallBack(const Cluster& cluster) {
+  return cluster.continuation.has_fallback && !cluster.draft.opened();
+}
+
 }  // namespace
 
 Duration PatienceWithLostShard(const Cluster& cluster, ShardId shard) {
@@ -134,6 +140,9 @@ bool MayGiveUp(const Cluster& cluster) {
 
 void GiveUp(StateEditor& state, const std::string& cause) {
   const Cluster& cluster = state.view();
+  const pb::SavePoint* newest = NewestSavePoint(cluster.draft.summary());
+  const bool has_base = newest != nullptr && newest->number() == cluster.job.base().number();
+  if (!has_base && MayFallBack(cluster)) return FailOrFallBack(state, cause);
   if (!MayGiveUp(cluster))
     return state.Fail(absl::StrCat(cause, ". ", cluster.continuation.advice));
   if (!ContinuationFits(cluster)) return;
@@ -141,9 +150,18 @@ void GiveUp(StateEditor& state, const std::string& cause) {
   state.search().is_wanted = true;
 }
 
-void YieldToResizedJob(StateEditor& state, const std::string& cause) {
+void YieldToResizedJob(StateEditor& state, const std::string& cause, bool keeps_replicas) {
   pb::Continuation continuation = PlanContinuation(state.view(), cause);
   continuation.set_resizes(true);
+  continuation.set_keeps_replicas(keeps_replicas);
+  state.GiveUp(std::move(continuation));
+}
+
+void FailOrFallBack(StateEditor& state, const std::string& cause) {
+  if (!MayFallBack(state.view())) return state.Fail(cause);
+  pb::Continuation continuation = PlanContinuation(state.view(), cause);
+  continuation.set_falls_back(true);
+  continuation.clear_rows_trained_again();
   state.GiveUp(std::move(continuation));
 }
 

@@ -20,7 +20,11 @@ bool MayGiveUp(const Cluster& cluster);
 void GiveUp(StateEditor& state, const std::string& cause);
 
 // Ends the job, whose newest save point resizes it, so that a continuation starts from that.
-void YieldToResizedJob(StateEditor& state, const std::string& cause);
+void YieldToResizedJob(StateEditor& state, const std::string& cause, bool keeps_replicas);
+
+// Fails the job. If it has never opened, and the job from before its resize has kept its replicas,
+// that one goes on.
+void FailOrFallBack(StateEditor& state, const std::string& cause);
 
 // Gives up if the save point that the job starts from is damaged, so that a continuation starts
 // from the one before. Returns false from then on, and the job must do nothing else.

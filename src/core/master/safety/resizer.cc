@@ -5,6 +5,7 @@
 
 #include "core/master/judgement/growth.h"
 #include "core/master/safety/giving_up.h"
+#include "core/table/snapshot_chunk.h"
 
 namespace nightjar {
 namespace {
@@ -14,6 +15,7 @@ constexpr int kTrainingPerPause = 2;
 // The least that it trains for doubles with each failed try, from this.
 constexpr Duration kFirstRest = kOneFault / 4;
 constexpr uint32_t kMostDoubledTries = 7;
+constexpr uint64_t kShortestScaledLog = uint64_t{1} << 20;
 
 // Only such a task can commit a step before it hears of a pause. Any other gets that news together
 // with the servers' addresses.
@@ -27,6 +29,11 @@ bool AllTrainingTasks(const Cluster& cluster, absl::FunctionRef<bool(const Worke
 }
 
 }  // namespace
+
+// A job whose tables grow would otherwise repeat at once the resize that has just been undone.
+Resizer::Resizer(StateEditor& state) : state_(state) {
+  if (cluster_.continuation.is_fallback) next_look_ += 2 * kPromise;
+}
 
 uint32_t Resizer::ChooseTry() {
   if (cluster_.clock.now() < next_look_ && !IsCalledOff()) return 0;
@@ -47,6 +54,20 @@ uint32_t Resizer::ChooseTry() {
   if (obstacle) state_.NoteResizeObstacle(*obstacle);
   try_began_ = cluster_.clock.now();
   return obstacle ? 0 : servers_;
+}
+
+void Resizer::Shape(pb::SavePoint& save_point) const {
+  const std::vector<uint32_t> earlier = ServersOfChain(cluster_.job);
+  save_point.mutable_servers()->Assign(earlier.begin(), earlier.end());
+  save_point.add_servers(servers_);
+  save_point.set_resizes(true);
+  save_point.set_spread_replicas(WithServers(cluster_.job, servers_).spread_replicas());
+  // The logs were planned to fit the disks with the most servers that the chain has had.
+  const uint32_t planned = std::ranges::max(earlier);
+  uint64_t log = cluster_.job.snapshot_log_bytes();
+  if (cluster_.continuation.scales_log && servers_ > planned)
+    log = std::max(log / servers_ * planned, std::min(log, kShortestScaledLog));
+  save_point.set_snapshot_log_bytes(log);
 }
 
 bool Resizer::AllTasksHavePaused() const {
@@ -80,7 +101,7 @@ void Resizer::Complete() {
       absl::StrFormat("it was resized from %d to %d servers%s", cluster_.job.servers(), servers_,
                       request_of_try_ == 0 ? ", since its tables were outgrowing them" : "");
   spdlog::info("{}, after a pause of {:.1f} s", cause, Seconds(cluster_.clock.Since(try_began_)));
-  YieldToResizedJob(state_, cause);
+  YieldToResizedJob(state_, cause, HasDiskForBoth(cluster_, servers_));
 }
 
 }  // namespace nightjar

@@ -7,7 +7,7 @@ namespace nightjar {
 
 class Resizer {
  public:
-  explicit Resizer(StateEditor& state) : state_(state) {}
+  explicit Resizer(StateEditor& state);
 
   // As Master::RequestServers.
   void Request(uint32_t servers) { requested_ = servers == cluster_.job.servers() ? 0 : servers; }
@@ -16,6 +16,8 @@ class Resizer {
   uint32_t ChooseTry();
   // The rest are about the latest try.
   bool IsCalledOff() const { return requested_ != request_of_try_; }
+  // Gives the try's save point the shape of the resized job.
+  void Shape(pb::SavePoint& save_point) const;
   bool AllTasksHavePaused() const;
   // How long training may stand still while the try gets nowhere. It doubles with each one that has
   // failed after so long.

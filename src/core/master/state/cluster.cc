@@ -196,6 +196,20 @@ bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
   });
 }
 
+bool NeedsBase(const Cluster& cluster, ShardId shard) {
+  return std::ranges::any_of(cluster.config(shard).in_sync(), [&](const pb::Member& member) {
+    const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, member.server());
+    return replica == nullptr || !replica->has_last() || replica->needs_base();
+  });
+}
+
+bool LacksOut(const Cluster& cluster, ServerId server) {
+  const MachineView* machine = cluster.MachineOf(Slot::Server(server));
+  return machine != nullptr && std::ranges::any_of(machine->servers, [&](ServerId id) {
+           return cluster.servers[id].report.lacks_out();
+         });
+}
+
 bool RestsOnLastReplica(const Cluster& cluster) {
   const auto reports = [&](const pb::Member& member) {
     return cluster.IsCurrent(member) && cluster.Responsive(cluster.servers[member.server()]);

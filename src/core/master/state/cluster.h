@@ -169,6 +169,11 @@ bool IsLeftOut(const Cluster& cluster, ServerId server);
 // Whether any in-sync replica of the shard reports on time, and has not failed.
 bool AnyMemberReports(const Cluster& cluster, ShardId shard);
 
+// Some in-sync replica is not known to have a snapshot of its own, in place of JobShape.base.
+bool NeedsBase(const Cluster& cluster, ShardId shard);
+// Some server on the same machine has lately been unable to use --out.
+bool LacksOut(const Cluster& cluster, ServerId server);
+
 // Some shard has just one replica that reports, and no saved bound by which its disk would do.
 bool RestsOnLastReplica(const Cluster& cluster);
 // The disk's server is placed on its machine.

@@ -202,9 +202,10 @@ void Outbox::Grants(const Route& worker, TaskIndex id, uint64_t first) {
   Send(worker, std::move(message));
 }
 
-void Outbox::OrderExport(const Route& primary, ShardId shard) {
+void Outbox::OrderExport(const Route& primary, ShardId shard, bool is_last_resort) {
   pb::Control message;
   message.mutable_export_order()->set_shard(shard);
+  message.mutable_export_order()->set_is_last_resort(is_last_resort);
   message.mutable_export_order()->set_settlement(saved_->settlement());
   Send(primary, std::move(message));
 }

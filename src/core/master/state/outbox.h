@@ -37,7 +37,7 @@ class Outbox {
   void Fence(const Route& primary, ShardId shard, std::span<const TaskIndex> tasks);
   // The task's grants from this sequence number on.
   void Grants(const Route& worker, TaskIndex id, uint64_t first);
-  void OrderExport(const Route& primary, ShardId shard);
+  void OrderExport(const Route& primary, ShardId shard, bool is_last_resort);
   // Its number must be saved.
   void OrderCut(const Route& primary, ShardId shard, const pb::SavePoint& save_point,
                 pb::CutOrder::Step step);

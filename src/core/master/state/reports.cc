@@ -26,7 +26,8 @@ bool Precedes(const pb::AgentReport& report, const pb::AgentReport& known) {
 bool IsNews(const pb::ReplicaReport* before, const pb::ReplicaReport& now) {
   return before == nullptr || before->state() != now.state() || before->epoch() != now.epoch() ||
          before->serving() != now.serving() || now.caught_up_size() > 0 || now.has_stalled() ||
-         before->has_exported() != now.has_exported() || !now.export_error().empty();
+         before->needs_base() != now.needs_base() || before->has_exported() != now.has_exported() ||
+         !now.export_error().empty();
 }
 
 // An attempt's first report is only a baseline: an earlier master may have counted it.

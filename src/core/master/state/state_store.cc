@@ -124,6 +124,10 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
   pb::MasterState state = setup.saved ? *setup.saved : FirstState(setup);
   if (state.version() == 1) UpgradeFromVersion1(state);
   NJ_RETURN_IF_ERROR(CheckFits(state, job));
+  // The job that it was resized into could not load, so this one goes on: see CurrentJob.fallback.
+  const bool was_resized = state.summary().continuation().resizes();
+  if (was_resized && setup.continuation.is_fallback && state.summary().run() < setup.run)
+    ReopenJob(state);
   state.mutable_summary()->mutable_replaced_by_cause()->Resize(pb::Replacement::Cause_ARRAYSIZE, 0);
   // The master of an earlier run was not lost: its job was ended or suspended.
   if (setup.saved && state.summary().run() == setup.run && !HasEnded(state.summary().state())) {
