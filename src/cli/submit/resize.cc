@@ -145,19 +145,21 @@ absl::Status RequestResize(const ClusterView& view, const std::optional<StateFol
   });
 }
 
-// OK once the job trains on that many servers. Unavailable, with the reason, until then. `run` is
-// the job's from before the request.
+// OK once the job trains on that many servers. Unavailable, with the reason, until then. `before`
+// is the chain's last record from before the request.
 absl::Status LookAtResize(const ClusterView& view, const std::string& job, uint32_t servers,
-                          uint32_t run) {
+                          const pb::CurrentJob& before) {
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob last, ReadEndOfChain(view, job));
   NJ_ASSIGN_OR_RETURN(const pb::JobRecord record, view.store().ReadJob(last.job()));
   const bool has_them = record.spec().servers() == servers;
   if (last.ended() && !(has_them && last.succeeded())) return EndedUnresized(view, last);
   if (!has_them && last.resize_to() != servers) {
     const auto& chain = record.continuations();
-    const bool has_lost_base =
-        last.resize_to() == 0 && !chain.empty() && !chain.rbegin()->resizes();
-    const bool is_undone = last.run() != run && !last.undone_resize().empty();
+    // The request has made a resized job, and that has given up its save point.
+    const bool has_lost_base = last.resize_to() == 0 && last.job() != before.job() &&
+                               last.continues() != before.job() && !chain.empty() &&
+                               !chain.rbegin()->resizes();
+    const bool is_undone = last.run() != before.run() && !last.undone_resize().empty();
     return absl::AbortedError(
         absl::StrCat("job ", last.job(), " goes on with ", record.spec().servers(), " servers: ",
                      is_undone       ? last.undone_resize()
@@ -189,7 +191,7 @@ absl::Status ResizeJob(const ClusterView& view, const std::optional<StateFolder>
   } while (absl::IsAborted(status));
   NJ_RETURN_IF_ERROR(status);
   for (std::string said;; std::this_thread::sleep_for(kBetweenResizeLooks)) {
-    status = LookAtResize(view, job, servers, before.run());
+    status = LookAtResize(view, job, servers, before);
     if (!absl::IsUnavailable(status)) return status;
     // Reasons count seconds and servers, and a line is worth printing only if more has changed.
     std::string reason(status.message());

@@ -4,6 +4,15 @@
 #include "core/protocol/save_points.h"
 
 namespace nightjar {
+namespace {
+
+void AddFormerId(pb::CurrentJob& job, const std::string& id) {
+  constexpr int kMostFormerIds = 100;  // Every agent is sent the record.
+  if (job.former_ids_size() == kMostFormerIds) job.mutable_former_ids()->DeleteSubrange(0, 1);
+  job.add_former_ids(id);
+}
+
+}  // namespace
 
 // A job that was allowed to publish may have a write on its way to --out.
 bool MayBeContinued(const pb::CurrentJob& job, bool advanced) {
@@ -27,6 +36,7 @@ void StartContinuation(pb::CurrentJob& current, const std::string& ended, const 
   after.set_job(next);
   after.set_first_job(FirstJobOf(*before));
   after.set_continues(ended);
+  AddFormerId(after, ended);
   after.set_continuations(continuation.resizes()    ? 0
                           : continuation.advanced() ? 1
                                                     : before->continuations() + 1);
@@ -61,6 +71,7 @@ void FallBack(pb::CurrentJob& current, const std::string& ended,
   after.set_attempt(kept->attempt());
   after.set_first_job(kept->first_job());
   after.set_continues(kept->continues());
+  AddFormerId(after, ended);
   *after.mutable_demand() = kept->demand();
   after.set_agents(continuation.agents());
   after.set_undone_resize(continuation.cause());
@@ -75,7 +86,8 @@ const pb::CurrentJob* FindEndOfChain(const pb::CurrentJob& current, const std::s
   const pb::CurrentJob* listed = FindJobRecord(current, job);
   const std::string& first = listed != nullptr ? FirstJobOf(*listed) : job;
   const auto is_end = [&](const pb::CurrentJob& each) {
-    return FirstJobOf(each) == first && each.continued_by().empty();
+    return each.continued_by().empty() &&
+           (FirstJobOf(each) == first || std::ranges::count(each.former_ids(), job) > 0);
   };
   if (is_end(current)) return &current;
   const auto found = std::ranges::find_if(current.earlier(), is_end);

@@ -63,6 +63,13 @@ TEST_F(ResizedChain, AContinuationOfTheLoadingJobInheritsTheFallback) {
   EXPECT_EQ(FindEndOfChain(current_, "200")->job(), "100");
 }
 
+TEST_F(ResizedChain, AForgottenJobsIdStillLeadsToItsChain) {
+  StartContinuation(End("200"), "200", "300", {});
+  for (const char* job : {"301", "302", "303"}) Start(job, job);
+  ASSERT_EQ(FindJobRecord(current_, "200"), nullptr);
+  EXPECT_EQ(FindEndOfChain(current_, "200"), FindJobRecord(current_, "300"));
+}
+
 TEST_F(ResizedChain, TheFallbackIsRememberedUntilItsChainIsReplaced) {
   for (const char* job : {"301", "302", "303", "304"}) Start(job, job);
   ASSERT_NE(FindJobRecord(current_, "100"), nullptr);

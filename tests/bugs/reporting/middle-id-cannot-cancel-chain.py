@@ -1,20 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL: `cancel` denies an id of a running chain, once two other jobs have started.
+"""`cancel` must take any id of a running chain, even once the cluster has forgotten that job.
 
-A job is resized twice, so its chain has three ids. Two short jobs then run on the same cluster.
-`nightjar cancel` with the second id, which `resize` had printed as the job's own, exits with "there
-is no job", and the chain trains on. `resize` with that id fails alike. In the control no other job
-starts, and the same command cancels the chain.
-
-It breaks docs/reference/continuations.md: "`nightjar cancel` ends the chain's last job, also when it
-is given an earlier id."
-
-The cause: Succeed in src/cluster/records/earlier_jobs.cc forgets a continued job after two more
-starts. FindEndOfChain in src/cluster/records/continuations.cc then takes the unknown id for a chain's
-first, which is right only for the first. RemoveForgottenJobs also deletes that job's record.
-
-The cure that I would try is to keep all ids of a chain in the record of its last job.
+A job is resized twice, so its chain has three ids. Two short jobs then run on the same cluster, and
+`cancel` is given the second id. In the control no other job starts.
 """
 
 import rig

@@ -1,17 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""UNTRUE STATEMENT. A job loses all three machines of its shards, and gives them up after 10 s. Its
-continuation takes 12 s more to load the save point from slow storage. The report's `longest_stall_seconds`
-has only the wait. So a stall of over 30 s can be reported as one within the fifth promise.
-
-It breaks the promise of docs/reference/continuations.md that `longest_stall_seconds` covers the whole
-chain. The known issues except only the loading after a resize.
-
-The cause is in MasterShell (src/cli/roles/master_shell.cc), which reports the greatest of the jobs' own
-stalls. The first job's ends when it gives up (src/core/master/safety/giving_up.cc), and the continuation's
-begins only once it has advanced (`advanced_` in src/core/master/reporting/status.cc).
-
-The cure to try is to hand the second of the last advance on to the continuation, and to measure from there.
+"""A job loses all three machines of its shards, and gives them up after 10 s. Its continuation takes 12 s
+more to load the save point from slow storage. The report's `longest_stall_seconds` must cover both.
 
 --control: storage is quick. Needs root and etcd.
 """

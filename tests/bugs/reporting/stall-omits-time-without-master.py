@@ -1,18 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""UNTRUE STATEMENT. All machines of a job lose power for 20 s, and come back with their disks. Training
-stands for over 20 s, but the report's `longest_stall_seconds` says next to nothing, as do `status` and the
-metric. An operator who holds the job to the 30 s of the fifth promise is told that all was well.
-
-It breaks the promise of docs/reference/watching.md that the field says "what failures cost". The known
-issues except only the loading after a resize.
-
-The cause is in Chronicle::Update (src/core/master/reporting/status.cc), which measures a stall from
-`advanced_`. That lives only in one master's memory, so a new master starts without it. The workers time
-their own waits, but those who waited were lost too.
-
-The cure to try is to save the job's second of its last advance with the summary, and to measure from there
-under a new master, unless the job was suspended or interrupted meanwhile.
+"""All machines of a job lose power for 20 s, and come back with their disks. The report's
+`longest_stall_seconds` must cover that time, although no master or worker lived through it.
 
 --control: only the servers' machines lose power. Needs root and etcd.
 """

@@ -1,18 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""UNTRUE STATEMENT. If a resize is withdrawn in a job that once continued after a lost shard, the
-waiting `resize` command says that it failed because "all copies of shard 0 are gone".
-
-That loss was over before the resize was asked for, and the job is whole. An operator is told of a
-new loss of data that did not happen. In a job without such a past, the same steps rightly give
-"another command has replaced the request".
-
-This breaks the promises that asking for the present number withdraws a request, and that the command
-names a lost save point only when the resize's own was lost (docs/reference/resize.md).
-
-The cause is in LookAtResize (src/cli/submit/resize.cc). `has_lost_base` holds whenever no resize is
-wanted and the chain's last link is a loss, however old that link is. A cure is to remember the job
-to which the request was given, and to blame only a later link.
+"""A resize is withdrawn in a job that once continued after a lost shard. The waiting `resize` command
+must not give that old loss as the reason.
 
 --control leaves the earlier loss out.
 """

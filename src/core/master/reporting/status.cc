@@ -153,13 +153,7 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
   return status;
 }
 
-// A job that has yet to load its save point is in the stall that it inherited: see FirstState.
-Chronicle::Chronicle(const Cluster& cluster) : cluster_(cluster) {
-  if (!cluster.job.has_base() || !IsLoading(cluster)) return;
-  const std::chrono::duration<double> inherited(cluster.draft.summary().longest_stall_seconds());
-  advanced_ = cluster.clock.now() - std::chrono::duration_cast<Duration>(inherited);
-  steps_ = CountSteps();
-}
+Chronicle::Chronicle(const Cluster& cluster) : cluster_(cluster), steps_(CountSteps()) {}
 
 // The count rises whenever the job advances. Loading the rows of a save point is no advance.
 uint64_t Chronicle::CountSteps() const {
@@ -192,12 +186,19 @@ pb::JobStatus Chronicle::Update(double saved_share) {
   // Workers time their own waits, but none may be left to do so.
   const uint64_t steps = CountSteps();
   const bool advanced = std::exchange(steps_, steps) != steps;
-  const bool takes_over = cluster_.job.has_base() && summary.state() == pb::JobStatus::STARTING;
-  if (advanced_ && (summary.state() == pb::JobStatus::RUNNING || takes_over)) {
+  // A stall may have begun under an earlier master, or in the job before this one.
+  if (!advanced_ && summary.advanced_seconds() > 0) {
+    const std::chrono::duration<double> stood(summary.seconds() - summary.advanced_seconds());
+    advanced_ = cluster_.clock.now() - std::chrono::duration_cast<Duration>(stood);
+  }
+  if (advanced_ && summary.state() <= pb::JobStatus::RUNNING) {
     const Duration stall = cluster_.clock.Since(*advanced_) - cluster_.clock.overdue();
     summary.set_longest_stall_seconds(std::max(summary.longest_stall_seconds(), Seconds(stall)));
   }
-  if (advanced) advanced_ = cluster_.clock.now();
+  if (advanced) {
+    advanced_ = cluster_.clock.now();
+    summary.set_advanced_seconds(summary.seconds());
+  }
   if (summary.state() == pb::JobStatus::STARTING) return summary;
   // The rows that a new master inherits lack those trained while there was none.
   if (summary.rows_trained() > 0 && cluster_.observed.rows_counted_at == 0) {

@@ -113,6 +113,8 @@ pb::Continuation PlanContinuation(const Cluster& cluster, const std::string& cau
                                       std::min(rows, newest != nullptr ? newest->rows() : 0));
   continuation.set_cpu_seconds(summary.cpu_seconds());
   continuation.set_longest_stall_seconds(summary.longest_stall_seconds());
+  if (cluster.phase() != pb::JobStatus::EXPORTING)
+    continuation.set_advanced_seconds(summary.advanced_seconds());
   continuation.set_agents(std::ranges::count_if(cluster.machines, [&](const MachineView& machine) {
     return TakesNewWork(cluster, machine);
   }));

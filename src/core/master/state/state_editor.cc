@@ -658,6 +658,7 @@ void StateEditor::SetFigures(pb::JobStatus figures) {
   summary().set_progress(figures.progress());
   if (figures.has_damaged_lines()) summary().set_damaged_lines(figures.damaged_lines());
   NoteStall(figures.longest_stall_seconds());
+  summary().set_advanced_seconds(figures.advanced_seconds());
   summary().set_rows_per_second(figures.rows_per_second());
   summary().clear_seconds_left();
   if (figures.has_seconds_left()) summary().set_seconds_left(figures.seconds_left());

@@ -56,12 +56,8 @@ pb::MasterState FirstState(const MasterSetup& setup) {
   pb::MasterState state = NewJobState(setup.job);
   state.set_cuts(setup.origin.cuts());
   *state.mutable_summary()->mutable_save_points() = setup.origin.save_points();
+  state.mutable_summary()->set_advanced_seconds(setup.origin.advanced_seconds());
   if (!setup.job.has_base()) return state;
-  // Training has stood still since a resize's cut, or at least since the job before gave up.
-  const double stopped =
-      setup.origin.resizes() ? setup.job.base().seconds() : setup.origin.seconds();
-  state.mutable_summary()->set_longest_stall_seconds(
-      std::max(0.0, Seconds(setup.job_age) - stopped));
   if (setup.manifest.ok()) {
     ResumeFromSavePoint(*setup.manifest, state);
   } else {
@@ -133,6 +129,9 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
   if (setup.saved && state.summary().run() == setup.run && !HasEnded(state.summary().state())) {
     NoteLostMaster(setup, *state.mutable_summary());
   }
+  // The time for which a job was stopped or suspended is no stall.
+  if (setup.saved && state.summary().run() != setup.run && !was_resized)
+    state.mutable_summary()->clear_advanced_seconds();
   state.clear_pause();  // Its cut has ended with the last master.
   state.mutable_summary()->clear_resize();
   state.mutable_summary()->set_run(setup.run);
