@@ -30,6 +30,7 @@
 #include "io/blob/kept_heads.h"
 #include "io/os/logins.h"
 #include "io/os/machine.h"
+#include "learn/calibration/chunks.h"
 #include "learn/models/model_kind.h"
 #include "registry/gate/gate.h"
 #include "registry/model_io/dead_exports.h"
@@ -415,6 +416,7 @@ class Submitter {
     if (!request_.job.data.empty()) {
       RemoveRestartFiles(job);
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
+      NJ_RETURN_IF_ERROR(PlanChunks(plan, job));
     }
     plan.mutable_gate()->set_only_new(request_.job.only_new);
     absl::Status admitted =

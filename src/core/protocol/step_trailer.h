@@ -74,6 +74,8 @@ class KeyedCounters {
   std::vector<KeyedCounter> Sorted() const;
   // Only the totals whose keys lie from `first_key` to `last_key`.
   std::string Serialize(uint64_t first_key = 0, uint64_t last_key = UINT64_MAX) const;
+  // Of all totals, once they are serialized.
+  size_t bytes() const { return totals_.size() * sizeof(KeyedCounter); }
 
  private:
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, KeyedCounter> totals_;

@@ -116,6 +116,19 @@ std::optional<Ledger::Objection> Ledger::Judge(const StepHeader& header,
   return Objection{pb::Refusal::INVALID, "its cursor does not go on from where the last one ended"};
 }
 
+// A checkpoint holds the ledger as one record, which must fit a frame, or no replica could read it.
+std::optional<Ledger::Objection> Ledger::JudgeSize(const Step& step) const {
+  constexpr size_t kMostBytesOfLines = size_t{16} << 20;
+  constexpr size_t kRoom = kMaxFrameBytes - kMaxKeptBytes - kMostBytesOfLines;
+  const size_t added = step.trailer.keyed_counters.size();
+  if (added == 0 || Holds(step.header) || totals_.keyed_counters.bytes() + added <= kRoom) {
+    return std::nullopt;
+  }
+  return Objection{pb::Refusal::INVALID,
+                   absl::StrCat("the job's counts for each file and date have outgrown ",
+                                kRoom >> 20, " MiB. Train fewer files or dates in one job")};
+}
+
 std::optional<Ledger::Objection> Ledger::JudgeLogged(const StepHeader& header,
                                                      std::span<const Section> sections) const {
   if (auto objection = JudgeAttempt(header.task, header.attempt)) return objection;

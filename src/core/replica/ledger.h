@@ -75,6 +75,8 @@ class Ledger {
   // releases may hold any.
   std::optional<Objection> JudgeLogged(const StepHeader& header,
                                        std::span<const Section> sections) const;
+  // Objects to a new step whose counters might make the ledger too large to save and send.
+  std::optional<Objection> JudgeSize(const Step& step) const;
   std::optional<Objection> JudgeAttempt(TaskIndex task, AttemptNumber attempt) const;
   bool Holds(const StepHeader& header) const { return header.number < steps(header.task); }
 

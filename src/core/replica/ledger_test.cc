@@ -30,6 +30,27 @@ TEST(LedgerTest, AMarkCountsTheSplitsOfAnOpenSpan) {
   EXPECT_EQ(ledger.Mark(0).splits(), 3);
 }
 
+TEST(LedgerTest, ItNeverGrowsBeyondWhatCanBeReadBack) {
+  pb::JobShape job;
+  job.set_workers(1);
+  Ledger ledger(job);
+  Step step;
+  step.header = {.attempt = 1};
+  const std::string kept(kMaxKeptBytes, 'k');
+  step.trailer.kept = kept;
+  std::vector<KeyedCounter> counters(1 << 18);
+  step.trailer.keyed_counters = AsBytes<KeyedCounter>(counters);
+  for (uint64_t key = 0; !ledger.JudgeSize(step); ++step.header.number) {
+    ASSERT_LT(key * sizeof(KeyedCounter), kMaxFrameBytes);
+    for (KeyedCounter& counter : counters) counter.key = ++key;
+    ledger.Record(step);
+  }
+  const Ledger::Totals& totals = ledger.totals();
+  EXPECT_LT(totals.keyed_counters.bytes() + totals.kept.size(), kMaxFrameBytes);
+  --step.header.number;  // A step that it holds is still acknowledged.
+  EXPECT_FALSE(ledger.JudgeSize(step));
+}
+
 // A replica may start over only while it holds no step that its own job has acknowledged.
 TEST(LedgerTest, TheStepsOfASavePointAreNotTheJobsOwn) {
   pb::JobShape job;

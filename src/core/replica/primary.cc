@@ -127,6 +127,7 @@ bool Primary::OnStep(WorkerSession& session, ByteView bytes) {
     return false;
   }
   auto objection = tip_.Judge(header, step_.sections);
+  if (!objection) objection = tip_.JudgeSize(step_);
   if (!objection) {
     const absl::Status checked = storage_.state().weights.WithoutWaiting().Check(step_.sections);
     if (!checked.ok()) objection = Invalid(checked);

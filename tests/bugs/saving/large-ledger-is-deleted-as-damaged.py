@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """LOSS. A `deep` job on 3 million shuffled rows of 60 dates is interrupted with Ctrl-C when it has trained them all.
 The same command then finds "all copies of shard 0 are gone", and trains every row again. No file was harmed: each of
 the three servers has taken its own sound snapshot for damaged, and deleted it. A power cut or a suspension would do
@@ -10,10 +9,6 @@ without a cap, in shard 0's ledger. The ledger is one record of the snapshot. No
 but the reader takes one of over 384 MiB for damage.
 
 It breaks the first promise, and "repeating a command resumes an interrupted job".
-
-The cause is in RecordReader::AppendNext (src/core/storage/record.cc), with Ledger::Save (src/core/replica/ledger.cc)
-and CellCounter::VisitCells (src/learn/calibration/cells.cc). A cure is to number chunks through the whole input, to
-write the counters as many records, and to make the writer refuse what the reader would.
 
 --control: all rows have one date. Needs several GB of memory and of disk.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """HANG. With no fault, a `deep` job on 3 million shuffled rows of 60 dates trains to its end, and then stays in
 "exporting" for ever. Status gives no reason, and nothing is replaced. Shard 0's server logs "a frame to send is over
 the limit of 402653184 bytes" every three seconds.
@@ -9,10 +8,6 @@ without a cap, in shard 0's ledger. Here 48 workers make some 800 splits. By est
 would do the same without any other column. The final read of those counters does not fit in a frame.
 
 It breaks the fifth promise, and "every queue is bounded".
-
-The cause is in CellCounter::VisitCells (src/learn/calibration/cells.cc), whose chunk includes the split's number, and
-in Ledger::Record (src/core/replica/ledger.cc), which adds keyed counters without a limit. A cure is to number chunks
-through the whole input, so that there are about four for each part, and to fail a job whose answer cannot be sent.
 
 --control: all rows have one date. Needs several GB of memory and of disk.
 """
