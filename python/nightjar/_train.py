@@ -49,10 +49,10 @@ def train(
     words += ["--json", *(["--", *(os.fspath(word) for word in program)] if program else [])]
     exit_code, printed, last_lines = _run(words)
     report = json.loads(printed) if printed.startswith(b"{") else None
-    if exit_code != 0 or report is None:
+    if exit_code != 0:
         message = "".join(last_lines).strip() or f"nightjar ended with the exit code {exit_code}"
         raise TrainingError(message, exit_code, report)
-    return report
+    return report or {}  # Under only_new, there may be no model yet.
 
 
 def _flags(name: str, value: object) -> Iterator[str]:

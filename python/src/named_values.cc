@@ -5,6 +5,25 @@
 
 namespace nightjar::python {
 
+namespace {
+
+// Of a column that is not read, and so may hold anything. A single value counts as one row.
+size_t LengthOfColumn(const py::object& values) {
+  const bool is_single = py::isinstance<py::str>(values) || py::isinstance<py::bytes>(values) ||
+                         py::isinstance<py::dict>(values) || !TypeHas(values, "__len__") ||
+                         !py::isinstance<py::iterable>(values);
+  return is_single ? 1 : py::len(values);
+}
+
+}  // namespace
+
+void NamedValues::CountRows(size_t length) {
+  if (rows_ == 1) rows_ = length;
+  if (length != 1 && length != rows_) {
+    throw Error("the columns differ in length. Each needs a value for each row, or one for all");
+  }
+}
+
 bool NamedValues::Takes(const py::object& data) {
   return TypeHas(data, "keys") || TypeHas(data, "column_names") ||
          TypeHas(data, "__arrow_c_stream__");
@@ -33,13 +52,16 @@ NamedValues::NamedValues(LiveModel& live, py::object table) {
     column.Reserve(rows_);
     AddValues(table[keys[*place]], column);
     ThrowIfError(CheckIdsAreWhole(column, spec.encodings(i)));
-    if (rows_ == 1) rows_ = column.size();
-    if (column.size() != 1 && column.size() != rows_) {
-      throw Error("the columns differ in length. Each needs a value for each row, or one for all");
-    }
+    CountRows(column.size());
     has_columns = true;
   }
   if (!has_columns) throw Error("the column " + spec.encodings(0).source() + " is missing");
+  // The candidates may differ only in a column that this version does not read. Each needs a score.
+  if (rows_ == 1 && !TypeHas(table, "columns")) {
+    for (size_t place = 0; place < names_.size(); ++place) {
+      if (columns_[place].size() == 0) CountRows(LengthOfColumn(table[keys[place]]));
+    }
+  }
   for (const TextColumn& column : columns_) {
     is_shared_.push_back(rows_ > 1 && column.size() == 1 ? 1 : 0);
   }

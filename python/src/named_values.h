@@ -27,6 +27,8 @@ class NamedValues {
   }
 
  private:
+  void CountRows(size_t length);
+
   Names names_;
   Places places_;
   std::shared_ptr<const Model> model_;

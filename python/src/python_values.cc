@@ -1,4 +1,4 @@
-// Reads the values of Python objects, NumPy arrays and pandas Series.
+// Reads the values of Python objects, NumPy arrays, tensors and pandas Series.
 #include <absl/time/civil_time.h>
 
 #include <charconv>
@@ -87,6 +87,20 @@ void AddMoment(py::handle value, TextColumn& column) {
                   .ticks_per_second = kMicroseconds});
 }
 
+// NumPy's arrays and their subclasses, and the tensors of PyTorch and its like.
+bool IsArrayOrTensor(py::handle value) {
+  return TypeHas(value, "__dlpack__") && TypeHas(value, "shape");
+}
+
+// Makes a plain array, since a row of numpy.matrix is again a matrix. A masked array keeps its
+// mask.
+py::object AsNumpy(const py::object& array) {
+  if (TypeHas(array, "recordmask")) return array;
+  return py::module_::import("numpy").attr("asarray")(array);
+}
+
+void AddObject(py::handle value, TextColumn& column);
+
 // The types of pandas and of Python's library are known by name, so that none need be imported.
 void AddRareObject(const py::object& value, TextColumn& column) {
   if (PyDateTimeAPI == nullptr) PyDateTime_IMPORT;
@@ -107,11 +121,20 @@ void AddRareObject(const py::object& value, TextColumn& column) {
     return column.AddDecimal(value.attr("__format__")("f").cast<std::string>());
   }
   if (type == "UUID") return column.AddUuid(std::string(py::str(value)));
+  // These have one spelling, which is also the one that a writer of logs gives them.
+  if (type == "Interval" || type == "IPv4Address" || type == "IPv6Address") {
+    return column.AddText(std::string(py::str(value)));
+  }
   if (is_scalar && AddNumpy(value, column)) return;
+  if (IsArrayOrTensor(value) && py::len(value.attr("shape")) == 0) {
+    return AddObject(py::object(AsNumpy(value)[py::tuple()]), column);
+  }
   if (TypeHas(value, "as_py"))
     return AddValues(py::module_::import("pyarrow").attr("repeat")(value, 1), column);
   if (TypeHas(value, "keys")) column.Refuse("holds structs or maps");
-  if (!py::isinstance<py::iterable>(value)) return column.AddText(std::string(py::str(value)));
+  if (!py::isinstance<py::iterable>(value)) {
+    column.Refuse("holds a value of the type " + type + ". Convert it to a string or a number");
+  }
   TextColumn items = column.Blank();
   AddValues(value, items);
   column.AddList(items, 0, items.size());
@@ -191,8 +214,10 @@ void AddValues(const py::object& values, TextColumn& column) {
     AddValues(py::isinstance<py::dtype>(values.attr("dtype")) ? values.attr("to_numpy")()
                                                               : py::object(values.attr("array")),
               column);
-  } else if (!TypeHas(values, "dtype") || !AddTypedArray(values, column)) {
-    for (const py::handle value : values) AddObject(value, column);
+  } else {
+    const py::object plain = IsArrayOrTensor(values) ? AsNumpy(values) : values;
+    if (TypeHas(plain, "dtype") && AddTypedArray(plain, column)) return;
+    for (const py::handle value : plain) AddObject(value, column);
   }
 }
 

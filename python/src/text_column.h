@@ -36,7 +36,13 @@ class TextColumn {
   void AddList(const TextColumn& items, size_t begin, size_t end);
 
   // An empty column, for the items of this one's lists or for its dictionary.
-  TextColumn Blank() const { return TextColumn(*encoding_); }
+  TextColumn Blank() const {
+    constexpr int kDeepest = 8;  // A list that holds itself would overflow the stack.
+    if (depth_ == kDeepest) Refuse("holds lists within lists");
+    TextColumn inner(*encoding_);
+    inner.depth_ = depth_ + 1;
+    return inner;
+  }
 
   // Call before adding 16-bit floats.
   void CheckHalves() const;
@@ -46,11 +52,13 @@ class TextColumn {
 
  private:
   const pb::ColumnEncoding* encoding_;
+  int depth_ = 0;
   Bytes text_;
   std::vector<size_t> starts_{0};
 };
 
-// Adds a sequence, a NumPy array, a pandas Series, or an Arrow array that may be in chunks.
+// Adds a sequence, a NumPy array, a tensor, a pandas Series, or an Arrow array that may be in
+// chunks.
 void AddValues(const py::object& values, TextColumn& column);
 
 // The part of AddValues that reads Arrow's buffers. False for a type that it leaves to Python.

@@ -119,8 +119,6 @@ def test_wrong_arguments_change_nothing(lab):
             with raises((nightjar.Error, TypeError), match=words):
                 call()
         task.push(wide, np.arange(6.0).reshape(3, 2).T, bfloat16=True)
-        with raises(nightjar.Error, match="must be committed"):
-            task.finish()
         task.commit()
         assert task.clocks == [0, 1]
         task.finish()
@@ -128,6 +126,16 @@ def test_wrong_arguments_change_nothing(lab):
     start_worker(lab, source).finish()
     rows = [[float(value) for value in line[1:]] for line in lab.dump()]
     assert rows == [[1, 0, 2, 4], [2, 1, 3, 5]]
+
+
+def test_finishing_with_an_open_step_fails_the_job(lab):
+    source = """
+        if task.attempt == 1:
+            task.push(task.route(0, [1]), [1])
+        task.finish()
+    """
+    job = start_worker(lab, source).process
+    assert job.wait() == 1 and "the open step must be committed" in job.output
 
 
 def test_a_wait_lets_other_threads_run_and_can_be_interrupted(lab):

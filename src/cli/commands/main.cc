@@ -57,6 +57,20 @@ CommandWords TakeLogins(std::span<char*> arguments) {
   return command;
 }
 
+// CLI11 takes --NAME= to have no value yet, and would take the next option for its value.
+std::vector<std::string> WithEmptyValues(std::span<const std::string> words) {
+  std::vector<std::string> all;
+  for (bool is_ours = true; const std::string& word : words) {
+    is_ours &= word != "--";
+    if (is_ours && word.starts_with("--") && word.find('=') == word.size() - 1) {
+      all.insert(all.end(), {word.substr(0, word.size() - 1), ""});
+    } else {
+      all.push_back(word);
+    }
+  }
+  return all;
+}
+
 int Main(int argc, char** argv) {
   // Roles start through /proc/self/exe, and would show in `top` as "exe".
   prctl(PR_SET_NAME, "nightjar");
@@ -106,8 +120,8 @@ int Main(int argc, char** argv) {
   AddMasterCommand(app);
 
   try {
-    app.parse(
-        std::vector(command.words.rbegin(), command.words.rend()));  // CLI11 takes the last first.
+    const std::vector<std::string> words = WithEmptyValues(command.words);
+    app.parse(std::vector(words.rbegin(), words.rend()));  // CLI11 takes the last first.
     if (!app.get_subcommands().empty()) return 0;
     std::cerr << app.help();
     return kExitBadUsage;

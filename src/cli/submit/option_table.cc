@@ -418,7 +418,8 @@ absl::Status ApplyOption(const OptionInfo& option, const std::vector<std::string
         values.emplace_back(name);
       continue;
     }
-    if (word.empty()) return absl::InvalidArgumentError("is empty");
+    // In --columns, an empty name leaves a field out.
+    if (word.empty() && option.name != "columns") return absl::InvalidArgumentError("is empty");
     const bool is_path = option.kind == OptionInfo::kPath || option.kind == OptionInfo::kPaths;
     if (is_path && !CheckScheme(word).ok()) {
       return absl::InvalidArgumentError(

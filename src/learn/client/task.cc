@@ -432,8 +432,9 @@ Grant Task::AwaitGrant(uint64_t split) {
 
 void Task::Finish(const std::function<Scores(const RowSource&)>& score,
                   const std::function<std::string(int)>& compare) {
-  if (!state_->step.Ticked().empty()) throw Error("the open step must be committed before Finish");
   Worker& worker = *state_->worker;
+  // A crash would not do: the next attempt would find its rows committed, and finish without them.
+  if (!state_->step.Ticked().empty()) worker.Fail("the open step must be committed before Finish");
   worker.Use(std::mem_fn(&Session::Finish));
   worker.Flush();
   worker.Await([](const Session& session) { return session.saved_steps() == session.next_step(); });

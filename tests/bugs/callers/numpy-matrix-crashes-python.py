@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A vector column that is passed as a numpy.matrix ends the scoring process with SIGSEGV.
 
 Kind: CRASH.
@@ -10,13 +9,6 @@ the whole Python process dies of a segmentation fault.
 
 Promise: docs/your-logs.md says that Python takes a vector column as a two-dimensional array, and
 docs/reference/serving.md that nightjar.Error names a column whose values do not fit.
-
-Cause: AddValues() and AddRareObject() in python/src/python_values.cc call each other for every
-level of nesting, without a limit. A row of a numpy.matrix is again a matrix of two dimensions, so
-they never reach a number, and the stack overflows.
-
-Cure: read any ndarray through numpy.asarray, and refuse nesting beyond a list of values before
-going down into it.
 
 --control: the same numbers are passed as a plain ndarray.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """After a rollback, Python answers a request of five candidates with one score.
 
 Kind: WRONG ANSWER.
@@ -12,11 +11,6 @@ candidates and scores loses four of the five.
 
 Promise: docs/models-and-serving.md says that an input of one row holds for all rows, that the scores
 are the same as if it were repeated, and that all four ways of scoring agree.
-
-Cause: the constructor of NamedValues in python/src/named_values.cc takes the number of rows only from
-the columns that the version in use reads. The HTTP service takes it from every input.
-
-Cure: take the number of rows from the lengths of all given columns, read or not.
 
 --control: the model is not rolled back.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """An empty option swallows the next one, so a trial with no_publish=True replaces the model in use.
 
 Kind: WRONG ANSWER.
@@ -13,12 +12,6 @@ leave a field out.
 
 Promise: docs/models-and-serving.md says that with no_publish=True a trial leaves the model in use
 alone, and docs/reference/serving.md that each keyword is one option of the command.
-
-Cause: _flags() in python/nightjar/_train.py writes "--metrics-file=". CLI11 takes an option that ends
-with "=" to have no value yet, and takes the next word for it, even if that is another option.
-
-Cure: in the command, turn a word "--NAME=" into "--NAME" and an empty word before parsing, and then
-accept or refuse the empty value.
 
 --control: metrics_file is None.
 """

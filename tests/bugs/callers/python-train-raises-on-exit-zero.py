@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """nightjar.train raises TrainingError although the command exits 0.
 
 Kind: FALSE REFUSAL.
@@ -10,11 +9,6 @@ exit_code 0, so the task counts as failed.
 
 Promise: docs/reference/serving.md says that any exit code but 0 raises, and
 docs/reference/growing-folders.md that a run without new files exits 0.
-
-Cause: train() in python/nightjar/_train.py also raises if the command printed no report, and without
-a model the command prints none, even under --json.
-
-Cure: have --json print an object in that case too, or return an empty dict.
 
 --control: one file has arrived.
 """

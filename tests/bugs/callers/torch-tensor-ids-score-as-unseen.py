@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Ids that are passed as a PyTorch tensor all score as unseen, without an error.
 
 Kind: WRONG ANSWER.
@@ -14,13 +13,6 @@ do the same, also for the items of a list.
 Promise: docs/models-and-serving.md says that all ways of scoring agree on raw values, and
 docs/reference/serving.md that a typed value is read as in Parquet, or else that nightjar.Error names
 the column whose values do not fit.
-
-Cause: AddValues() in python/src/python_values.cc does not know a tensor, and walks its elements.
-Each is a tensor without dimensions. AddRareObject() finds that it has __len__, so is no scalar, and
-that it cannot be iterated, and then takes str() of it: the ad 7 becomes the text "tensor(7)".
-
-Cure: convert whatever has __array__ with NumPy first, and refuse an object of an unknown type
-instead of taking its str().
 
 --control: the ids are passed as a NumPy array.
 """
