@@ -32,10 +32,39 @@ std::vector<ModelColumn> ColumnsOf(const pb::InputSpec& input) {
   return columns;
 }
 
-bool Reads(const ModelColumn& column, const std::string& name) {
-  return column.encoding.type() != ColumnEncoding::CROSS &&
-         (FoldName(column.name) == FoldName(name) ||
-          FoldName(column.encoding.source()) == FoldName(name));
+bool Reads(const ModelColumn& column, const std::string& source) {
+  return column.encoding.type() != ColumnEncoding::CROSS && column.encoding.source() == source;
+}
+
+// What each version's input calls the column that the user named. It is empty for a version without
+// that column. A series may have respelt the column, so the versions need not agree to the letter.
+absl::StatusOr<Names> FindSources(std::span<const Manifest* const> versions,
+                                  const std::string& name) {
+  Names found;
+  for (const Manifest* version : versions) {
+    found.push_back(FindInputColumn(version->job().input(), name).value_or(""));
+  }
+  // If one version had both user.id and id, then a version with only id has no user.id.
+  const auto is_other_column = [&](const std::string& source) {
+    for (size_t i = 0; i < versions.size(); ++i) {
+      if (found[i].empty() || found[i] == source) continue;
+      if (FindInputColumn(versions[i]->job().input(), source) == source) return true;
+    }
+    return false;
+  };
+  Names sources = found;
+  for (const std::string& source : DistinctNames(found)) {
+    if (is_other_column(source)) std::ranges::replace(sources, source, "");
+  }
+  const Names spellings = DistinctNames(sources);
+  for (const std::string& one : spellings) {
+    for (const std::string& other : spellings) {
+      if (FoldName(one) != FoldName(other) || NameIndex({one}).Find(other)) continue;
+      return absl::InvalidArgumentError(absl::StrCat("'", name, "' could be the column '", one,
+                                                     "' or '", other, "'. Give its exact name"));
+    }
+  }
+  return sources;
 }
 
 bool HasKeysOfValues(const ModelColumn& column) {
@@ -44,7 +73,7 @@ bool HasKeysOfValues(const ModelColumn& column) {
          type == ColumnEncoding::LIST;
 }
 
-absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& name) {
+absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& source) {
   const auto refuse = [&](const auto&... why) {
     return absl::InvalidArgumentError(
         absl::StrCat("version ", version.number, why...,
@@ -59,7 +88,7 @@ absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& na
   }
   const std::vector<ModelColumn> columns = ColumnsOf(job.input());
   for (const ModelColumn& column : columns) {
-    if (!Reads(column, name) || !HasKeysOfValues(column)) continue;
+    if (!Reads(column, source) || !HasKeysOfValues(column)) continue;
     for (const ModelColumn& cross : columns) {
       if (std::ranges::count(cross.encoding.crossed(), column.name) == 0) continue;
       return refuse(" has the cross ", cross.name,
@@ -69,10 +98,11 @@ absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& na
   return absl::OkStatus();
 }
 
-absl::Status NoSuchColumn(const Manifest& version, const std::string& name) {
+absl::Status NoSuchColumn(const Manifest& version, const std::string& name,
+                          const std::string& source) {
   std::vector<std::string> names;
   for (const ModelColumn& column : ColumnsOf(version.job().input())) {
-    if (Reads(column, name)) {
+    if (Reads(column, source)) {
       return absl::InvalidArgumentError(absl::StrCat(
           "the model reads '", name, "' as a number or a time, so it has no weights of one value"));
     }
@@ -107,9 +137,12 @@ void AddKeys(const pb::JobSpec& job, const ModelColumn& column,
   const std::string& table = column.encoding.table();
   forgotten.has_shared_keys |= !table.empty();
   if (job.has_module()) {
+    Names names;
+    for (const ModelColumn& known : ColumnsOf(job.input())) names.push_back(known.name);
+    const NameIndex columns(std::move(names));
     for (int id = 0; id < job.module().tables_size(); ++id) {
       const pb::ModuleTable& own = job.module().tables(id);
-      if (std::ranges::count(own.columns(), FoldName(column.name), FoldName) == 0) continue;
+      if (!columns.IsNamedIn(column.name, own.columns())) continue;
       const bool is_salted = own.parts_columns() && !table.empty();
       for (const Feature feature : features) {
         add(id, own.shared() ? TagItem(0, feature)
@@ -144,17 +177,19 @@ absl::StatusOr<ForgottenValues> ForgottenValues::Find(std::span<const Manifest* 
   ForgottenValues forgotten{.texts = {values.begin(), values.end()}};
   std::vector<std::pair<const Manifest*, ModelColumn>> holders;
   std::set<std::string> encoded;
-  for (const Manifest* version : versions) {
-    NJ_RETURN_IF_ERROR(CheckKeysCanBeListed(*version, column));
+  NJ_ASSIGN_OR_RETURN(const Names sources, FindSources(versions, column));
+  for (size_t i = 0; const Manifest* version : versions) {
+    const std::string& source = sources[i++];
+    NJ_RETURN_IF_ERROR(CheckKeysCanBeListed(*version, source));
     for (const ModelColumn& own : ColumnsOf(version->job().input())) {
-      if (!Reads(own, column) || !HasKeysOfValues(own)) continue;
+      if (!Reads(own, source) || !HasKeysOfValues(own)) continue;
       holders.emplace_back(version, own);
       if (encoded.insert(own.name + own.encoding.SerializeAsString()).second) {
         AddFeatures(own, values, forgotten.features);
       }
     }
   }
-  if (holders.empty()) return NoSuchColumn(*versions.front(), column);
+  if (holders.empty()) return NoSuchColumn(*versions.front(), column, sources.front());
   for (const auto& [version, own] : holders) {
     AddKeys(version->job(), own, forgotten.features, forgotten);
   }

@@ -36,10 +36,10 @@ absl::StatusOr<Manifest> ReadLender(const JobOptions& options) {
 }
 
 // The place among the job's --share options of the one that names the column, or -1.
-int ShareOf(const std::string& column, const pb::InputSpec& input) {
+int ShareOf(const std::string& column, const NameIndex& columns, const pb::InputSpec& input) {
   for (int share = 0; share < input.shares_size(); ++share) {
     const Names names = absl::StrSplit(input.shares(share), ',');
-    if (std::ranges::count(names, FoldName(column), FoldName) > 0) return share;
+    if (columns.IsNamedIn(column, names)) return share;
   }
   return -1;
 }
@@ -59,11 +59,15 @@ std::vector<pb::ModuleTable> TablesOf(const pb::ModuleSpec& module, const pb::In
 // What decides the keys of a column's values.
 std::pair<ColumnEncoding::Type, std::string> ReadingOf(const std::string& name,
                                                        std::span<const pb::AbsentColumn> columns) {
-  const auto found = std::ranges::find(columns, FoldName(name), [](const pb::AbsentColumn& column) {
-    return FoldName(column.name());
-  });
+  const auto found = std::ranges::find(columns, name, &pb::AbsentColumn::name);
   if (found == columns.end()) return {};
   return {found->encoding().type(), found->encoding().table()};
+}
+
+Names FeatureNames(std::span<const pb::AbsentColumn> columns) {
+  Names names;
+  for (const pb::AbsentColumn& column : columns) names.push_back(column.name());
+  return names;
 }
 
 struct TableFit {
@@ -82,10 +86,15 @@ TableFit FitTable(const pb::ModuleTable& table, const pb::InputSpec& input,
   if (old->shared() != table.shared()) return {false, "it is shared in only one of the two"};
   const std::vector<pb::AbsentColumn> before = KnownColumns(&lent_input);
   const std::vector<pb::AbsentColumn> now = KnownColumns(&input);
+  const NameIndex lent_features(FeatureNames(before));
+  const NameIndex features(FeatureNames(now));
   Names fresh;
   for (const std::string& name : table.columns()) {
-    const bool was_there = std::ranges::count(old->columns(), FoldName(name), FoldName) > 0;
-    if (!was_there || ReadingOf(name, before) != ReadingOf(name, now)) fresh.push_back(name);
+    // A feature's name seeds its keys, so a column that takes over the lender's takes that name
+    // too.
+    const std::string feature = features.Resolve(name);
+    const bool was_there = lent_features.IsNamedIn(feature, old->columns());
+    if (!was_there || ReadingOf(feature, before) != ReadingOf(feature, now)) fresh.push_back(name);
   }
   if (std::ssize(fresh) == table.columns_size()) return {false, "it has no column in common"};
   return {true, fresh.empty() ? "" : ", with new columns: " + ListNames(fresh)};
@@ -137,11 +146,12 @@ absl::StatusOr<std::optional<pb::InputSpec>> EncodingsOfLender(const JobOptions&
   // Each shared table goes to one --share, and its other columns begin anew.
   std::map<std::string, int> share_of_table{{"", -1}};
   std::map<int, std::string> table_of_share{{-1, ""}};
+  const NameIndex sources(LearntColumns(lender.job().input()));
   pb::InputSpec lent;
   for (const pb::AbsentColumn& column : columns) {
     const ColumnEncoding& encoding = column.encoding();
     if (encoding.type() == ColumnEncoding::CROSS || left_out.contains(encoding.source())) continue;
-    const int share = ShareOf(encoding.source(), options.input);
+    const int share = ShareOf(encoding.source(), sources, options.input);
     if (!share_of_table.contains(encoding.table()) && !table_of_share.contains(share)) {
       share_of_table[table_of_share[share] = encoding.table()] = share;
     }

@@ -12,10 +12,6 @@
 namespace nightjar {
 namespace {
 
-bool HasName(const Names& names, const std::string& name) {
-  return std::ranges::count(names, FoldName(name), FoldName) > 0;
-}
-
 Names ColumnsCalledCategories(const pb::InputSpec& given) {
   Names names(given.categorical().begin(), given.categorical().end());
   for (const auto& [name, separator] : given.lists()) names.push_back(name);
@@ -47,15 +43,16 @@ absl::Status CheckNoVectorIsHashed(const JobOptions& options, const pb::InputSpe
                                    const InputSurvey& train) {
   const ModelTraits traits = KindOf(options.model).traits();
   if (!traits.infers_types && !traits.has_network) return absl::OkStatus();  // It wants the texts.
+  const NameIndex columns(ColumnsOfInput(train.spec), ColumnsWithTypes(previous));
   for (int column = 0; const ColumnProfile& profile : train.columns) {
     const pb::ColumnEncoding& encoding = train.spec.encodings(column++);
     const std::string& name = encoding.source();
     const size_t width = profile.plain_vector_width;
-    if (width == 0 || HasName(ColumnsCalledCategories(options.input), name)) continue;
+    if (width == 0 || columns.IsNamedIn(name, ColumnsCalledCategories(options.input))) continue;
     const std::string finding =
         absl::StrCat("the column ", Excerpt(name), " holds vectors of ", width, " numbers");
     const std::string remedy = HowToReadVectors(options.model, name, width);
-    if (HasName(ColumnsWithTypes(previous), name)) {
+    if (columns.IsNamedIn(name, ColumnsWithTypes(previous))) {
       spdlog::warn(
           "{}, which this series hashes as categories. To learn from their sizes, leave it out for "
           "one night with --ignore, and then {}",

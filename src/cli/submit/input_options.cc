@@ -141,11 +141,11 @@ absl::Status SetMaxWeight(const std::string& text, JobRequest& request) {
 // Returns the names that it adds to those to ignore.
 std::vector<std::string> IgnoreDroppedColumns(const pb::InputSpec& previous, pb::InputSpec& spec) {
   std::vector<std::string> added;
+  const NameIndex learnt(LearntColumns(previous));
   for (const pb::AbsentColumn& column : previous.absent()) {
     const std::string& name = column.encoding().source();
     if (column.left_with_overlap() || column.encoding().type() == pb::ColumnEncoding::CROSS ||
-        spec.format() != pb::InputSpec::CSV ||
-        std::ranges::count(spec.ignore(), FoldName(name), FoldName) > 0) {
+        spec.format() != pb::InputSpec::CSV || learnt.IsNamedIn(name, spec.ignore())) {
       continue;
     }
     spec.add_ignore(name);
@@ -309,8 +309,9 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
     NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
   }
   if (lent) train.spec.clear_absent();
+  const NameIndex columns(ColumnsOfInput(train.spec));
   for (const std::string& name : dropped) {
-    if (std::ranges::count(train.spec.unused_columns(), FoldName(name), FoldName) == 0) continue;
+    if (std::ranges::count(train.spec.unused_columns(), columns.Resolve(name)) == 0) continue;
     spdlog::warn(
         "the column {} was dropped from the model, and stays out. A job without --accept "
         "overlap would bring it back",

@@ -50,8 +50,7 @@ absl::Status CheckOutput(const pb::InputSpec& input, int place) {
   };
   const Names labels = LabelsOfOutputs(input);
   if (output.label().empty()) return refuse("the column has no name");
-  if (std::ranges::count(labels, FoldName(output.label()), FoldName) > 1)
-    return refuse("that column is a label twice");
+  if (std::ranges::count(labels, output.label()) > 1) return refuse("that column is a label twice");
   if (place > 0 && output.label() == NamesOfOutputs(input)[0])
     return refuse("`serve` gives that name to the first output. Rename the column");
   if (output.given().empty()) return absl::OkStatus();

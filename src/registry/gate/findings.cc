@@ -30,9 +30,8 @@ void AddFeaturesOf(const std::string& column, const pb::InputSpec& spec,
   const bool is_exact =
       std::ranges::count(spec.columns(), column) > 0 ||
       std::ranges::count(spec.encodings(), column, &pb::ColumnEncoding::source) > 0;
-  const auto is_named = [&](const std::string& name) {
-    return is_exact ? name == column : !name.empty() && FoldName(name) == FoldName(column);
-  };
+  const std::string meant = is_exact ? column : FindInputColumn(spec, column).value_or(column);
+  const auto is_named = [&](const std::string& name) { return name == meant; };
   const auto is_found = [&](const std::string& name) { return features.contains(name); };
   for (int i = 0; i < spec.columns_size(); ++i) {
     const pb::ColumnEncoding encoding =

@@ -22,15 +22,14 @@ bool WasAlwaysEmpty(const pb::ColumnEncoding& encoding) {
 
 // The columns that were part of every row's hash, and that some of tonight's files lack.
 std::vector<std::string> LackingColumns(const pb::InputSpec& before, const pb::InputSpec& tonight) {
-  std::set<std::string> present;
-  for (const std::string& name : tonight.unused_columns()) present.insert(FoldName(name));
+  Names names(tonight.unused_columns().begin(), tonight.unused_columns().end());
   for (const pb::ColumnEncoding& now : tonight.encodings()) {
-    if (!now.optional() || now.dropout()) present.insert(FoldName(now.source()));
+    if (!now.optional() || now.dropout()) names.push_back(now.source());
   }
+  const NameIndex present(DistinctNames(std::move(names)), RivalNames(before));
   std::vector<std::string> lacking;
   for (const pb::ColumnEncoding& was : before.encodings()) {
-    if (IsHashed(was) && !was.optional() && !WasAlwaysEmpty(was) &&
-        !present.contains(FoldName(was.source()))) {
+    if (IsHashed(was) && !was.optional() && !WasAlwaysEmpty(was) && !present.Find(was.source())) {
       lacking.push_back(was.source());
     }
   }

@@ -17,7 +17,7 @@ Names UnevenColumns(const pb::InputSpec& spec, std::span<const BlobInfo> files) 
   for (const pb::ColumnEncoding& encoding : spec.encodings()) {
     const std::string& name = encoding.source();
     const auto has_key = [&](const BlobInfo& file) {
-      return std::ranges::count(FolderValues(file.url).keys, FoldName(name), FoldName) > 0;
+      return NameIndex(FolderValues(file.url).keys, RivalNames(spec)).Find(name).has_value();
     };
     if (encoding.optional() && IsHashed(encoding) && std::ranges::count(uneven, name) == 0 &&
         !std::ranges::all_of(files, has_key)) {

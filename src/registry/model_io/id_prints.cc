@@ -11,8 +11,16 @@
 namespace nightjar {
 
 bool HasSameIds(const pb::TrainedNight& night, const pb::InputSpec& spec) {
-  return !spec.id().empty() &&
-         std::ranges::equal(night.ids().columns(), IdColumns(spec), {}, FoldName, FoldName);
+  const Names ids = IdColumns(spec);
+  if (ids.empty() || std::ssize(ids) != night.ids().columns_size()) return false;
+  if (std::ranges::equal(night.ids().columns(), ids)) return true;
+  // The columns of criteo and ratings files are not all in the spec, so it may lack those of --id.
+  Names names = ColumnsOfInput(spec);
+  for (const NameIndex known(names); const std::string& id : ids)
+    names.push_back(known.Resolve(id));
+  const NameIndex columns(DistinctNames(std::move(names)));
+  const auto resolve = [&](const std::string& name) { return columns.Resolve(name); };
+  return std::ranges::equal(night.ids().columns(), ids, {}, resolve, resolve);
 }
 
 IdPrints::IdPrints(const Tallies& tallies, std::span<const BlobInfo> files, uint64_t bound,

@@ -4,6 +4,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "core/table/arithmetic.h"
+#include "data/input/encode/column_names.h"
 #include "data/input/parquet/parquet_features.h"
 #include "data/input/parquet/parquet_file.h"
 #include "registry/model_io/manifest.h"
@@ -12,10 +13,15 @@ namespace nightjar {
 namespace {
 
 constexpr std::string_view kKeyField = "key";
+constexpr std::string_view kHashedKeyField = "hashed_key";  // For logs that have a column `key`.
 constexpr std::string_view kValuesField = "values";
 
 bool HoldsIntegers(const FieldType& type) {
   return type.kind == ValueKind::kSigned || type.kind == ValueKind::kUnsigned;
+}
+
+bool HoldsKeys(const FieldType& type) {
+  return HoldsIntegers(type) || type.kind == ValueKind::kDecimal;
 }
 
 // A negative number stands for its 64 bits, as it does in a column of int64.
@@ -53,28 +59,77 @@ absl::StatusOr<uint32_t> FindVectorField(const ParquetFile& file, const pb::Matr
                    counts ? "integers, as the matrix counts" : "floats or integers"));
 }
 
-// The feature column whose raw values the file has in place of keys.
-absl::StatusOr<int> FindRawColumn(const ParquetFile& file, const StartedMatrix& matrix,
+// A field of the file that has raw values in place of keys, and the feature that they belong to.
+struct RawField {
+  uint32_t field;
+  int feature;
+};
+
+bool HasKeyForEachValue(const pb::ColumnEncoding& encoding) {
+  return encoding.type() == pb::ColumnEncoding::CATEGORY ||
+         encoding.type() == pb::ColumnEncoding::LIST || encoding.type() == pb::ColumnEncoding::FLAG;
+}
+
+// A column of integer ids may be read both as a number and as a category. Only the category has a
+// row for each id.
+std::optional<int> FeatureOfField(const std::string& name, const StartedMatrix& matrix,
                                   const pb::InputSpec& input) {
-  std::vector<int> found;
-  for (int column = 0; column < PlainColumns(input); ++column) {
-    if (matrix.keys[column] && FieldNamed(file, input.columns(column))) found.push_back(column);
+  const std::optional<std::string> source = FindInputColumn(input, name);
+  std::optional<int> found;
+  for (int feature = 0; feature < PlainColumns(input); ++feature) {
+    const pb::ColumnEncoding& encoding = input.encodings(feature);
+    if (!matrix.keys[feature] || encoding.source() != source) continue;
+    if (HasKeyForEachValue(encoding)) return feature;
+    found = feature;
+  }
+  return found;
+}
+
+absl::StatusOr<RawField> FindRawField(const ParquetFile& file, uint32_t vector_field,
+                                      const StartedMatrix& matrix, const pb::InputSpec& input) {
+  std::vector<RawField> found;
+  for (uint32_t field = 0; field < file.names().size(); ++field) {
+    const std::optional<int> feature = FeatureOfField(file.names()[field], matrix, input);
+    if (feature && field != vector_field) found.push_back({field, *feature});
   }
   if (found.empty()) {
     return absl::InvalidArgumentError(
         "it needs a column named 'key', or one of raw values that is named as a feature column of "
         "--data, which the matrix has rows for");
   }
-  const std::string name = Excerpt(input.columns(found[0]));
+  const std::string name = Excerpt(file.names()[found[0].field]);
   if (found.size() > 1) {
     return absl::InvalidArgumentError(absl::StrCat("both ", name, " and ",
-                                                   Excerpt(input.columns(found[1])),
+                                                   Excerpt(file.names()[found[1].field]),
                                                    " could give the keys. Keep only one"));
   }
-  if (IsSparse(matrix.spec)) return found[0];
+  if (!IsSparse(matrix.spec)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("only the worker knows the keys of ", name,
+                     " in a matrix with a size, so give them in a column named 'key'"));
+  }
+  const pb::ColumnEncoding& encoding = input.encodings(found[0].feature);
+  if (HasKeyForEachValue(encoding)) return found[0];
+  return absl::InvalidArgumentError(absl::StrCat(
+      "the job reads ", name, " as a number or a time, so its values have no rows of their own. ",
+      "Give --categorical ", encoding.source()));
+}
+
+// The field of ready-made keys. Nothing if the file has raw values instead.
+absl::StatusOr<std::optional<uint32_t>> FindKeyField(const ParquetFile& file,
+                                                     const StartedMatrix& matrix,
+                                                     const pb::InputSpec& input) {
+  if (const auto field = FieldNamed(file, kHashedKeyField)) return field;
+  const std::string name(kKeyField);
+  const std::optional<uint32_t> field = FieldNamed(file, name);
+  const bool may_be_raw = field && IsSparse(matrix.spec) &&
+                          std::ranges::count(LearntColumns(input), name) > 0 &&
+                          FeatureOfField(name, matrix, input);
+  if (!may_be_raw) return field;
+  if (!HoldsKeys(file.types()[*field])) return std::nullopt;
   return absl::InvalidArgumentError(
-      absl::StrCat("only the worker knows the keys of ", name,
-                   " in a matrix with a size, so give them in a column named 'key'"));
+      "its column 'key' could hold rows' keys, or values of the column 'key' of --data. Rename it "
+      "to 'hashed_key' if it holds keys, or to 'KEY' if it holds values");
 }
 
 }  // namespace
@@ -214,17 +269,18 @@ absl::StatusOr<VectorFile> VectorFile::Open(const BlobInfo& blob, const StartedM
   vectors.group_ends_ = file.group_ends();
   const auto find_fields = [&]() -> absl::Status {
     NJ_ASSIGN_OR_RETURN(vectors.vector_field_, FindVectorField(file, matrix.spec));
-    std::string name(kKeyField);
-    if (!FieldNamed(file, name)) {
-      NJ_ASSIGN_OR_RETURN(const int column, FindRawColumn(file, matrix, input));
-      name = input.columns(column);
-      vectors.encoder_.emplace(name, input.encodings(column));
-      vectors.key_of_value_ = matrix.keys[column];
+    NJ_ASSIGN_OR_RETURN(std::optional<uint32_t> field, FindKeyField(file, matrix, input));
+    if (!field) {
+      NJ_ASSIGN_OR_RETURN(const RawField raw,
+                          FindRawField(file, vectors.vector_field_, matrix, input));
+      field = raw.field;
+      vectors.encoder_.emplace(input.columns(raw.feature), input.encodings(raw.feature));
+      vectors.key_of_value_ = matrix.keys[raw.feature];
     }
-    vectors.key_field_ = FieldNamed(file, name).value_or(0);
-    const FieldType& type = file.types()[vectors.key_field_];
-    const bool suits = vectors.encoder_ ? type.kind < ValueKind::kNested
-                                        : HoldsIntegers(type) || type.kind == ValueKind::kDecimal;
+    vectors.key_field_ = *field;
+    const std::string& name = file.names()[*field];
+    const FieldType& type = file.types()[*field];
+    const bool suits = vectors.encoder_ ? type.kind < ValueKind::kNested : HoldsKeys(type);
     if (suits && !type.is_list) return absl::OkStatus();
     return absl::InvalidArgumentError(absl::StrCat(
         "the column ", Excerpt(name), " must hold ",

@@ -34,7 +34,9 @@ std::set<std::string> SpecialPositives(const pb::InputSpec& input) {
 bool PredictOtherEvents(const pb::InputSpec& a, const pb::InputSpec& b) {
   const bool named = a.format() == pb::InputSpec::CSV && b.format() == pb::InputSpec::CSV &&
                      !a.label().empty() && !b.label().empty();
-  if (named && FoldName(a.label()) != FoldName(b.label())) return true;
+  if (named && NameIndex(ColumnsOfInput(b), RivalNames(a)).Resolve(a.label()) != b.label()) {
+    return true;
+  }
   return SpecialPositives(a) != SpecialPositives(b) || !HaveSameOutputs(a, b);
 }
 

@@ -26,11 +26,10 @@ struct CountedNumber {
 
 // Null unless the model reads that column as a number.
 const pb::ColumnEncoding* EncodingOfNumber(const pb::InputSpec& input, const std::string& column) {
-  for (int i = 0; i < input.encodings_size(); ++i) {
-    const pb::ColumnEncoding& encoding = input.encodings(i);
-    const bool is_named =
-        FoldName(encoding.source()) == FoldName(column) || input.columns(i) == column;
-    if (is_named && encoding.type() == pb::ColumnEncoding::NUMBER) return &encoding;
+  const std::optional<std::string> source = FindInputColumn(input, column);
+  for (const pb::ColumnEncoding& encoding : input.encodings()) {
+    if (encoding.source() == source && encoding.type() == pb::ColumnEncoding::NUMBER)
+      return &encoding;
   }
   return nullptr;
 }

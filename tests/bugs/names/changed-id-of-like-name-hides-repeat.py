@@ -1,18 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """WRONG ANSWER. A series changes its --id from `event.id` to `impression.id`, which are two columns of
 the same logs. No check objects, and a copy of a night from before the change is then trained a second
 time, with exit code 0.
 
 It breaks the promises of docs/reference/versions.md that the check `uncompared` refuses a series that
 "has changed or dropped its --id", and that a whole repeated night is always found.
-
-The cause is in HasSameIds (src/registry/model_io/id_prints.cc), which compares the columns by
-FoldName. That drops everything up to a dot, so both names are "id". The earlier night then counts as
-having the same --id, and RepeatJudge::FindShared (src/registry/gate/repeats.cc) lets its ids alone
-decide, although they are another column's.
-
-The cure to try: take two names for one column only if tonight's files do not have both.
 
 --control names the columns `event_id` and `impression_id`."""
 

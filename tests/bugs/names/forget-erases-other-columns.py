@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """LOSS. The logs have the columns `user.id` and `ad.id`, as pandas.json_normalize or a join in Hive
 names them, and both hold whole numbers. `forget --column user.id` also erases every ad whose number
 equals a forgotten user's. It exits 0 and mentions only `user.id`. Those ads then score as unseen in
@@ -7,13 +6,6 @@ every kept version, so no rollback brings their weights back.
 
 It breaks the promise of docs/reference/forgetting.md that "other values score as before", whose only
 exceptions are collisions of hashes and --share. The model here is `deep`, which has neither.
-
-The cause is in Reads (src/cli/forget/forgotten_values.cc), which takes every column whose FoldName
-equals that of --column. FoldName drops case, punctuation and everything up to a dot, so both names
-are "id". Everywhere else, NameIndex::Find takes the one closest column, and an exact name first.
-
-The cure to try: resolve --column with NameIndex::Find in each version, and then take only the
-encodings with that exact source. AddKeys matches a module's columns by FoldName too.
 
 --control names the columns `user_id` and `ad_id`."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Forgetting some users also removes the ads and sites that have the same ids, from every version.
 
 Kind: LOSS, and then WRONG ANSWER.
@@ -12,13 +11,6 @@ score differently. All kept versions were rewritten, so no rollback brings the w
 
 Promise: docs/reference/forgetting.md says that other values score as before, except on a hash
 collision or under --share. Neither is the case here: `deep` has no hashed table.
-
-Cause: Reads() in src/cli/forget/forgotten_values.cc compares FoldName() of the names, which drops
-everything up to the last point, so all three columns are "id". Every column that matches is edited.
-AddKeys() there does the same for a module's tables.
-
-Cure: find the one column with NameIndex, which prefers the exact name and keeps names under two
-tables apart, and then take the features that have that source.
 
 --control: the columns are named user_id, ad_id and site_id.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """With `--ignore request.id`, a night that has lost `ad.id` passes the gate.
 
 Kind: WRONG ANSWER.
@@ -10,12 +9,6 @@ no longer reads the ad. A running scorer takes it up, and gives all ads of a use
 
 Promise: docs/reference/gate.md says that the check `columns` refuses a night in which a column is
 missing, unless --ignore names that column.
-
-Cause: IsLeftOutByName() in src/registry/gate/input_checks.cc compares FoldName() of the names, which
-drops everything up to the last point. So `--ignore request.id` counts as leaving out `ad.id` on
-purpose.
-
-Cure: resolve each name of an option to one column with NameIndex, and compare the columns.
 
 --control: the columns are named request_id, user_id and ad_id.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """The labels `click.count` and `sale.count` are taken for one label.
 
 Kind: WRONG ANSWER, and FALSE REFUSAL.
@@ -10,12 +9,6 @@ of a click. One job cannot learn both either: it is refused with "that column is
 
 Promise: docs/reference/serving.md says that a scorer keeps its version if the new one was trained with
 another --label. docs/several-outputs.md says that each --label adds an output.
-
-Cause: PredictOtherEvents() in src/serving/predict/live_model.cc and CheckOutput() in
-src/cli/submit/label_options.cc compare FoldName() of the labels, which drops everything up to the last
-point. NameIndex, by which columns are read, keeps names under two tables apart.
-
-Cure: compare names by the rule of NameIndex in both places.
 
 --control: the labels are named click_count and sale_count.
 """

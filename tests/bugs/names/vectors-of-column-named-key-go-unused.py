@@ -1,16 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """WRONG ANSWER. The logs have a category of integers that is named `key`, and `from` gives vectors for its values,
 under the column's name as the manual says. The job exits 0, but none of the vectors reaches its value: they are
 stored under keys that no row has. With the column named `ad`, the same vectors predict the clicks of ads that
 training never saw. Named `key`, all those ads get one score.
 
 It breaks the promise of docs/reference/export.md that a matrix takes raw values under a feature column's name.
-
-The cause is in VectorFile::Open (src/registry/model_io/vector_file.cc), which takes any field named `key` for
-hashed keys, and never asks whether --data has a feature column of that name.
-
-The cure to try is to refuse the file when both readings are possible, and to say how to choose.
 
 --control: the column is named `ad`.
 """

@@ -1,19 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """FALSE REFUSAL. `deep` starts the embeddings of `ad` from a file with the columns `ad` and `values`,
 as in docs/reference/export.md. The ads have integer ids, of which the low ones are the most common.
 A file of 5,000 different ads is refused, because "the key ... is given twice". A file of a few ads is
 taken with exit code 0, but its vectors go to ranges of ids, and the ads' own rows get none.
 
 It breaks the promise of that page that such a file "starts the embeddings of the column `ad`".
-
-The cause: such ids are read twice, as the number `ad` and as the category `ad.value`
-(kNumberAndCategory in src/data/input/schema/column_types.cc). FindRawColumn
-(src/registry/model_io/vector_file.cc) goes by the feature's name, and so encodes the file's ids as
-the number's buckets.
-
-The cure to try: prefer the category whose source is the file's column, and refuse a column that is
-only a number with a message that names --categorical.
 
 --control declares --categorical ad."""
 

@@ -138,6 +138,11 @@ std::optional<uint32_t> NameIndex::Find(const std::string& name) const {
   return match->place;
 }
 
+std::string NameIndex::Resolve(const std::string& name) const {
+  const std::optional<uint32_t> place = Find(name);
+  return place ? names_[*place] : name;
+}
+
 bool NameIndex::HasUnderSameTable(const std::string& name) const {
   return PlacesAt(kNothing).contains(name) ||
          PlacesAt(kPunctuation).contains(KeyOf(name, kPunctuation));
@@ -166,6 +171,55 @@ Names RivalNames(const pb::InputSpec& spec) {
     // A kept text is a second view of a column, under the name that the user typed.
     if (encoding.type() != pb::ColumnEncoding::TEXT) names.push_back(encoding.source());
   }
+  return names;
+}
+
+Names ColumnsOfInput(const pb::InputSpec& spec) { return DistinctNames(RivalNames(spec)); }
+
+Names LearntColumns(const pb::InputSpec& spec) {
+  Names names;
+  for (const pb::ColumnEncoding& encoding : spec.encodings()) {
+    if (encoding.type() != pb::ColumnEncoding::TEXT) names.push_back(encoding.source());
+  }
+  for (const pb::AbsentColumn& column : spec.absent()) names.push_back(column.encoding().source());
+  return DistinctNames(std::move(names));
+}
+
+std::optional<std::string> FindInputColumn(const pb::InputSpec& spec, const std::string& name) {
+  Names names = LearntColumns(spec);
+  if (std::ranges::count(names, name) > 0) return name;
+  // A feature keeps its first name when its column is respelt. The layouts criteo and ratings have
+  // names of their own, which may be typed in either case.
+  const bool has_own_names = spec.format() != pb::InputSpec::CSV;
+  const std::string feature =
+      has_own_names ? NameIndex({spec.columns().begin(), spec.columns().end()}).Resolve(name)
+                    : name;
+  const auto is_plain = [](const pb::ColumnEncoding& encoding) {
+    return encoding.type() != pb::ColumnEncoding::CROSS && !encoding.source().empty();
+  };
+  for (int i = 0; i < std::min(spec.columns_size(), spec.encodings_size()); ++i) {
+    if (spec.columns(i) == feature && is_plain(spec.encodings(i)))
+      return spec.encodings(i).source();
+  }
+  for (const pb::AbsentColumn& column : spec.absent()) {
+    if (column.name() == name && is_plain(column.encoding())) return column.encoding().source();
+  }
+  // A column that was respelt and then ignored is both absent and unused, under two spellings.
+  Names absent;
+  for (const pb::AbsentColumn& column : spec.absent()) absent.push_back(column.encoding().source());
+  const NameIndex absent_index(std::move(absent));
+  for (const std::string& other : ColumnsOfInput(spec)) {
+    if (!absent_index.HasUnderSameTable(other)) names.push_back(other);
+  }
+  const NameIndex columns(DistinctNames(std::move(names)));
+  if (!columns.Find(name)) return std::nullopt;
+  return columns.Resolve(name);
+}
+
+Names DistinctNames(Names names) {
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
+  std::erase(names, "");
   return names;
 }
 

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -22,7 +23,8 @@ std::string NameInUtf8(std::string name);
 Names NamesInUtf8(Names names);
 
 // Lower case, without spaces or punctuation, and without Hive's "table." in front. Writers change
-// these on the way: Snowflake turns ad_id into AD_ID.
+// these on the way: Snowflake turns ad_id into AD_ID. Different columns can fold alike, such as
+// user.id and ad.id, so only a NameIndex can tell whether two names mean one column.
 std::string FoldName(std::string_view name);
 
 // The words of snake_case, camelCase or plain text, in lower case.
@@ -48,6 +50,13 @@ class NameIndex {
   std::optional<uint32_t> Find(const std::string& name) const;
   // The same, with an error for the user if the name is absent or is there twice.
   absl::StatusOr<uint32_t> Require(const std::string& name) const;
+  // The name in the place that Find gives, or else the name itself.
+  std::string Resolve(const std::string& name) const;
+  // Whether any of `given`, such as the names in an option, resolves to exactly `column`.
+  bool IsNamedIn(const std::string& column, const auto& given) const {
+    return std::ranges::any_of(given,
+                               [&](const std::string& one) { return Resolve(one) == column; });
+  }
   // Whether the name is there with the same table in front, or with none if it has none.
   bool HasUnderSameTable(const std::string& name) const;
 
@@ -82,6 +91,18 @@ class NameIndex {
 
 // The names of all the columns that the spec knows of, whether or not it reads them.
 Names RivalNames(const pb::InputSpec& spec);
+
+// The same, with each name once and no empty one, so that a NameIndex can search them.
+Names ColumnsOfInput(const pb::InputSpec& spec);
+
+// The input's columns that a model has learnt from, with those that its last night lacked.
+Names LearntColumns(const pb::InputSpec& spec);
+
+// The one column of the input that a user's name for a column, or for one of its features, means.
+// It may be a column that the model has not learnt from.
+std::optional<std::string> FindInputColumn(const pb::InputSpec& spec, const std::string& name);
+
+Names DistinctNames(Names names);
 
 // For messages: the first few, each in quotes.
 std::string ListNames(const Names& names);

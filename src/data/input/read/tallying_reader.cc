@@ -55,7 +55,7 @@ uint64_t FileKey(std::string_view url) { return HashText(0, url); }
 
 Names IdColumns(const pb::InputSpec& spec) {
   Names names(spec.id().begin(), spec.id().end());
-  std::ranges::sort(names, {}, FoldName);
+  std::ranges::stable_sort(names, {}, FoldName);
   return names;
 }
 
@@ -186,12 +186,12 @@ void TallyingReader::AddKeyedRows(const Rows& rows, size_t first, Tallies& talli
 
 TallyingReader::BareHashes* TallyingReader::BareHashesFor(std::string_view url) {
   const Names keys = FolderValues(url).keys;
-  const auto is_hashed_key = [&](const pb::ColumnEncoding& encoding) {
-    return IsHashed(encoding) &&
-           std::ranges::count(keys, FoldName(encoding.source()), FoldName) > 0;
-  };
   const auto [entry, is_new] = bare_.try_emplace(keys);
   std::optional<BareHashes>& bare = entry->second;
+  const NameIndex index(keys, is_new ? RivalNames(spec_) : Names());
+  const auto is_hashed_key = [&](const pb::ColumnEncoding& encoding) {
+    return IsHashed(encoding) && index.Find(encoding.source());
+  };
   if (is_new && std::ranges::any_of(spec_.encodings(), is_hashed_key)) {
     pb::InputSpec without = spec_;
     for (pb::ColumnEncoding& encoding : *without.mutable_encodings()) {

@@ -278,11 +278,9 @@ bool AreTimes(const std::set<std::string>& values) {
 // Whether the model of --init read or ignored the column. Any other unknown name may be a typo.
 bool WasColumn(const std::string& name, const pb::InputSpec* previous) {
   if (previous == nullptr) return false;
-  Names names(previous->ignore().begin(), previous->ignore().end());
-  for (const pb::AbsentColumn& column : KnownColumns(previous)) {
-    names.push_back(column.encoding().source());
-  }
-  return std::ranges::count(names, FoldName(name), FoldName) > 0;
+  Names names = LearntColumns(*previous);
+  names.insert(names.end(), previous->ignore().begin(), previous->ignore().end());
+  return NameIndex(DistinctNames(std::move(names))).Find(name).has_value();
 }
 
 // One night's values, such as h=10 alone, may not show it. Its rows must keep their hashes.
@@ -319,7 +317,8 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
   NJ_ASSIGN_OR_RETURN(const std::vector<Header> headers, ReadHeaders(files, spec, hints));
   NJ_RETURN_IF_ERROR(RequireTargets(files, headers, spec));
   if (headers.empty()) return absl::OkStatus();
-  const NameIndex all(UnionOf(headers));
+  // If the model has learnt both ad.id and id, and ad.id has gone, no option's ad.id means id.
+  const NameIndex all(UnionOf(headers), hints.previous ? LearntColumns(*hints.previous) : Names());
   const auto places_of = [&](const auto& names, std::set<uint32_t>& places) -> absl::Status {
     for (const std::string& name : names) {
       const bool is_needed = std::ranges::count(TargetNames(spec), name) > 0;
