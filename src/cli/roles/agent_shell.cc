@@ -152,6 +152,7 @@ class AgentShell : public Node, public AgentHost {
   void LeaveJob() override {
     children_.reset();
     code_.Leave();
+    handover_.SetSyncNotes(notes_);
     handover_.OnJoin("");
   }
 

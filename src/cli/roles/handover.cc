@@ -1,6 +1,9 @@
 #include "cli/roles/handover.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <thread>
 
@@ -8,6 +11,7 @@
 #include "cli/roles/parcels.h"
 #include "cli/submit/ask.h"
 #include "cluster/records/cluster_frames.h"
+#include "core/replica/sync_note.h"
 
 namespace nightjar {
 namespace {
@@ -74,6 +78,31 @@ void Handover::OnJoin(const std::string& job) {
   // Its servers would wait for the files that are being copied.
   if (!job.empty()) InterruptTwins();
   ++joins_;
+}
+
+void Handover::SetSyncNotes(const std::map<std::string, Descriptor>& notes) {
+  const std::scoped_lock lock(joining_);
+  sync_notes_.clear();
+  for (const auto& [job, file] : notes) {
+    if (file) sync_notes_.emplace(job, Descriptor(fcntl(file.get(), F_DUPFD_CLOEXEC, 0)));
+  }
+}
+
+// Call this after the copy, which has waited for the server to end.
+void Handover::AddSyncNotes(pb::HandoverQuestion& question) {
+  const std::scoped_lock lock(joining_);
+  const auto file = sync_notes_.find(question.job());
+  struct stat info {};
+  if (file == sync_notes_.end() || fstat(file->second.get(), &info) != 0) return;
+  const auto bytes = static_cast<size_t>(info.st_size);
+  void* mapped = mmap(nullptr, bytes, PROT_READ, MAP_SHARED, file->second.get(), 0);
+  if (mapped == MAP_FAILED) return;
+  const std::span notes(static_cast<const SyncNote*>(mapped), bytes / sizeof(SyncNote));
+  for (uint32_t place = 0; place < notes.size(); ++place) {
+    if (const pb::LastSync last = notes[place].Read(); last.attempt() != 0)
+      (*question.mutable_sync_notes())[place] = last;
+  }
+  munmap(mapped, bytes);
 }
 
 void Handover::SetDelegates(const pb::Delegates& delegates) {
@@ -161,6 +190,7 @@ absl::StatusOr<std::optional<std::string>> Handover::CopyToRecipient(
     if (stop) return absl::CancelledError("the copy was broken off");
     if (!status.ok()) continue;
     *question.mutable_to() = recipient.machine();
+    AddSyncNotes(question);
     while (!stop) {
       status = Record(question);
       // The recipient takes no second copy, so only a verdict ends the tries.
@@ -179,7 +209,14 @@ absl::Status Handover::MoveServer(const pb::CurrentJob& job, uint32_t server) {
   std::set<uint32_t>& moved = moved_[{job.job(), job.run()}];
   pb::HandoverQuestion question = QuestionOn(job, server, pb::HandoverQuestion::FIND_RECIPIENTS);
   question.mutable_moved()->Add(moved.begin(), moved.end());
-  NJ_ASSIGN_OR_RETURN(const std::optional<std::string> host, CopyToRecipient(question, stop_));
+  const absl::StatusOr<std::optional<std::string>> copied = CopyToRecipient(question, stop_);
+  // In a small ring, every machine that stays may hold a peer. The server cannot move there, but a
+  // twin can, and that saves the shards which the peer lacks.
+  if (absl::IsResourceExhausted(copied.status())) {
+    CopyToRecipient(QuestionOn(job, server, pb::HandoverQuestion::FIND_RECIPIENTS_FOR_TWIN), stop_)
+        .IgnoreError();
+  }
+  NJ_ASSIGN_OR_RETURN(const std::optional<std::string> host, copied);
   if (!host) return absl::OkStatus();
   moved.insert(server);
   spdlog::info("server {} of job {} has moved to {}", server, job.job(), *host);

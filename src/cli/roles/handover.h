@@ -36,6 +36,8 @@ class Handover {
   absl::Status Take(const pb::Parcel& parcel);
   // To be called before the agent uses a job's files, and with no name once it has left that job.
   void OnJoin(const std::string& job);
+  // By job, the memory in which this machine's servers have left their sync notes.
+  void SetSyncNotes(const std::map<std::string, Descriptor>& notes);
   void SetDelegates(const pb::Delegates& delegates);
   // Makes Run and MakeTwins return soon.
   void Stop() { stop_twins_ = stop_ = true; }
@@ -47,6 +49,7 @@ class Handover {
   // none is needed.
   absl::StatusOr<std::optional<std::string>> CopyToRecipient(pb::HandoverQuestion question,
                                                              const std::atomic<bool>& stop);
+  void AddSyncNotes(pb::HandoverQuestion& question);
   absl::Status Record(pb::HandoverQuestion question);
   absl::StatusOr<pb::HandoverAnswer> Ask(pb::HandoverQuestion question);
 
@@ -57,7 +60,8 @@ class Handover {
   std::map<std::pair<std::string, uint32_t>, std::set<uint32_t>> moved_;
   std::mutex asking_;  // Guards the next.
   std::vector<std::string> delegates_;
-  std::mutex joining_;  // Guards the next two.
+  std::mutex joining_;  // Guards the next three.
+  std::map<std::string, Descriptor> sync_notes_;
   std::string joined_;
   uint64_t joins_ = 0;
   std::atomic<bool> stop_ = false;

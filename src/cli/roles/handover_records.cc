@@ -25,6 +25,7 @@ struct Search {
   std::set<uint32_t> moved;    // They shared the asker's machine, so sharing another loses nothing.
   uint64_t outgrown_memory = 0;  // A recipient must have more.
   bool beside_any_peer = false;  // For a twin that has no other place.
+  bool is_urgent = false;        // The asker drains, so room for today's size will do.
 };
 
 bool IsForTwin(const pb::HandoverQuestion& question) {
@@ -89,7 +90,12 @@ uint64_t BytesOfJob(const pb::AgentReport& machine, const std::string& job) {
 // The machines on which the server could run, best first.
 std::vector<pb::AgentReport> FindRecipients(const pb::JobSpec& job, const pb::MasterState& state,
                                             const Roster& roster, const Search& search) {
-  const Needs needs(ShapeOf(job));
+  Needs needs(ShapeOf(job));
+  if (search.is_urgent) {
+    const Needs today = Needs::Today(ShapeOf(job), state);
+    needs.server_memory = std::min(needs.server_memory, today.server_memory);
+    needs.server_disk = std::min(needs.server_disk, today.server_disk);
+  }
   const ServerId server = search.server;
   const std::vector<ServerId> peers = ShardMap(job).PeersOf(server);
   std::map<std::string, std::set<ServerId>> servers_on;
@@ -106,6 +112,7 @@ std::vector<pb::AgentReport> FindRecipients(const pb::JobSpec& job, const pb::Ma
   }
   std::set<std::string> beside_peer;
   std::map<std::string, int> peers_in;  // By domain.
+  std::map<std::string, int> peers_on;  // By host.
   std::vector<pb::AgentReport> recipients;
   for (const pb::AgentRecord& agent : roster.ours) {
     pb::AgentReport machine = agent.machine();
@@ -114,6 +121,7 @@ std::vector<pb::AgentReport> FindRecipients(const pb::JobSpec& job, const pb::Ma
     const auto is_there = [&](ServerId id) { return ExpectsFilesOn(state, id, name); };
     if (std::ranges::any_of(peers, is_there)) {
       beside_peer.insert(name);
+      ++peers_on[machine.host()];
       if (!machine.domain().empty()) ++peers_in[machine.domain()];
     }
     if (machine.disk_bytes() < least_disk || machine.memory_bytes() <= search.outgrown_memory)
@@ -138,7 +146,8 @@ std::vector<pb::AgentReport> FindRecipients(const pb::JobSpec& job, const pb::Ma
   std::ranges::stable_sort(recipients, {}, [&](const pb::AgentReport& machine) {
     return std::tuple(servers_on[machine.name()].size() >= measured.ServersOn(machine),
                       beside_peer.contains(machine.name()), peers_in[machine.domain()],
-                      servers_on[machine.name()].size(), machine.runs_workers());
+                      peers_on[machine.host()], servers_on[machine.name()].size(),
+                      machine.runs_workers());
   });
   return recipients;
 }
@@ -177,11 +186,19 @@ absl::Status ListRecipients(const JobStore& store, const MasterLog& log,
     return absl::OkStatus();
   }
   NJ_ASSIGN_OR_RETURN(Search search, SearchFor(store, question));
-  if (search.for_twin && !NeedsTwin(*state, server, question.agent(), search.away)) {
-    return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const Roster roster, ReadRoster(store));
+  search.is_urgent = std::ranges::any_of(roster.ours, [&](const pb::AgentRecord& agent) {
+    return agent.machine().name() == question.agent() && agent.machine().draining();
+  });
+  if (search.for_twin) {
+    std::set<std::string> lost = search.away;
+    if (search.is_urgent) {
+      AddLeavers(*state, roster, lost);
+      lost.erase(question.agent());
+    }
+    if (!NeedsTwin(*state, server, question.agent(), lost)) return absl::OkStatus();
   }
   NJ_ASSIGN_OR_RETURN(const pb::JobRecord record, store.ReadJob(question.job()));
-  NJ_ASSIGN_OR_RETURN(const Roster roster, ReadRoster(store));
   AddLeavers(*state, roster, search.away);
   search.outgrown_memory = OutgrownMemory(*state, roster, question.agent());
   for (const pb::AgentReport& machine : FindRecipients(record.spec(), *state, roster, search)) {
@@ -227,6 +244,11 @@ absl::Status RecordCopy(const JobStore& store, MasterLog& log,
   }
   (search.for_twin ? NoteFilesCopied : NoteFilesMoved)(state, server, question.agent(),
                                                        question.to());
+  // A server's successor reports these notes, but only on the machine that has them.
+  const auto shards = static_cast<uint32_t>(state.shards_size());
+  for (const auto& [place, last] : question.sync_notes()) {
+    if (place / shards == server) NoteLastSync(state, place % shards, server, last);
+  }
   return log.Save(log.attempt(), state);
 }
 

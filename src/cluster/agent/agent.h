@@ -66,6 +66,9 @@ class Agent : public Node {
   void FindHeldReplicas();
   bool TellWork();
   void CleanUp();
+  // These two are for an agent that drains.
+  Time WaveEnds() const;
+  bool MayBeLastMaster(Time now) const;
   void ReportCrash(Time now);
   void StandAsideWithoutOut(Time now);
   void Schedule(Time now);

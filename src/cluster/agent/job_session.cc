@@ -108,6 +108,8 @@ void JobSession::Report(Time now, bool describe) {
     pb::AgentReport& report = *message.mutable_agent_report() = machine_;
     report.set_recalled(recalled_ && !report.draining());
     if (recalled_) report.set_draining(true);
+    if (drain_deadline_ > now)
+      report.set_notice_ms(std::min<int64_t>((*drain_deadline_ - now) / 1ms, UINT32_MAX));
     report.set_disk_answered(std::exchange(disk_answered_, false));
     report.set_link_answered(std::exchange(link_answered_, false));
     if (surveyed_) *report.mutable_surveyed() = *std::exchange(surveyed_, {});
@@ -154,7 +156,8 @@ void JobSession::OnLinksSurveyed(pb::LinkSurvey answered) {
   next_description_ = {};
 }
 
-void JobSession::Drain() {
+void JobSession::Drain(Time deadline) {
+  drain_deadline_ = deadline;
   machine_.set_draining(true);
   launcher_.WindDown();
   next_description_ = {};

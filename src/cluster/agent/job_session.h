@@ -27,7 +27,8 @@ class JobSession {
   Time Poll(Time now);
 
   // Asks the master to move everything off this machine.
-  void Drain();
+  // The agent will leave by `deadline`.
+  void Drain(Time deadline);
   // Likewise, for an agent that is lent to another job. This can be called off.
   void SetRecalled(bool recalled);
   bool recalled() const { return recalled_; }
@@ -71,6 +72,7 @@ class JobSession {
   const Time started_;
 
   bool recalled_ = false;
+  std::optional<Time> drain_deadline_;
   std::optional<bool> reported_replicas_;
   pb::StoreMark store_mark_;
   bool store_mark_is_new_ = false;

@@ -176,12 +176,23 @@ void Member::Drain() {
   stale_ = true;
 }
 
-bool Member::KnowsUntriedAgent() const {
-  const auto untried = [this](const pb::Seat& seat) {
-    const pb::CurrentJob* borrower = BorrowerOf(current_.job, seat.agent());
-    return seat.agent() != greeting_.offer().machine().name() && borrower != nullptr &&
-           borrower->job() == job_.job() && std::ranges::count(job_.failed_on(), seat.agent()) == 0;
+bool Member::IsUntried(const pb::Seat& seat) const {
+  const pb::CurrentJob* borrower = BorrowerOf(current_.job, seat.agent());
+  return seat.agent() != greeting_.offer().machine().name() && borrower != nullptr &&
+         borrower->job() == job_.job() && std::ranges::count(job_.failed_on(), seat.agent()) == 0;
+}
+
+// A machine that has crashed keeps its seat until another agent needs it.
+bool Member::KnowsSuccessor(Time now) const {
+  const auto is_at_hand = [&](const pb::Seat& seat) {
+    return IsUntried(seat) && uplinks_.ContactWith(now, seat) != Uplinks::Contact::kNone;
   };
+  return std::ranges::any_of(uplinks_.known().record.seats(), is_at_hand) ||
+         std::ranges::any_of(uplinks_.reserves(), is_at_hand);
+}
+
+bool Member::KnowsUntriedAgent() const {
+  const auto untried = std::bind_front(&Member::IsUntried, this);
   return std::ranges::any_of(uplinks_.known().record.seats(), untried) ||
          std::ranges::any_of(uplinks_.reserves(), untried);
 }
@@ -208,16 +219,20 @@ Time Member::Poll(Time now) {
   if (hub_.followers() > 0) last_followed_ = now;
   if (answer_) OnAnswer(now, *std::exchange(answer_, std::nullopt));
   if (std::exchange(stale_, false)) {
-    UpdateGreeting();
+    UpdateGreeting(now);
     UpdateNews();
   }
+  if (greeting_.offer().machine().draining()) UpdateGreeting(now);
   UpdateComplaint(now);
   return std::min({uplinks_.Poll(now), hub_.Poll(now), PollStore(now), PollCheckIn(now)});
 }
 
-void Member::UpdateGreeting() {
-  // A draining agent keeps its seat only to carry its master, which has to move its work away.
-  const bool wants_seat = !(greeting_.offer().machine().draining() || aside_) || runs_master_now_;
+void Member::UpdateGreeting(Time now) {
+  // A draining agent keeps its seat only to carry a master, which has to move its work away: its
+  // own, or one that no other agent could start.
+  const bool is_leaving = greeting_.offer().machine().draining() &&
+                          (job_.job().empty() || job_.ended() || KnowsSuccessor(now));
+  const bool wants_seat = !(is_leaving || aside_) || runs_master_now_;
   const std::string address = wants_seat ? setup_.address : "";
   const uint64_t cluster = uplinks_.known().record.cluster();
   if (address != greeting_.address() || cluster != greeting_.cluster()) uplinks_.GreetAgain();
@@ -284,7 +299,7 @@ void Member::OnAnswer(Time now, const absl::StatusOr<DelegatesRecord>& answer) {
   if (!answer.ok()) return seating_.StoreFailed(asked_, now);
   uplinks_.OnRead(*answer);
   known_since_ = asked_;
-  UpdateGreeting();
+  UpdateGreeting(now);
   looked_up_ = !follows_store() && current_.version != 0;
   const bool stranded = job_.stranded() && !job_.ended();
   std::optional<pb::Delegates> next = seating_.Observe(asked_, now, hub_.followers(), stranded);

@@ -55,6 +55,8 @@ class Member {
   void SetAside(bool aside) { stale_ |= std::exchange(aside_, aside) != aside; }
   // Some other delegate or reserve of this job has not yet had its masters crash.
   bool KnowsUntriedAgent() const;
+  // There is such an agent, and it is not known to be silent.
+  bool KnowsSuccessor(Time now) const;
   // It has seen every seat that was taken before this time.
   Time known_since() const { return known_since_; }
   // An agent that cannot reach the stranded master reaches this one.
@@ -90,7 +92,8 @@ class Member {
   bool LeaveSeat(pb::Delegates& delegates) const;
 
  private:
-  void UpdateGreeting();
+  bool IsUntried(const pb::Seat& seat) const;
+  void UpdateGreeting(Time now);
   void UpdateComplaint(Time now);
   void UpdateNews();
   Time PollStore(Time now);

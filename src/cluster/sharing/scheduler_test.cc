@@ -74,6 +74,35 @@ class SchedulerTest : public testing::Test {
     agents_.erase(
         std::ranges::find_if(agents_, [&](const auto& agent) { return JobOf(agent) == job; }));
   }
+  void LetAgentsArrive() {
+    for (pb::AgentRecord& agent : agents_) {
+      if (agent.job() != JobOf(agent)) agent.clear_holds();
+      agent.set_job(JobOf(agent));
+    }
+  }
+  std::set<std::string> HostsOf(const std::string& job) const {
+    std::set<std::string> hosts;
+    for (const pb::AgentRecord& agent : agents_) {
+      if (JobOf(agent) == job) hosts.insert(agent.machine().host());
+    }
+    return hosts;
+  }
+  // Job a, of a higher priority, has its replicas on three agents. Job b has some on all others.
+  void RunTwoJobsWithReplicasEverywhere() {
+    AddAgents(9);
+    ASSERT_TRUE(Submit(Job("a", 1, 1, 1)).ok());
+    ASSERT_TRUE(Submit(Job("b", 1, 100)).ok());
+    LetAgentsArrive();
+    for (pb::AgentRecord& agent : agents_) agent.add_holds(agent.job());
+    while (Decide()) {
+    }
+    ASSERT_EQ(Count("a"), 3);
+  }
+  int SecondsUntilSuspended(const std::string& job) {
+    int seconds = 0;
+    for (; seconds < 60 && !IsSuspended(Record(job)); ++seconds) Decide();
+    return seconds;
+  }
   pb::AgentRecord& Agent(int index) { return *std::next(agents_.begin(), index); }
   pb::CurrentJob& Record(const std::string& job) { return *FindJobRecord(current_, job); }
 
@@ -239,6 +268,56 @@ TEST_F(SchedulerTest, ADrainThatCannotEndSuspendsTheLastJob) {
   EXPECT_EQ(Count("b"), 5);
 }
 
+TEST_F(SchedulerTest, ALoanCountsOnlyOnceItsAgentHasCome) {
+  RunTwoJobsWithReplicasEverywhere();
+  LoseAgentOf("a");
+  LoseAgentOf("a");
+  EXPECT_THAT(SecondsUntilSuspended("b"), testing::AllOf(testing::Ge(10), testing::Le(12)));
+}
+
+TEST_F(SchedulerTest, ANoticeShortensTheWaitForLentAgents) {
+  for (const bool agents_come : {false, true}) {
+    agents_.clear();
+    current_.Clear();
+    RunTwoJobsWithReplicasEverywhere();
+    for (pb::AgentRecord& agent : agents_)
+      agent.mutable_machine()->set_draining(agent.job() == "a");
+    Decide();
+    if (agents_come) LetAgentsArrive();
+    EXPECT_EQ(SecondsUntilSuspended("b"), agents_come ? 60 : 2);
+  }
+}
+
+TEST_F(SchedulerTest, AJobOnOneHostGetsAnotherWhenOneComes) {
+  for (const char* domain : {"", "rack"}) {
+    agents_.clear();
+    current_.Clear();
+    const auto add = [&](int count, const char* host) {
+      for (; count > 0; --count) {
+        AddAgents(1);
+        agents_.back().mutable_machine()->set_host(host);
+        agents_.back().mutable_machine()->set_domain(domain);
+      }
+    };
+    add(6, "large");
+    ASSERT_TRUE(Submit(Job("a", 1, 100, 1)).ok());
+    ASSERT_TRUE(Submit(Job("b", 1, 1)).ok());
+    add(2, "small");
+    for (int passes = 0; Decide(); ++passes) ASSERT_LT(passes, 3);
+    EXPECT_EQ(std::pair(HostsOf("a").size(), HostsOf("b").size()), std::pair(2UL, 2UL)) << domain;
+  }
+}
+
+TEST_F(SchedulerTest, JobsThatCanSpareNoAgentTradeOneForAnotherHost) {
+  AddAgents(6);
+  ASSERT_TRUE(Submit(Job("a", 1, 1)).ok());
+  ASSERT_TRUE(Submit(Job("b", 1, 1)).ok());
+  for (pb::AgentRecord& agent : agents_) agent.mutable_machine()->set_host(JobOf(agent));
+  for (int passes = 0; Decide(); ++passes) ASSERT_LT(passes, 3);
+  EXPECT_EQ(std::pair(Count("a"), Count("b")), std::pair(3L, 3L));
+  EXPECT_EQ(std::pair(HostsOf("a").size(), HostsOf("b").size()), std::pair(2UL, 2UL));
+}
+
 TEST_F(SchedulerTest, AJobThatGathersKeepsEveryAgentWithItsReplicas) {
   AddAgents(9);
   ASSERT_TRUE(Submit(Job("b", 1, 100)).ok());
@@ -282,7 +361,7 @@ TEST_F(SchedulerTest, TheSchedulerIsTheFirstMasterThatBeats) {
 
 // Each move is a drain, so loans that went round in a circle would slow the jobs for ever.
 TEST_F(SchedulerTest, LoansComeToRestInAnyCluster) {
-  for (uint32_t seed = 0; seed < 300; ++seed) {
+  for (uint32_t seed = 0; seed < 600; ++seed) {
     std::mt19937 random(seed);
     agents_.clear();
     current_.Clear();
@@ -290,6 +369,11 @@ TEST_F(SchedulerTest, LoansComeToRestInAnyCluster) {
       AddAgents(1, std::array{"msw", "msw", "sw", "m", "s", "w"}[random() % 6]);
       agents_.back().mutable_machine()->set_cores(1 + random() % 16);
       agents_.back().set_has_program(random() % 2 == 0);
+      if (seed >= 300) {
+        const uint32_t host = random() % 3 == 0 ? random() % 4 : 0;
+        agents_.back().mutable_machine()->set_host(absl::StrCat("host", host));
+        if (seed % 2 == 0) agents_.back().mutable_machine()->set_domain(absl::StrCat(host / 2));
+      }
       if (random() % 8 == 0) agents_.pop_front();
       if (random() % 4 == 0) {
         const uint32_t least = 1 + random() % 8;

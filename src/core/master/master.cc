@@ -253,7 +253,7 @@ class MasterImpl final : public Master {
       saving_queries_ = std::exchange(waiting_queries_, {});
     }
     host_.SetStranded(IsStranded(cluster_));
-    host_.SetExposed(RestsOnLastReplica(cluster_));
+    host_.SetExposed(RestsOnLastReplica(cluster_) || cuts_.last_cut().NeedsTime());
     store_.StartSave(now);
   }
 

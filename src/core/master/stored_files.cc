@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/master/state/cluster.h"
+
 namespace nightjar {
 namespace {
 
@@ -102,6 +104,18 @@ void NoteFilesCopied(pb::MasterState& state, ServerId server, const std::string&
     disk.set_machine(twin);
     if (attempt.has_machine() && attempt.machine() == original)
       disk.set_stopped_attempt(attempt.number());
+  }
+}
+
+void NoteLastSync(pb::MasterState& state, ShardId shard, ServerId server,
+                  const pb::LastSync& last) {
+  pb::ShardState& stored = *state.mutable_shards(static_cast<int>(shard));
+  const auto bounds_commits = [&](const pb::ReplicaDisk& disk) {
+    return disk.server() == server && WasNeededToCommit(stored, disk, last.attempt());
+  };
+  if (last.attempt() != 0 && std::ranges::any_of(stored.in_sync_disks(), bounds_commits) &&
+      (!stored.has_commit_bound() || Rank(last.position()) < Rank(stored.commit_bound()))) {
+    *stored.mutable_commit_bound() = last.position();
   }
 }
 

@@ -21,6 +21,10 @@ void NoteFilesMoved(pb::MasterState& state, ServerId server, const std::string& 
 void NoteFilesCopied(pb::MasterState& state, ServerId server, const std::string& from,
                      const pb::AgentReport& to);
 
+// Takes the word of a server that has ended on how far it had synced the shard. If the shard could
+// commit nothing without it, a single disk that holds as much is then known to be whole.
+void NoteLastSync(pb::MasterState& state, ShardId shard, ServerId server, const pb::LastSync& last);
+
 // The servers of which each agent has files that a shard may recover from.
 std::map<std::string, std::set<ServerId>> FilesByAgent(const pb::MasterState& state);
 // The server's files on that agent's machine have a twin on one that is not `away`.

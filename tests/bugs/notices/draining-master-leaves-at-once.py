@@ -1,16 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. The master has an agent of its own, as docs/reference/large-runs.md advises. One wave gives 30 s of notice to
-that machine and to a ring's three. The master's agent exits after 0.1 s, although no other may run the master. So
-nobody moves the servers to the three idle machines, which would take under a second, and all replicas go with their
-machines. A new machine for the master comes when the old ones have gone.
-
-It breaks the first promise, "on SIGTERM an agent hands over its work and its replicas", and "what has nowhere to go
-stays for --drain-seconds" (docs/reference/liveness.md).
-
-The cause is in Agent::Poll (src/cluster/agent/agent.cc): a draining agent is `needed` for its servers, workers and
-files, but not for its master. A cure is to stay, up to the deadline, while it runs a master that no other agent could
-take over.
+"""The master has an agent of its own, and one wave gives 30 s of notice to that machine and to a
+ring's three. No other agent may run the master, so this one must stay until the servers have moved
+to the three idle machines.
 
 --control: the master's machine gets no notice. Needs root and etcd.
 """

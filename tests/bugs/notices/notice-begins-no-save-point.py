@@ -1,22 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. A job keeps save points, and one takes a fraction of a second. All three of its servers' machines
-get SIGTERM with 20 s of notice, and their successors come only after they have gone, as with a group of
-spot machines. The master knows all that time that every replica is about to go, but begins no save point,
-and updates go on being acknowledged. The continuation then lacks all of them, and also all training
-before the notice, back to the last regular save point or the beginning.
+"""A job keeps save points. All three of its servers' machines get notice, and their successors come
+only after they have gone, as with a group of spot machines. The job must save before the notice
+ends. The script allows the loss of what was trained after the notice.
 
-It breaks the first promise and "on SIGTERM an agent hands over its work and its replicas"
-(docs/reference/liveness.md). Unlike a crash of three machines, this loss was announced, and storage could
-have taken every update.
-
-The cause is in Cuts::IsDue (src/core/master/safety/cuts.cc), which goes only by --save-every and the
-rest, and never asks whether a shard has a replica on a machine that stays.
-
-The cure to try is to cut at once when a shard is at risk and no server of it can move. Better still is to
-pause the tasks for that cut as a resize does, so that nothing is acknowledged that will be lost.
-
-The script allows the loss of what was trained after the notice. --control: three more machines are there
+--control: three more machines are there
 before the notice. Needs root and etcd.
 """
 

@@ -1,15 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. A job has five servers on five machines, which make one ring. Three neighbours get SIGTERM with 30 s of
-notice. The two machines that stay have plenty of room, but the master moves no server, and the shard that only those
-three held goes with them. It has a few kilobytes.
-
-docs/reference/liveness.md says that a ring goes on with any two machines that have room, and that if all of a shard's
-machines get SIGTERM, one of its servers leaves at once. It also breaks the first promise.
-
-The cause is in Planner::FreeRoomFor (src/core/master/judgement/planner.cc). A server may join a peer only if it
-IsNeeded, and MayJoinPeer wants a shard that is down to one machine. Both count machines with notice as if they stayed.
-A cure is to leave those out, so that a shard at risk gets a replica beside a peer that lacks it.
+"""Five servers on five machines make one ring, and three neighbours get 30 s of notice. Both
+machines that stay hold peers. The shard that only those three had must get replicas beside the
+peers.
 
 --control: a sixth machine is idle. Needs root and etcd.
 """

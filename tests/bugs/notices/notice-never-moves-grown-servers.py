@@ -1,15 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. A sparse table has grown until each server fills about 85% of the memory that its machine offers, and the job
-trains on. Its three machines get 30 s of notice, and three machines of the same size are idle. The master moves no
-server, and all replicas go with their machines. After a crash, it does put a needed server on such a machine.
-
-It breaks the first promise, and "if all of a shard's machines get SIGTERM, one of its servers leaves at once"
-(docs/reference/liveness.md).
-
-The cause is in Planner::FreeRoomFor (src/core/master/judgement/planner.cc). CanSpare counts the two peers although they
-have notice too, so each server is taken for a spare, which waits for a machine with a quarter more than its measured
-size. A cure is to treat a server whose shards are at risk as needed.
+"""A sparse table has grown until each server fills about 85% of its machine's memory. Its three
+machines get 30 s of notice, and three of the same size are idle. The servers must move there,
+although they lack the usual margin.
 
 --control: the table is half as large. Needs root and etcd.
 """

@@ -1,14 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. A ring's three machines get 30 s of notice, and three others are idle. One of those has a very slow link. The
-master sends the first server there, and then waits for that one copy until the notice has run out. All replicas go,
-although either of the other idle machines would have taken a copy in a fraction of a second.
-
-It breaks the first promise, and "on SIGTERM an agent hands over its replicas".
-
-The cause is in Planner::ShardsAtRisk (src/core/master/judgement/planner.cc), which takes a shard for safe once a copy
-is under way, however slowly it goes. Nothing judges a joiner by the time that the notice leaves. A cure is to let a
-second server leave, or to move the joiner, when its copy would not end in time and a better machine is free.
+"""A ring's three machines get 30 s of notice, and three others are idle. The first server goes to
+one with a very slow link. Its copy must start again on a quick one, so that nothing is lost.
 
 --control: that machine's link is quick. Needs root and etcd.
 """

@@ -1,21 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. A job has two rings on six machines. Its table is planned for the end of the night, and is
-still nearly empty. Each machine's disk has room for one server of the planned size, and not quite for
-two. The three machines of one ring get SIGTERM with 20 s of notice. No server moves, and all replicas of
-three shards go with the machines. Those replicas take a few megabytes, and each machine that stays has
-over a gigabyte of free disk, and memory to spare.
-
-It breaks the first promise, "on SIGTERM an agent hands over its replicas", and "if all of a shard's
-machines get SIGTERM, one of its servers leaves at once" (docs/reference/liveness.md).
-
-The cause is in HasRoom (src/core/master/judgement/placement.cc), which asks a machine for
-Needs::server_disk for each of its servers. Needs (src/core/master/sizing.cc) takes the greater of the
-planned and the measured size, and up to four times that, so it never asks for less than the end of the
-night will need. Planner::LeaveDrainingMachines has no lower bar for a shard that would otherwise be lost.
-
-The cure to try is to judge by the measured size when a shard is at risk or cannot commit, and to move the
-server on, or resize, once a better machine is there.
+"""A job has two rings on six machines, and its table is still nearly empty. No disk has room for
+two servers of the planned size. One ring gets notice, and its few megabytes must move to the other
+ring's machines.
 
 --control: the disks have room for two servers of the planned size. Needs root and etcd.
 """

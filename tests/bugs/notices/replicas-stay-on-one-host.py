@@ -1,16 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. Three large machines run three agents each, as docs/reference/jobs.md advises. Two of them are drained for
-maintenance, so all three replicas move to the agents of the third. The two come back, with six idle agents, and no
-replica ever returns. Status calls the job whole. Half a minute later that one machine crashes, and every acknowledged
-update is gone.
-
-It breaks the first promise, and "the loss of one machine causes no continuation". docs/reference/liveness.md says that
-a server prefers another host than its peers, and moves if it shares its machine with another server.
-
-The cause is in Balancer::SeekOwnDomain (src/core/master/judgement/balance.cc), which returns at once for an agent
-without --domain. Only a server without a machine looks at PeerSites::Nearby::on_host. A cure is to take the host for
-the domain when none is given, as Division does, and to have status say when a shard's replicas share a host.
+"""Three large machines run three agents each. Two are drained for maintenance, so all replicas move
+to the third. Once the two are back, replicas must return to them, so that the third's crash loses
+nothing.
 
 --control: each agent is given its host as its --domain. Needs root and etcd.
 """

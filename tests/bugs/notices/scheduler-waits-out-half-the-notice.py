@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. Two jobs have three machines each. Those of the urgent job get SIGTERM. A copy of a server takes about 13 s, well
-within the default --drain-seconds of 20. But the scheduler does nothing for 10 s before it suspends the job of the lower
-priority, so the copy is cut off, and all replicas go with their machines.
+"""Two jobs have three machines each, and those of the urgent job get 20 s of notice. A copy of a
+server takes about 13 s, so the scheduler must suspend the other job at once. The slow links stand
+for a large model on quick ones.
 
-It breaks the first promise, "on SIGTERM an agent hands over its replicas", and "jobs run side by side by priority".
-
-The cause is in Scheduler::Decide (src/cluster/sharing/scheduler.cc). kStuckPatience waits for machines that only
-restart, and is applied to machines with notice too. A cure is to act at once when a job is crowded out by a drain.
-
-The slow links stand for a large model on quick ones. --control: there is no other job. Needs root and etcd.
+--control: there is no other job. Needs root and etcd.
 """
 
 import rig

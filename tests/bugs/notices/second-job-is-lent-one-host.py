@@ -1,15 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. One large machine runs four agents, and two small ones run one each. Every agent has its machine as its
---domain. A second job, of the highest priority, is lent three agents of the large machine and no other, so all its
-replicas are there. Nothing warns of it. That one machine crashes, and the job loses every acknowledged update, while
-the first job goes on. Had each job been lent one small machine, both would have kept a replica.
-
-It breaks the first promise, "the loss of one machine causes no continuation", and "replicas prefer different domains".
-
-The cause is in Division::CostOfMove (src/cluster/sharing/division.cc), in which domains only break the last tie, and in
-LeastAssets (demand.cc), which counts agents. No later division exchanges an agent for one in another domain. A cure is
-to make a second domain part of a job's least wherever the cluster has one.
+"""One large machine runs four agents, and two small ones run one each. Each of two jobs must be
+lent a small machine, so that the large one's crash leaves both a replica.
 
 --control: each of the three machines runs two agents. Needs root and etcd.
 """

@@ -1,14 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. A ring's three agents get SIGTERM twice, half a second apart, as when a preemption handler signals them and the
-machine's shutdown then stops their unit. Each exits at the second signal, with its copy under way, although it was
-given --drain-seconds 28. All replicas go with the machines. With one signal, all have moved after 13 s.
-
-The agent's help says that SIGTERM moves its work elsewhere first and that SIGINT ends it at once, and no document
-mentions a second SIGTERM. It breaks "on SIGTERM an agent hands over its work and its replicas".
-
-The cause is in Agent::Drain (src/cluster/agent/agent.cc), which takes a second notice to mean "now". A cure is to ignore
-it, since SIGINT already means that.
+"""A ring's three agents get SIGTERM twice, half a second apart, as when a preemption handler
+signals them and the machine's shutdown then stops their unit. They must still hand over their
+replicas.
 
 --control: one signal. Needs root and etcd.
 """

@@ -3,6 +3,7 @@
 # ruff: noqa: F401
 
 from .answers import (
+    advances_to_its_end,
     ask,
     ask_status,
     await_rows,

@@ -66,7 +66,14 @@ class AuditedWeights : public Weights {
   }
   // These sizes are made up. The job's threshold alone decides when a checkpoint is due, and most
   // are deltas, although the few rows of these tables all keep changing.
-  uint64_t SnapshotBytes() const override { return claimed_bytes_; }
+  // Under notice, the master judges a copy by this size, so it must be about right. Most of a
+  // simulated snapshot is its ledger.
+  uint64_t SnapshotBytes() const override {
+    constexpr uint64_t kLedgerBytes = 3000;
+    return audit_.scenario().damage == LastingDamage::kNotice
+               ? real_->SnapshotBytes() + kLedgerBytes
+               : claimed_bytes_;
+  }
   uint64_t DeltaBytes(Generation since) const override {
     return Mix64(since + history_.steps / 8) % 4 == 0 ? 2 * claimed_bytes_ : 0;
   }
@@ -96,6 +103,10 @@ class AuditedWeights : public Weights {
     if (audit_.scenario().shards_grow) {
       usage[0].bytes += std::min(history_.steps, kGrowingSteps) * kBytesInStep /
                         ShardMap(job_).replicas_per_server();
+    }
+    if (const uint64_t claimed = audit_.scenario().claimed_shard_bytes; claimed > 0) {
+      for (TableUsage& table : usage) table.bytes = 0;
+      usage[0].bytes = claimed;
     }
     return usage;
   }

@@ -204,6 +204,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   if (overrides.spread) SpreadReplicas(random);
   if (overrides.elastic && !trial) cores = std::min(cores, 2U);  // So that seats are scarce.
   if (overrides.two_jobs) ShareCluster(random);
+  if (overrides.damage == LastingDamage::kNotice) weather = Weather::kLasting;
   // A worker of `deep` takes all cores of its machine, so servers have to move in beside one.
   if (hosts_steal() && !overrides.elastic && !two_jobs && job.seed() % 3 == 0)
     job.set_threads(cores);
@@ -249,6 +250,11 @@ Scenario Scenario::ChooseSecondJob() const {
   Scenario second(job.seed(), {.weather = weather, .elastic = IsElastic(job), .two_jobs = true});
   second.job.set_id("simulated too");
   second.max_cores = 0;
+  if (damage) {
+    second.priority = 0;
+    second.limits = limits;
+    second.job.set_snapshot_log_bytes(job.snapshot_log_bytes());
+  }
   second.continuation.save_every.reset();
   return second;
 }

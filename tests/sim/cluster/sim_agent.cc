@@ -39,7 +39,8 @@ AgentSetup SetupFor(Machine& machine, const Process& self) {
     report.set_runs_servers(offer.servers);
     report.set_runs_workers(offer.workers);
     report.set_memory_bytes(offer.memory);
-    machine.stage().world.Trace("it offers ", report.ShortDebugString());
+    machine.stage().world.Trace("it offers ", report.ShortDebugString(), " disk: ", offer.disk,
+                                offer.is_slow ? " slowly" : "");
   }
   return setup;
 }
@@ -111,7 +112,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   absl::StatusOr<pb::AgentReport> OnCheckIn(const CheckIn& check_in) override {
     machine_.known_cluster() = check_in.known;
     pb::AgentReport disk;
-    disk.set_disk_bytes(uint64_t{100} << 30);
+    disk.set_disk_bytes(stage_.scenario.DiskOf(machine_.id()));
     return disk;
   }
   void OnNotice(const pb::Notice&) override {}
@@ -190,7 +191,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   void WindDown() override {}
 
   void Describe(pb::AgentReport& report) override {
-    report.set_disk_bytes(uint64_t{100} << 30);
+    report.set_disk_bytes(stage_.scenario.DiskOf(machine_.id()));
     if (stage_.scenario.hosts_steal()) ReportSteal(report);
     for (const ServerId server : ServersOf(*job_)) report.add_server_disks(server);
     // A finished task that leaves a recalled machine leaves no record of a move.

@@ -81,7 +81,8 @@ void Connection::Send(int side, FrameType type, Bytes payload) {
   if (const uint64_t rate = peer.process->link_bytes_per_second_; rate > 0) {
     if (!peer.inbox.empty()) first_byte = std::max(first_byte, peer.inbox.back().arrival);
     transfer = 1us * (payload.size() * 1'000'000 / rate);
-  } else if (world_.options().transfer_time) {
+  } else if (world_.options().transfer_time &&
+             (!world_.options().is_slow || world_.options().is_slow(*peer.process))) {
     transfer = world_.options().transfer_time(type, payload.view());
     if (transfer > 0s && !peer.inbox.empty()) first_byte = std::max(first_byte, peer.busy_until);
     if (transfer > 0s) peer.busy_until = first_byte + transfer;

@@ -42,6 +42,7 @@ struct WorldOptions {
   std::function<void(const Process& receiver, FrameType, Bytes&)> tamper;  // For fuzzing.
   // For how long a frame takes up its connection, until the world is healed.
   std::function<Duration(FrameType, ByteView)> transfer_time;
+  std::function<bool(const Process& receiver)> is_slow;  // If set, that holds only for these.
 };
 
 class World {

@@ -6,7 +6,8 @@
 //
 // 1. Each shard gets a second machine, without which it cannot commit.
 // 2. Each task gets a machine.
-// 3. Shards get their further replicas, and servers leave draining machines.
+// 3. Shards get their further replicas. Servers leave draining machines, and hosts that have all
+//    of a shard. Such a machine counts as lost already, so its servers get room as lost ones do.
 // 4. Healthy work moves to a better place: see balance.h.
 //
 // A slot takes the best free room, as preference.h ranks it. Where there is none, or only on

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/master/judgement/notices.h"
+
 namespace nightjar {
 namespace {
 
@@ -94,28 +96,30 @@ std::optional<MachineId> ServerChooser::Best(ServerId server, const PeerSites& p
     // Once steps are at stake, a machine without workers is worth sharing with one more server.
     const bool may_share = cluster_.draft.opened() && !machine.report.runs_workers();
     const bool is_too_full = cluster_.map.spread() && after.servers > (may_share ? 2 : 1);
-    const ServerCost cost{.risk = RiskOf(cluster_, slot, id, peers.HoldsFiles(id)),
-                          .beside_peer = peers.Excludes(id),
-                          .too_small = IsOutgrown(cluster_, id) ||
-                                       !FitsAsMeasured(cluster_, id, server, after, measured_),
-                          .found_slow = FoundSlow(cluster_, machine),
-                          .files = FilesOn(cluster_, id, server),
-                          .peers = peers.Near(id),
-                          .gives_no_shelter = !peers.Shelters(id, after),
-                          .unfit_for_spread = peers.IsWrongKind(id) || is_too_full,
-                          .overloaded = after.overloaded(),
-                          .servers = after.servers,
-                          .runs_workers = machine.report.runs_workers(),
-                          .hosts_master = machine.hosts_master,
-                          .unheard_at_last_loss = UnheardAtLastLoss(cluster_, machine),
-                          .speed_rank = speeds().Rank(id),
-                          .pressure = after.Pressure(cluster_)};
+    const ServerCost cost{
+        .risk = RiskOf(cluster_, slot, id, peers.HoldsFiles(id)),
+        .beside_peer = peers.Excludes(id),
+        .too_small =
+            IsOutgrown(cluster_, id) || !FitsAsMeasured(cluster_, id, server, after, measured_),
+        .found_slow = FoundSlow(cluster_, machine) || PaceOfLateCopy(cluster_, machine),
+        .files = FilesOn(cluster_, id, server),
+        .peers = peers.Near(id),
+        .gives_no_shelter = !peers.Shelters(id, after),
+        .unfit_for_spread = peers.IsWrongKind(id) || is_too_full,
+        .overloaded = after.overloaded(),
+        .servers = after.servers,
+        .runs_workers = machine.report.runs_workers(),
+        .hosts_master = machine.hosts_master,
+        .unheard_at_last_loss = UnheardAtLastLoss(cluster_, machine),
+        .speed_rank = speeds().Rank(id),
+        .pressure = after.Pressure(cluster_)};
     if (!best || cost < best->first) best.emplace(cost, id);
   }
   return best ? std::optional(best->second) : std::nullopt;
 }
 
-WorkerChooser::WorkerChooser(const Arrangement& arrangement) : arrangement_(arrangement) {
+WorkerChooser::WorkerChooser(const Arrangement& arrangement, std::optional<Needs> needs)
+    : arrangement_(arrangement), needs_(needs.value_or(Needs(cluster_.job))) {
   for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
     if (const auto cost = CostOf(id)) queue_.push(*cost);
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/master/judgement/link_survey.h"
+#include "core/master/judgement/notices.h"
 #include "core/master/judgement/relief.h"
 #include "core/master/judgement/seats.h"
 #include "core/master/judgement/step_timeout.h"
@@ -50,6 +51,7 @@ void Attempts::Replace(size_t scorers_wanted) {
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     if (const auto cause = FindOtherRelease(cluster_, id)) return state_.Fail(*cause);
     TrackWholeness(id);
+    if (CopyOutlastsNotice(cluster_, id)) state_.NoteLateCopy(id);
     ReviewServer(id);
   }
   if (!cluster_.StoreIsTrusted()) return;

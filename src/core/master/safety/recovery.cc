@@ -356,10 +356,7 @@ void UpdateCommitBound(StateEditor& state, ShardId shard) {
   for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
     const pb::ReplicaReport* heir = cluster.ReplicaOf(shard, disk.server());
     if (heir == nullptr || !heir->has_predecessor()) continue;
-    pb::Member ended = cluster.Newest(disk.server());
-    ended.set_attempt(heir->predecessor().attempt());
-    if (MayCommit(config) ? Contains(config.in_sync(), ended)
-                          : ended.attempt() == disk.withdrawn_attempt()) {
+    if (WasNeededToCommit(cluster.shard(shard), disk, heir->predecessor().attempt())) {
       state.LowerCommitBound(shard, heir->predecessor().position());
     }
   }

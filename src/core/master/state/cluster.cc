@@ -19,6 +19,15 @@ bool Contains(const Members& members, const pb::Member& member) {
   return std::find(members.begin(), members.end(), member) != members.end();
 }
 
+bool WasNeededToCommit(const pb::ShardState& shard, const pb::ReplicaDisk& disk,
+                       AttemptNumber attempt) {
+  pb::Member member;
+  member.set_server(disk.server());
+  member.set_attempt(attempt);
+  return MayCommit(shard.config()) ? Contains(shard.config().in_sync(), member)
+                                   : attempt == disk.withdrawn_attempt();
+}
+
 Cluster::Cluster(MasterSetup setup, StateStore& store, const Observations& observations)
     : job(std::move(setup.job)),
       description(std::move(setup.description)),

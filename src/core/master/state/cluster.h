@@ -31,6 +31,10 @@ inline bool MayCommit(const pb::ShardConfig& config) {
   return config.in_sync_size() >= 2 && !config.on_hold();
 }
 
+// The shard has committed nothing without that attempt of the disk's server.
+bool WasNeededToCommit(const pb::ShardState& shard, const pb::ReplicaDisk& disk,
+                       AttemptNumber attempt);
+
 // Why an attempt is to end.
 struct Verdict {
   pb::Replacement::Cause cause;

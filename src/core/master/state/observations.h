@@ -66,6 +66,7 @@ struct MachineView : Contact {
   Moment held_up_until{};    // Its reports wait behind a frame that is still arriving.
   std::optional<Moment> closed;
   Moment draining_since{};
+  Moment notice_ends{};     // If it has notice.
   Moment start_advanced{};  // When an attempt here last got its process, or first reported.
   uint32_t workers = 0;     // Placed here in the draft.
   std::vector<ServerId> servers;
@@ -86,6 +87,11 @@ struct MachineView : Contact {
   bool start_was_cut = false;  // One was cut off as it started, and none has trained here since.
   bool trained = false;        // As in MachineState.
   std::optional<Moment> found_slow;
+  struct LateCopy {
+    Moment seen;
+    double bytes_per_second;
+  };
+  std::optional<LateCopy> late_copy;  // The last one here that would have outlasted a notice.
   double slow_share = 0;  // For how much of its time the job then waited for this machine.
 
   uint32_t load() const { return workers + static_cast<uint32_t>(servers.size()); }
@@ -121,14 +127,32 @@ struct WorkerView : ProcessView {
   } sent;
 };
 
+// How far primaries have got in sending their shards to a joiner. The shards share its link, and
+// may take turns, so only their sum has a pace.
+struct CopyProgress {
+  struct OfShard {
+    uint64_t done = 0;
+    uint64_t left = 0;
+  };
+  Moment began{};
+  Moment reported{};
+  uint64_t bytes = 0;  // Between those two.
+  std::map<ShardId, OfShard> shards;
+
+  double BytesPerSecond() const {
+    return reported > began ? static_cast<double>(bytes) / Seconds(reported - began) : 0;
+  }
+};
+
 struct ServerView : ProcessView {
   pb::ServerReport report;
   std::optional<MachineId> former_machine;  // Of the attempt before it.
   Moment placed{};                      // When this master last gave any of its attempts a machine.
   std::optional<Moment> disk_answered;  // To its agent, while its own write was overdue.
   Moment caught_up_more{};              // As a joiner, it last wrote something that a primary sent.
-  std::optional<Moment> whole_since;    // In sync for all its shards.
-  std::optional<Moment> relieved;       // When it last gave up a lead while it was strained.
+  CopyProgress copy;
+  std::optional<Moment> whole_since;  // In sync for all its shards.
+  std::optional<Moment> relieved;     // When it last gave up a lead while it was strained.
   // It was moved to another domain by choice, or workers have missed its machine, and no worker's
   // agent has reached it since.
   bool untried_by_workers = false;

@@ -95,6 +95,16 @@ void AddSoleWaits(const pb::WorkerReport& before, const pb::WorkerReport& after,
   }
 }
 
+void NoteCopy(Moment now, ShardId shard, const pb::CatchUp& report, CopyProgress& copy) {
+  // A joiner that reads its own disk is sent nothing meanwhile, which says nothing of its link.
+  if (report.phase() < pb::CatchUp::SNAPSHOT) return;
+  if (copy.shards.empty() || now - copy.reported > kStallLimit) copy = {.began = now};
+  const CopyProgress::OfShard latest{.done = report.bytes_done(), .left = report.bytes_left()};
+  const auto earlier = std::exchange(copy.shards.try_emplace(shard, latest).first->second, latest);
+  copy.bytes += latest.done - std::min(latest.done, earlier.done);
+  copy.reported = now;
+}
+
 }  // namespace
 
 Reports::Reports(StateEditor& state, Observations& observations, Outbox& outbox)
@@ -265,7 +275,10 @@ void Reports::NoteMachine(MachineId id, pb::AgentReport report) {
     machine.health = {};
     state_.SetTrained(id, false);  // It may have come back without a mount.
   }
-  if (report.draining() != machine.report.draining()) {
+  if (report.notice_ms() > 0)
+    machine.notice_ends = cluster_.clock.now() + Millis(report.notice_ms());
+  if (report.draining() != machine.report.draining() ||
+      report.recalled() != machine.report.recalled()) {
     machine.draining_since = cluster_.clock.now();
     state_.RequestReview();
   }
@@ -467,6 +480,10 @@ void Reports::NotePrimary(const pb::ReplicaReport& replica) {
     if (joiner.phase() < pb::CatchUp::SNAPSHOT || !cluster_.IsCurrent(joiner.member())) continue;
     Moment& latest = observed_.servers[joiner.member().server()].caught_up_more;
     latest = std::max(latest, now - Millis(joiner.idle_ms()));
+  }
+  for (const pb::CatchUp& joiner : replica.catch_up()) {
+    if (cluster_.IsCurrent(joiner.member()))
+      NoteCopy(now, replica.shard(), joiner, observed_.servers[joiner.member().server()].copy);
   }
   const uint64_t activity = replica.keys() + replica.rows();
   const bool committed = std::exchange(shard.committed, replica.committed()) < replica.committed();

@@ -598,10 +598,18 @@ void StateEditor::RetireTask(TaskIndex id) {
   RequestReview();
 }
 
+void StateEditor::NoteLateCopy(ServerId id) {
+  const pb::AttemptState& attempt = cluster_.attempt(Slot::Server(id));
+  if (!attempt.has_machine()) return;
+  observed_.machines[attempt.machine()].late_copy = {cluster_.clock.now(),
+                                                     cluster_.servers[id].copy.BytesPerSecond()};
+}
+
 void StateEditor::NoteShardBytes(const pb::ReplicaReport& primary) {
   uint64_t bytes = 0;
   for (const pb::TableReport& table : primary.tables()) bytes += table.bytes();
   shard(primary.shard()).set_bytes(bytes);
+  shard(primary.shard()).set_snapshot_bytes(primary.snapshot_bytes());
 }
 
 void StateEditor::CountRows(const pb::ReplicaReport& primary) {

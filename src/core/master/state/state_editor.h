@@ -107,6 +107,8 @@ class StateEditor {
   void DoubtLink(MachineId id, ServerId server);
   // New attempts avoid the slot's machine for a while.
   void BlameMachine(Slot slot, const Verdict& verdict);
+  // Marks the server's machine with the pace of its copies, which would outlast a notice.
+  void NoteLateCopy(ServerId id);
   void NoteSlowMachine(MachineId id, double share) {
     observed_.machines[id].found_slow = cluster_.clock.now();
     observed_.machines[id].slow_share = share;

@@ -1,0 +1,105 @@
+#include "core/master/safety/last_cut.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "core/master/judgement/notices.h"
+#include "core/master/judgement/placement.h"
+
+namespace nightjar {
+namespace {
+
+// The planner and the scheduler have this long to find room, and a small shard to be copied.
+constexpr Duration kTimeToFindRoom = 2 * kSurveyInterval;
+// A task that has not paused by then does not hold up the cut. Another cut takes its last steps.
+constexpr Duration kTimeToPause = 2 * kSurveyInterval;
+// The pause outlasts the notice by this much, since the servers take a moment to end.
+constexpr Duration kTimeToLeave = 2 * kSurveyInterval;
+// The pause begins at most this long before the notice ends, so that it stays within the promise.
+constexpr Duration kEarliestPause = kPromise - 2 * kTimeToLeave;
+
+uint64_t StepsSaved(const pb::MasterState& state) {
+  uint64_t steps = 0;
+  for (const pb::TaskState& task : state.tasks()) steps += task.steps();
+  return steps;
+}
+
+}  // namespace
+
+void LastCut::Review() {
+  Need need = Need::kNothing;
+  // Scoring and the export need the servers too, and may take long.
+  const bool needs_servers =
+      cluster_.phase() == pb::JobStatus::RUNNING ||
+      (cluster_.phase() == pb::JobStatus::EXPORTING && !cluster_.draft.publishing());
+  if (cluster_.continuation.save_every && needs_servers &&
+      std::ranges::any_of(cluster_.machines, HasNotice)) {
+    for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard)
+      need = std::max(need, ReviewShard(shard));
+  } else {
+    risks_.clear();
+  }
+  if (std::exchange(need_, need) != need) need_since_ = cluster_.clock.now();
+  const bool pauses = need == Need::kPause && cluster_.phase() == pb::JobStatus::RUNNING;
+  if (pauses && cluster_.draft.pause() == 0) {
+    spdlog::info("training pauses for a save point, since all machines of a shard have notice");
+    state_.SetPause(kPauseForNotice);
+  } else if (!pauses && cluster_.draft.pause() == kPauseForNotice) {
+    state_.SetPause(0);
+  }
+}
+
+LastCut::Need LastCut::ReviewShard(ShardId shard) {
+  const Moment now = cluster_.clock.now();
+  const std::optional<Moment> end = EndOfNotice(cluster_, shard);
+  if (!end || now >= *end + kTimeToLeave) {
+    risks_.erase(shard);
+    return Need::kNothing;
+  }
+  Risk& risk = risks_.try_emplace(shard, Risk{now}).first->second;
+  risk.ends = *end;
+  // A notice that is too short for a copy and then a cut gets both at once.
+  if (now - risk.since >= kTimeToFindRoom || *end - now <= kStallLimit)
+    risk.need = std::max(risk.need, Judge(shard, *end - now));
+  return risk.need;
+}
+
+LastCut::Need LastCut::Judge(ShardId shard, Duration left) const {
+  bool may_be_copied = false;
+  for (const pb::Member& joiner : cluster_.config(shard).joining()) {
+    const MachineView* machine = cluster_.MachineOf(Slot::Server(joiner.server()));
+    if (machine == nullptr || HasNotice(*machine)) continue;
+    const std::optional<Duration> needed = TimeToCatchUp(cluster_, joiner.server());
+    // A copy may slow down, and there must then still be time for the cut.
+    if (needed && 2 * *needed < left && left > kOneFault) return Need::kNothing;
+    may_be_copied |= !needed;
+  }
+  if (left <= kEarliestPause) return Need::kPause;
+  // A cut that is begun just before the pause would only delay the one that follows.
+  return may_be_copied || left <= kEarliestPause + kOneFault ? Need::kNothing : Need::kSavePoint;
+}
+
+bool LastCut::IsUnmet() const {
+  return is_wanted() && StepsSaved(cluster_.draft) > saved_.steps &&
+         (need_ == Need::kPause || saved_.ordered < need_since_);
+}
+
+// The second half of the notice is left for a suspended job's agents to hand its files over.
+bool LastCut::NeedsTime() const {
+  const Moment now = cluster_.clock.now();
+  return std::ranges::any_of(risks_, [&](const auto& entry) {
+    const Risk& risk = entry.second;
+    return now - risk.since < risk.ends - now && (now - risk.since < kTimeToFindRoom || IsUnmet());
+  });
+}
+
+bool LastCut::IsDue() const {
+  if (!IsUnmet() || cluster_.clock.Since(ordered_.ordered) < kSurveyInterval) return false;
+  return need_ != Need::kPause || resizer_.AllTasksHavePaused() ||
+         cluster_.clock.Since(need_since_) >= kTimeToPause;
+}
+
+void LastCut::OnCutOrdered() { ordered_ = {cluster_.clock.now(), StepsSaved(cluster_.draft)}; }
+
+}  // namespace nightjar
