@@ -1,0 +1,69 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""If a module's --event-time is a folder, rows that lack it are scored wrongly, without a word.
+
+Kind: WRONG ANSWER.
+
+The logs lie in `dt=2024-09-09/` folders, and the job has `--event-time dt`. Weekends are 0.7 higher in log
+odds. A caller scores Saturday's rows as a dict without `dt`. It gets no error and no warning, and 29%
+too few clicks.
+
+Promise: docs/pytorch.md: "Every row that is scored must have the column." A caller that lacks a field of
+that name is refused. Where a folder may be left out, docs/reference/schema.md promises a warning.
+
+Cause: a folder of dates is optional for a module's scorers, even where it is the --event-time.
+
+--control: `dt` is a field of the files, so the call is refused.
+"""
+
+import subprocess
+
+import numpy as np
+import rig
+
+rig.begin(120)
+PYTHON = f"{rig.ROOT}/.tools/torch/bin/python"
+MODULE = """
+import sys
+import nightjar.torch as nt
+from torch import nn
+
+class Clicks(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.ids = nt.Embedding(["site"], 1)
+
+    def forward(self, batch):
+        return self.ids(batch).sum(1) + batch.base_odds
+
+if sys.argv[1:]:
+    scorer, sites = nt.load("m", Clicks), {"site": [f"s{site}" for site in range(20)]}
+    print(scorer.predict(sites | {"dt": ["2024-09-21"]}).mean(), flush=True)
+    print(scorer.predict(sites).mean())
+else:
+    nt.train(Clicks)
+"""
+rng = np.random.default_rng(0)
+rig.write("clicks.py", MODULE)
+rig.write("job.toml", 'format = "csv"\nlabel = "click"\nevent-time = "dt"\nworkers = 1\n')
+for day in range(7):
+    date, sites = f"2024-09-{9 + day:02}", rng.integers(0, 20, 8000)
+    columns = {
+        "site": rig.named("s", sites),
+        "click": rig.clicks(rng, sites / 10 - 3 + 0.7 * (day >= 5)),
+    }
+    if rig.CONTROL:
+        rig.write_csv(f"logs/{day}.csv", columns | {"dt": [date] * 8000})
+    else:
+        rig.write_csv(f"logs/dt={date}/part.csv", columns)
+rig.must(*"run job.toml --data logs --out m --".split(), PYTHON, "clicks.py")
+done = subprocess.run([PYTHON, "clicks.py", "score"], capture_output=True, text=True)
+means = [float(line) for line in done.stdout.split()]
+if not means:
+    rig.give_up(done.stderr)
+if "dt" in done.stderr:
+    rig.conclude(False, f"the caller was told: {rig.last_line(done.stderr)}")
+rig.conclude(
+    means[1] < 0.9 * means[0],
+    f"Saturday's rows score {means[0]:.3f} with dt, and {means[1]:.3f} without, with no error or warning",
+)
