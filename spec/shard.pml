@@ -8,7 +8,8 @@
  *
  * Pacing and back-pressure only delay actions, so they are not modelled. Commits may start to wait
  * for a joiner at any moment, which covers every rule for when it is near enough. Likewise the master
- * may make a joiner of a live backup at any moment, which covers every rule for when it has stalled.
+ * may make a joiner of a live backup at any moment, which covers every rule for when it has stalled
+ * or is put on probation.
  * A silent server that is set aside is such a joiner too, or a primary that is removed alive, to which
  * nothing is sent for a while.
  *

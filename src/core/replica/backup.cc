@@ -167,6 +167,7 @@ void Backup::Poll(bool in_sync) {
     stream_->acknowledged = synced;
     message.set_synced(synced);
     message.set_frame_arrives(std::exchange(stream_->frame_arrives, false));
+    message.set_partial_frame_bytes(stream_->partial_frame_bytes);
     message.set_writes_slowly(context_.log_turns.WritesSlowly(context_.now));
     message.set_link_is_slow(context_.link_share.IsSlow(context_.now));
     message.set_link_is_needed(context_.link_share.MustPause(context_.now, storage_.shard()));

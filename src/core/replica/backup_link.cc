@@ -77,6 +77,8 @@ void BackupLink::WatchBacklog() {
   const bool loses_ground = behind > most_behind_ &&
                             context_.now - kept_up_at_ >= (Crawls() ? kLogKeptFor : kLongestOutrun);
   most_behind_ = behind == 0 ? 0 : std::max(most_behind_, behind);
+  // A checkpoint may be slow for the primary's own reasons. The log is not, if others keep up.
+  is_outrun_ = behind > 0 && (is_outrun_ || (loses_ground && phase_ == Phase::kStreaming));
   // It is further behind than an empty replica, and the disk has no room for more of its log.
   is_given_up_ |= loses_ground &&
                   (phase_ == Phase::kStreaming || phase_ == Phase::kSendingSnapshot) &&
@@ -175,7 +177,8 @@ void BackupLink::Enter(Phase phase) {
 }
 
 void BackupLink::OnWritten(uint64_t bytes) {
-  progressed_at_ = context_.now;
+  progressed_at_ = write_wait_began_ = context_.now;
+  written_bytes_ += bytes;
   throttle_.OnWritten(context_.now, bytes);
   sample_bytes_ += bytes;
 }
@@ -187,7 +190,36 @@ void BackupLink::Connect() {
     return;
   }
   connection_ = context_.network.Connect(known.address());
+  partial_frame_bytes_ = 0;
+  stream_watch_.Restart(written_bytes_);
   Probe();
+}
+
+void BackupLink::RedialIfSlow() {
+  if (!link_is_slow_ || !InFlight() || former_connection_ != 0) return;
+  spdlog::info("shard {}: the stream to server {} is slow, and gets a new connection",
+               storage_.shard(), backup_.server());
+  former_connection_ = std::exchange(connection_, 0);
+  phase_ = Phase::kDisconnected;
+  EndStream();
+  Connect();
+}
+
+void BackupLink::CloseFormerConnection() {
+  if (former_connection_ != 0) context_.network.Close(std::exchange(former_connection_, 0));
+}
+
+void BackupLink::WatchStream(Standing standing, Duration passed) {
+  const uint64_t carried = written_bytes_ + partial_frame_bytes_;
+  if (!link_is_slow_ || (!InFlight() && BytesLeft() == 0)) return stream_watch_.Restart(carried);
+  if (!InFlight()) return;
+  // A backup on probation has to show its speed, and what it has received so far does not matter.
+  if (standing == Standing::kOnProbation) stream_watch_.OnKept();
+  // The job waits only for a counted backup's next entry, but yields until a joiner has all.
+  const bool awaits_entry = standing == Standing::kCounted && !InSnapshot();
+  const uint64_t left = awaits_entry ? unsynced_sizes_.front() : BytesLeft();
+  if (stream_watch_.Trickles(passed, carried, left - std::min(left, partial_frame_bytes_)))
+    RedialIfSlow();
 }
 
 void BackupLink::Probe() {
@@ -205,6 +237,7 @@ void BackupLink::Probe() {
 
 void BackupLink::Disconnect() {
   if (connection_ != 0) context_.network.Close(std::exchange(connection_, 0));
+  CloseFormerConnection();
   phase_ = Phase::kDisconnected;
   throttle_.Suspend();
   retry_at_ = context_.now + context_.jitter.Around(kRetryDelay);
@@ -220,16 +253,20 @@ void BackupLink::EndStream() {
 }
 
 void BackupLink::OnClosed(ConnectionId connection) {
+  if (connection == former_connection_) former_connection_ = 0;
   if (connection == connection_) Disconnect();
 }
 
 void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& message) {
+  if (connection == former_connection_) last_heard_ = context_.now;
   if (connection != connection_ || message.stream() != stream_) return;
+  CloseFormerConnection();
   if (message.has_closed()) return Disconnect();
   last_heard_ = context_.now;
   ever_heard_ = true;
   if (message.frame_arrives()) receiving_at_ = context_.now;
   if (message.has_synced()) {
+    partial_frame_bytes_ = message.partial_frame_bytes();
     writes_slowly_ = message.writes_slowly();
     link_is_needed_ = message.link_is_needed();
     if (std::exchange(link_is_slow_, message.link_is_slow()) != message.link_is_slow())
@@ -244,7 +281,10 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
       message.snapshot_written() <= snapshot_sent_) {
     OnWritten(message.snapshot_written() - snapshot_written_);
     snapshot_written_ = message.snapshot_written();
-    if (phase_ == Phase::kProbing && snapshot_written_ == snapshot_sent_) MaybeSuspendThrottle();
+    if (phase_ == Phase::kProbing && snapshot_written_ == snapshot_sent_) {
+      stream_watch_.OnKept();
+      MaybeSuspendThrottle();
+    }
   }
   if (message.has_synced() && phase_ == Phase::kStreaming) OnSynced(message.synced());
 }
@@ -253,6 +293,7 @@ void BackupLink::OnSynced(LogIndex index) {
   synced_ = std::max(synced_, std::min(index, sent_));
   while (!unsynced_sizes_.empty() && sent_ - unsynced_sizes_.size() < synced_) {
     OnWritten(unsynced_sizes_.front());
+    stream_watch_.OnKept();
     unsynced_bytes_ -= unsynced_sizes_.front();
     unsynced_sizes_.pop_front();
     if (forwarded_at_) {
@@ -356,15 +397,16 @@ void BackupLink::SendKeepThrough(LogIndex common, const pb::TermHistory& history
   Send(message);
 }
 
-void BackupLink::Poll(bool held) {
+void BackupLink::Poll(Standing standing, bool held) {
   const Duration passed = context_.now - std::exchange(polled_at_, context_.now);
+  WatchStream(standing, passed);
   if (held) {  // The backup waits for us, so it is not hung.
     progressed_at_ = context_.now;
     throttle_.OnHeld(context_.now);
   }
   // A held joiner still takes in what it was sent. Without that time it would seem ever faster.
-  const bool in_flight =
-      snapshot_written_ < snapshot_sent_ || (phase_ == Phase::kStreaming && unsynced_bytes_ > 0);
+  const bool in_flight = InFlight();
+  if (!in_flight) write_wait_began_ = context_.now;
   if ((InSnapshot() || phase_ == Phase::kStreaming) && (!held || in_flight)) copied_for_ += passed;
   if (in_flight) busy_for_ += passed;
   WatchBacklog();

@@ -4,6 +4,7 @@
 
 #include "core/replica/catch_up_throttle.h"
 #include "core/replica/replica_storage.h"
+#include "core/replica/stream_watch.h"
 
 namespace nightjar {
 
@@ -16,8 +17,11 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
 
   void OnMessage(ConnectionId connection, const pb::Replication& message);
   void OnClosed(ConnectionId connection);
+  enum class Standing { kCounted, kCopying, kOnProbation };  // As in Replicator.
   // While `held`, it sends only heartbeats.
-  void Poll(bool held);
+  void Poll(Standing standing, bool held);
+  // Moves the stream to a new connection if the backup's link seems slow.
+  void RedialIfSlow();
   // Sends the entries that both backups need next to this one only, which forwards them.
   void SendForBoth(BackupLink& other);
   // The backup was in sync, and must now catch up.
@@ -34,6 +38,11 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   std::optional<LogIndex> NeedsAfter() const;
   // Until it has caught up, at its speed so far. Unknown at first.
   std::optional<double> SecondsLeft() const;
+  uint64_t written_bytes() const { return written_bytes_; }
+  // For how long it has had something to write, and has finished nothing.
+  Duration WriteWait() const { return InFlight() ? context_.now - write_wait_began_ : Duration{}; }
+  // It has long been losing ground, although training yields to it as much as it may.
+  bool is_outrun() const { return is_outrun_; }
   CatchUpThrottle& throttle() { return throttle_; }
   void Report(pb::CatchUp& report) const;
   // When it last gave up on the other backup's forwarding.
@@ -65,6 +74,12 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   bool InSnapshot() const {
     return phase_ == Phase::kSendingSnapshot || snapshot_written_ < snapshot_sent_;
   }
+  bool InFlight() const {
+    return snapshot_written_ < snapshot_sent_ ||
+           (phase_ == Phase::kStreaming && unsynced_bytes_ > 0);
+  }
+  void WatchStream(Standing standing, Duration passed);
+  void CloseFormerConnection();
   void Connect();
   void Probe();
   void EndStream();
@@ -99,6 +114,8 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
 
   Phase phase_ = Phase::kDisconnected;
   ConnectionId connection_ = 0;
+  // Stays open until `connection_` is answered, so that neither end seems silent meanwhile.
+  ConnectionId former_connection_ = 0;
   uint64_t stream_ = 0;
   Time retry_at_;
   Time last_sent_;
@@ -110,6 +127,11 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   bool link_is_slow_ = false;
   bool link_is_needed_ = false;
 
+  StreamWatch stream_watch_;
+  uint64_t written_bytes_ = 0;
+  uint64_t partial_frame_bytes_ = 0;  // As in pb::Replication.
+  Time write_wait_began_;
+
   CatchUpThrottle throttle_;
   Time polled_at_;
   Duration copied_for_{};  // The time that it has had for what throttle_ has seen it write.
@@ -117,6 +139,7 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   Time progressed_at_;
   Time kept_up_at_;           // When the log had last not outrun it.
   uint64_t most_behind_ = 0;  // Since then.
+  bool is_outrun_ = false;
   bool is_given_up_ = false;  // It starts over once nothing is on its way.
   Time receiving_at_;
   Time starved_at_;            // It last had nothing to write, and waited for the primary's disk.

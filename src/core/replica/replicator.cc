@@ -54,18 +54,27 @@ void Replicator::Reconfigure(const pb::ShardConfig& config) {
         std::ranges::find_if(backups_, [&](const Progress& b) { return b.link->backup() == id; });
     // A joiner that has not caught up lacks committed entries, and must never be able to lead.
     NJ_CHECK(!in_sync || known == backups_.end() || known->in_sync || known->caught_up);
-    if (known != backups_.end() && known->in_sync && !in_sync) {
-      known->link->StartJoining();
-      stall_watch_.OnDropped(context_.now);
+    const bool is_known = known != backups_.end();
+    Progress& backup = backups.emplace_back(Progress{
+        is_known ? known->link : std::make_shared<BackupLink>(context_, storage_, term_, id),
+        in_sync});
+    const bool is_dropped = is_known && known->in_sync && !in_sync;
+    const bool was_on_probation = is_known && known->probation;
+    const bool on_probation = std::ranges::count(config.on_probation(), id) > 0;
+    if (is_dropped) stall_watch_.OnDropped(context_.now);
+    if (is_dropped || on_probation != was_on_probation) backup.link->StartJoining();
+    if (on_probation && was_on_probation) {
+      backup.probation = known->probation;
+    } else if (on_probation) {
+      backup.probation.emplace(context_.now, ReadProgress(*backup.link));
+      backup.link->RedialIfSlow();
+      slow_watch_ = {};
     }
-    backups.push_back({known != backups_.end()
-                           ? known->link
-                           : std::make_shared<BackupLink>(context_, storage_, term_, id),
-                       in_sync});
   };
   for (const pb::Member& id : config.in_sync()) add(id, true);
   for (const pb::Member& id : config.joining()) add(id, false);
   backups_ = std::move(backups);
+  configured_at_ = context_.now;
   stalled_.reset();
   on_hold_ = config.on_hold();
   awaits_release_ = false;
@@ -168,8 +177,9 @@ void Replicator::Seal() {
                                 2 * context_.setup.limits.full_entry_bytes);
   const EntryHeader header{term_, open_index(), storage_.state().applied()};
   for (const Progress& backup : backups_) {
-    if (!backup.counts()) backup.link->throttle().OnLogGrew(context_.now, open_.size());
+    if (backup.throttles()) backup.link->throttle().OnLogGrew(context_.now, open_.size());
   }
+  logged_bytes_ += open_.size();
   replicated_bytes_ += open_.size() * backups_.size();
   storage_.Append(SealEntry(std::exchange(open_, Bytes()), header));
   sealed_at_.push_back(context_.now);
@@ -228,8 +238,13 @@ void Replicator::Poll(bool awaited) {
   const bool can_commit = std::ranges::any_of(backups_, &Progress::in_sync);
   for (Progress& backup : backups_) {
     const bool gives_way = can_commit && !backup.counts() && backup.link->link_is_needed();
-    backup.link->Poll(&backup == held || gives_way);
+    backup.link->Poll(backup.standing(), &backup == held || gives_way);
     context_.ReportWhenMissed(backup.link->last_heard());
+    // Training does not yield to a backup on probation, so log kept for it would have no bound.
+    if (backup.probation) {
+      WatchProbation(backup);
+      continue;
+    }
     if (!backup.in_sync) AdvanceJoin(backup);
     if (const auto after = backup.link->NeedsAfter()) pin = std::min(*after, pin.value_or(*after));
   }
@@ -294,22 +309,47 @@ void Replicator::TimeReplicas() {
   }
 }
 
-// In a ring the stalled server also leads a shard, so the job would wait for it all the same.
 void Replicator::WatchForStall() {
-  if (!ShardMap(context_.job()).spread()) return;
   const Replicas lagging = Lagging();
+  const auto would_remain = [&](const Progress& backup) {
+    return backup.in_sync && backup.link->backup() != *lagging[0];
+  };
   std::optional<StallWatch::Wait> wait;
-  if (lagging.size() == 1 && *lagging[0] != self_ && serving() &&
-      std::ranges::count_if(backups_, &Progress::in_sync) >= 2) {
+  if (lagging.size() == 1 && *lagging[0] != self_ && std::ranges::any_of(backups_, would_remain)) {
     // The time that the other backup waited for this one to forward the entry was not its own.
     Time began = WaitBegan();
     for (const Progress& backup : backups_) began = std::max(began, backup.link->resent_at());
     wait = {lagging[0]->server(), storage_.state().applied() + 1, began};
   }
   stall_watch_.Observe(context_.now, wait);
+  const std::optional<ServerId> was_too_slow = slow_watch_.TooSlow();
+  slow_watch_.Observe(context_.now,
+                      stall_watch_.LongerThan(context_.now, SlowBackupWatch::kLongWait));
+  if (slow_watch_.TooSlow() && !was_too_slow) context_.report_soon = true;
+  // In a ring, a server that has stopped also leads a shard, which it cannot hand over. So the job
+  // would wait for it all the same.
+  if (!ShardMap(context_.job()).spread() || !serving() ||
+      std::ranges::count_if(backups_, &Progress::in_sync) < 2) {
+    return stalled_.reset();
+  }
   const std::optional<ServerId> before =
       std::exchange(stalled_, stall_watch_.Stalled(context_.now));
   if (stalled_ && !before) context_.report_soon = true;
+}
+
+Probation::Reading Replicator::ReadProgress(const BackupLink& link) const {
+  // The wait that put a backup on probation says nothing about the other replicas.
+  const Time began = sealed_at_.empty() ? context_.now : std::max(WaitBegan(), configured_at_);
+  return {.logged = logged_bytes_,
+          .written = link.written_bytes(),
+          .backup_wait = link.WriteWait(),
+          .commit_wait = context_.now - began};
+}
+
+void Replicator::WatchProbation(Progress& backup) {
+  const bool carried = backup.probation->carries_job();
+  backup.probation->Observe(context_.now, ReadProgress(*backup.link));
+  if (backup.probation->carries_job() != carried) context_.report_soon = true;
 }
 
 void Replicator::AdvanceJoin(Progress& backup) {
@@ -349,6 +389,10 @@ void Replicator::Report(pb::ReplicaReport& replica, pb::ServerReport& report) co
                                   context_.now - *backup.yielded_at < kYieldReportedFor);
     }
     if (stalled_ == link.backup().server()) *replica.mutable_stalled() = link.backup();
+    if (slow_watch_.TooSlow() == link.backup().server() || (backup.throttles() && link.is_outrun()))
+      *replica.mutable_too_slow() = link.backup();
+    if (backup.probation && backup.probation->carries_job())
+      *replica.add_carry_job() = link.backup();
     if (backup.caught_up) *replica.add_caught_up() = link.backup();
     context_.NoteIfSilent(report, link.backup(), link.connection(), link.last_heard(),
                           link.link_is_slow() || context_.link_share.IsSlow(context_.now),

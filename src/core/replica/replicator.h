@@ -12,6 +12,7 @@
 
 #include "core/replica/backup_link.h"
 #include "core/replica/entry_timer.h"
+#include "core/replica/probation.h"
 #include "core/replica/push_merger.h"
 #include "core/replica/row_merger.h"
 #include "core/replica/stall_watch.h"
@@ -61,17 +62,25 @@ class Replicator {
   // 2. Counted: it is near the log's end, has a `join_index`, and commits wait for it.
   // 3. `caught_up`: it holds every committed entry, and the primary reports that to the master.
   // 4. `in_sync`: the master has listed it, so it may become the primary.
+  //
+  // A backup on `probation` stays in the first state until the master ends that.
   struct Progress {
     std::shared_ptr<BackupLink> link;
     bool in_sync = false;
+    std::optional<Probation> probation;
     // Set once commits wait for this joiner. It has caught up when it has synced this entry, which
     // is at or after every entry that was committed without it.
     std::optional<LogIndex> join_index;
     bool caught_up = false;
     std::optional<Time> yielded_at;  // When training last had to yield to this joiner.
     bool counts() const { return in_sync || join_index.has_value(); }
+    BackupLink::Standing standing() const {
+      using enum BackupLink::Standing;
+      return counts() ? kCounted : probation ? kOnProbation : kCopying;
+    }
+    bool throttles() const { return standing() == BackupLink::Standing::kCopying; }
     int64_t Headroom(Time now) const {
-      return counts() ? CatchUpThrottle::kNoLimit : link->throttle().Headroom(now);
+      return throttles() ? link->throttle().Headroom(now) : CatchUpThrottle::kNoLimit;
     }
   };
 
@@ -86,6 +95,8 @@ class Replicator {
   void Seal();
   const Progress* JoinerToHold() const;
   void AdvanceJoin(Progress& backup);
+  Probation::Reading ReadProgress(const BackupLink& link) const;
+  void WatchProbation(Progress& backup);
   using Replicas = absl::InlinedVector<const pb::Member*, 3>;
   // The replicas that commits wait for, and that have yet to sync this entry.
   Replicas Lacking(LogIndex index) const;
@@ -116,10 +127,12 @@ class Replicator {
   std::optional<uint64_t> window_rows_;  // Weights::WindowRows() after all admitted steps.
   Time opened_at_;
   size_t usual_entry_bytes_ = 0;
+  uint64_t logged_bytes_ = 0;
   uint64_t replicated_bytes_ = 0;
   std::deque<Time> sealed_at_;  // Of this term's uncommitted entries.
-  Time committed_at_;           // When the commit index last advanced.
-  double timely_bytes_ = 0;     // What the replicas have lately committed in kLongestQueue.
+  Time configured_at_;
+  Time committed_at_;        // When the commit index last advanced.
+  double timely_bytes_ = 0;  // What the replicas have lately committed in kLongestQueue.
 
   struct Times {
     Duration waited{};  // By commits, for this replica alone.
@@ -132,6 +145,7 @@ class Replicator {
   EntryTimer timer_{context_};
   StallWatch stall_watch_;
   std::optional<ServerId> stalled_;
+  SlowBackupWatch slow_watch_;
 };
 
 }  // namespace nightjar

@@ -30,6 +30,11 @@ class StallWatch {
     Time began;
   };
 
+  struct SoleWait {
+    ServerId backup;
+    Time since;
+  };
+
   void Observe(Time now, std::optional<Wait> wait) {
     if (!wait || !wait_ || wait->backup != wait_->backup || wait->index != wait_->index) {
       alone_since_ = now;
@@ -40,11 +45,16 @@ class StallWatch {
   }
   void OnDropped(Time now) { next_drop_ = now + kOncePer; }
 
-  // A large entry takes every replica long, so the backup gets twice the others' time on top.
+  // The present wait for one backup alone, if it has lasted for `least`. A large entry takes every
+  // replica long, so the backup gets twice the others' time on top.
+  std::optional<SoleWait> LongerThan(Time now, Duration least) const {
+    if (!wait_ || now - alone_since_ < std::max(least, 2 * (alone_since_ - wait_->began)))
+      return std::nullopt;
+    return SoleWait{wait_->backup, alone_since_};
+  }
   std::optional<ServerId> Stalled(Time now) const {
-    if (!wait_ || now < next_drop_) return std::nullopt;
-    const Duration limit = std::max(kShortestStall, 2 * (alone_since_ - wait_->began));
-    return now - alone_since_ >= limit ? std::optional(wait_->backup) : std::nullopt;
+    const std::optional<SoleWait> wait = LongerThan(now, kShortestStall);
+    return wait && now >= next_drop_ ? std::optional(wait->backup) : std::nullopt;
   }
 
  private:

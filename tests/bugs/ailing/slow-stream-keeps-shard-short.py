@@ -1,20 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""STALL. A joiner's link is mended, but one stream to it stays slow. Its primary keeps that connection,
-so the shard stays short of a replica and training yields to it. A new connection would be quick.
+"""A joiner's link is mended, but one stream to it stays slow. A new connection would be quick, so
+the shard must get its third replica back.
 
-This is how the second condition of recovery/slowest-joiner-stops-no-training.py can fail. After heavy
-loss, TCP (BBR) was seen to pace such a stream at 18 kbit/s for over 30 s after the link was mended.
-This script has four times the rows, paces one stream at 72 kbit/s, and mends the link at that moment.
-
-Promise: by that script, the shards "must be whole within 30 s once the link is quick".
-
-Cause: BackupLink::Poll (replica/backup_link.cc) never gives up a connection that moves bytes. Even
-when the joiner "starts over", it sends the new probe on the old connection. Workers have TrickleWatch
-for this, and primaries have nothing like it.
-
-Cure to try: give BackupLink a TrickleWatch, and call Disconnect when one frame has been arriving for
-12 s. A joiner that starts over should always get a new connection.
+After heavy loss, TCP (BBR) was seen to pace such a stream at 18 kbit/s for over 30 s after the link
+was mended. This script has four times the rows of recovery/slowest-joiner-stops-no-training.py,
+paces one stream at 72 kbit/s, and mends the link at that moment.
 
 --control: the link and the stream are quick. Needs root, etcd, tc and ss.
 """

@@ -1,18 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""STALL. A ring of three servers has no spare machine. One machine's link drops to a tenth of what the job needs, and
-its server hangs and is replaced. The two sound replicas of each shard could now carry the job at full speed. But the
-successor goes to the same machine, catches up, and every commit then waits for it again. The job
-stays under a tenth of its speed for as long as the link is slow.
-
-It goes against "a process that sets the pace is moved" (docs/reference/liveness.md). The known issues have a slow
-joiner that takes minutes to catch up. Here the shards are small, so it catches up soon, and nothing gets better then.
-
-The cause is in Planner::PlaceServer (src/core/master/judgement/planner.cc), which gives a third replica the best free
-machine, however bad that is. With larger shards, CatchUpThrottle (src/core/replica/catch_up_throttle.h) also makes
-training yield to a joiner that its shards can spare.
-
-The cure to try is to keep a spare replica out of its shards while having it would cost most of the job's speed.
+"""A ring of three servers has no spare machine. One machine's link drops to a tenth of what the job needs, and
+its server hangs and is replaced. The successor goes to the same machine. Two sound replicas of each shard could carry
+the job at full speed, so it must keep a third of its speed.
 
 --control: the machine's agent is ended with its server, so that no successor goes there. Needs root and etcd.
 """

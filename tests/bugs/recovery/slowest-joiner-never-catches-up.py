@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Open in some runs: lost packets can hold one shard's copy up for over a minute.
+# Open in some runs: the joiner may be put on probation before its last shard has caught up.
 """A lost server's successor is behind a link that cannot carry one step of each worker in 12 s. Training
 must yield to it, so that its shards get their third replica back. They stay short instead.
 

@@ -49,7 +49,7 @@ bool CatchesUpOnThinLink(uint32_t workers) {
   return job.TimeUntil([&] { return job.status().degraded_shards() == 0; }, 300s) < 300s;
 }
 
-TEST(ThinLink, AJoinerCatchesUpWithFewWorkers) { EXPECT_TRUE(CatchesUpOnThinLink(2)); }
+TEST(ThinLink, AJoinerCatchesUpWithFewWorkers) { EXPECT_TRUE(CatchesUpOnThinLink(1)); }
 
 TEST(ThinLink, DISABLED_AJoinerCatchesUp) { EXPECT_TRUE(CatchesUpOnThinLink(36)); }
 

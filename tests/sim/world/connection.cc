@@ -78,7 +78,9 @@ void Connection::Send(int side, FrameType type, Bytes payload) {
   peer.inbox_bytes += payload.size();
   Time first_byte = world_.now() + delay;
   Duration transfer{};
-  if (const uint64_t rate = peer.process->link_bytes_per_second_; rate > 0) {
+  const uint64_t rate =
+      peer.bytes_per_second > 0 ? peer.bytes_per_second : peer.process->link_bytes_per_second_;
+  if (rate > 0) {
     if (!peer.inbox.empty()) first_byte = std::max(first_byte, peer.inbox.back().arrival);
     transfer = 1us * (payload.size() * 1'000'000 / rate);
   } else if (world_.options().transfer_time &&

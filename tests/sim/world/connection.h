@@ -33,6 +33,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Wake(int side);
   // The link to that side is fast again, also for the frames that it had held up.
   void Hasten(int side);
+  void PaceIfAcceptedBy(const Process& process, uint64_t bytes_per_second) {
+    if (ends_[1].process == &process) ends_[1].bytes_per_second = bytes_per_second;
+  }
   bool IsBusy(int side) const { return ends_[side].busy_until > world_.now(); }
 
  private:
@@ -55,7 +58,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     bool low_priority = false;
     std::list<Frame> inbox;
     size_t inbox_bytes = 0;
-    bool closing = false;  // The connection ends after the inbox.
+    uint64_t bytes_per_second = 0;  // At which this connection fills it. 0 is its link's rate.
+    bool closing = false;           // The connection ends after the inbox.
     bool timed_out = false;
     bool scheduled = false;
     std::optional<Time> stuck_since;

@@ -88,6 +88,10 @@ void Process::ResetAConnection() {
   if (!breakable.empty()) world_.random().Pick(breakable)->Reset();
 }
 
+void Process::PaceConnectionsTo(const Process& peer, uint64_t bytes_per_second) {
+  for (auto& [id, socket] : sockets_) socket.connection->PaceIfAcceptedBy(peer, bytes_per_second);
+}
+
 void Process::HealLinks() {
   const bool were_slow = std::exchange(link_bytes_per_second_, 0) > 0;
   for (auto& [id, socket] : sockets_) {

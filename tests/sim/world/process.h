@@ -44,6 +44,8 @@ class Process : public Network, public Background {
   // Limits what each connection can bring it.
   void SlowLinks(uint64_t bytes_per_second) { link_bytes_per_second_ = bytes_per_second; }
   void HealLinks();
+  // Limits what the connections that it has opened to `peer` carry there. New ones are quick.
+  void PaceConnectionsTo(const Process& peer, uint64_t bytes_per_second);
 
   const std::string& name() const { return name_; }
   MachineId machine() const { return machine_; }

@@ -5,6 +5,7 @@
 
 #include "core/master/judgement/pace.h"
 #include "core/master/judgement/placement.h"
+#include "core/master/judgement/probation.h"
 #include "core/master/judgement/stall.h"
 
 namespace nightjar {
@@ -69,7 +70,8 @@ Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& memb
           machine == nullptr || machine->report.draining(),
           LacksOut(cluster, member.server()),
           OutlastsCutExport(cluster, member.server()),
-          machine != nullptr && FoundSlow(cluster, *machine),
+          (machine != nullptr && FoundSlow(cluster, *machine)) ||
+              IsOnProbation(cluster, member.server()),
           (machine != nullptr && InTrouble(cluster, *machine, Slot::Server(0))) ||
               WritesSlowly(cluster.servers[member.server()]) ||
               cluster.servers[member.server()].report.link_is_slow() ||

@@ -17,6 +17,7 @@ constexpr double kLaggingShare = 0.3;
 constexpr double kLaggingWorkerShare = 0.5;
 constexpr double kSevereShare = 2 * kLaggingShare;
 constexpr double kSevereWorkerShare = 0.7;
+constexpr double kCrippledSpeed = 0.25;
 // Among equal servers that are saturated, one or another is often last for seconds on end.
 constexpr double kTimesOthers = 3;
 // Times what its peers do.
@@ -41,7 +42,13 @@ std::optional<uint32_t> Outlier(const std::vector<double>& shares, size_t among,
 
 }  // namespace
 
-bool Laggard::severe() const { return share >= kSevereShare; }
+bool Laggard::severe() const { return share >= kSevereShare || crippling(); }
+
+// The share understates this for a slow primary, since its own shard waits for both backups.
+bool Laggard::crippling() const {
+  const auto is_heavy = [](double load) { return load >= kCrippledSpeed; };
+  return 1 - workers_waiting < kCrippledSpeed && std::ranges::count_if(loads, is_heavy) == 1;
+}
 
 bool Laggard::has_more_work() const { return !work.empty() && work[who.slot.id] > kMoreWork; }
 
@@ -325,6 +332,7 @@ bool PaceSurvey::Survey() {
     if (!next) next = FindServer();
   }
   if (next) {
+    next->workers_waiting = workers_waiting_;
     const Slot slot = next->who.slot;
     const AttemptNumber attempt = cluster_.attempt(slot).number();
     if (std::exchange(lagging_attempt_, attempt) != attempt || !laggard_ ||
@@ -335,8 +343,8 @@ bool PaceSurvey::Survey() {
       const auto [mild, severe] = slot.is_server()
                                       ? std::pair(kLaggingShare, kSevereShare)
                                       : std::pair(kLaggingWorkerShare, kSevereWorkerShare);
-      lagged_seconds_ +=
-          Seconds(elapsed) * std::clamp((next->share - mild) / (severe - mild), 0.0, 1.0);
+      const double weight = std::clamp((next->share - mild) / (severe - mild), 0.0, 1.0);
+      lagged_seconds_ += Seconds(elapsed) * (next->crippling() ? 1 : weight);
     }
     // More work explains mild lag. A repair gives its neighbours more, and a backlog afterwards.
     const auto settled = [&](const ServerView& server) {

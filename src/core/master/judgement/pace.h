@@ -13,6 +13,8 @@ constexpr double kHeldBackShare = 0.25;
 
 struct Laggard {
   bool severe() const;
+  // It is a server, without which the job would be over four times as fast.
+  bool crippling() const;
   // It is a server with more work than its peers, and so would be last even on an equal machine.
   bool has_more_work() const;
 
@@ -29,7 +31,8 @@ struct Laggard {
   std::vector<double> work = {};
   // If it is a worker: those on its machine that are as slow.
   std::vector<TaskIndex> neighbours = {};
-  double lagged_seconds = 0;  // Without a break, and counting mild lag for less.
+  double lagged_seconds = 0;   // Without a break, and counting mild lag for less.
+  double workers_waiting = 0;  // The mean share of their time.
 };
 
 class PaceSurvey {

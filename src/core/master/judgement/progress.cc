@@ -47,13 +47,6 @@ bool ComesInPieces(Stall::Activity activity) {
   return activity == Stall::kLoading || activity == Stall::kExport;
 }
 
-// A slow disk may be idle, and so finish nothing, for as long as its shards wait for another.
-bool WasSlow(const ServerView& server) { return WritesSlowly(server, kPromise); }
-
-bool HasQuickDisk(const ServerView& server) {
-  return !WasSlow(server) && Millis(server.report.disk_wait_ms()) < kOverdueWrite;
-}
-
 // Until a disk's first slow write ends, it looks like a hang. That write gets as long as the later
 // ones do, unless the agent's trial has shown that the disk is quick.
 bool MayBeOnlySlow(const ServerView& server, const Stall& stall) {
@@ -63,7 +56,7 @@ bool MayBeOnlySlow(const ServerView& server, const Stall& stall) {
     return stall.lasted - Millis(syncs ? server.report.disk_advanced_ms() : 0) < kPromise;
   }
   return stall.activity == Stall::kSync && stall.lasted < kOneFault &&
-         (WasSlow(server) || !HangsOnWorkingDisk(server));
+         (WritesSlowly(server, kPromise) || !HangsOnWorkingDisk(server));
 }
 
 // The server's disk may be slow, and not hung. Replacing the server would not help: its successor

@@ -8,6 +8,7 @@
 #include "core/master/judgement/machine_speeds.h"
 #include "core/master/judgement/median.h"
 #include "core/master/judgement/preference.h"
+#include "core/master/judgement/probation.h"
 
 namespace nightjar {
 namespace {
@@ -151,7 +152,11 @@ std::optional<Relief> ChooseRelief(const Cluster& cluster, const Laggard& laggar
         std::min(kWhileCopying * SecondsToCopy(cluster, slot.id), Seconds(kPromise));
     return laggard.lagged_seconds >= patience ? std::optional(Relief{spare}) : std::nullopt;
   }
-  return unmoved < worthwhile ? std::optional(Relief{}) : std::nullopt;
+  if (unmoved < worthwhile) return Relief{};
+  // Probation costs a replica, and ends once the job would keep half its speed. So it must gain
+  // more.
+  if (spare || !laggard.crippling() || !MayGoOnProbation(cluster, slot.id)) return std::nullopt;
+  return Relief{.probation = true};
 }
 
 bool IsWorthCopying(const Cluster& cluster, ServerId server) {

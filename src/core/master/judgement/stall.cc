@@ -125,6 +125,11 @@ bool WritesSlowly(const ServerView& server, Duration lately) {
          Millis(server.report.since_slow_write_ms()) < lately;
 }
 
+// A slow disk may be idle, and so finish nothing, for as long as its shards wait for another.
+bool HasQuickDisk(const ServerView& server) {
+  return !WritesSlowly(server, kPromise) && Millis(server.report.disk_wait_ms()) < kOverdueWrite;
+}
+
 bool OutlastsCutExport(const Cluster& cluster, ServerId server) {
   return std::ranges::any_of(cluster.servers[server].report.replicas(), [&](const auto& replica) {
     return OutlastsCut(cluster, server, replica);

@@ -32,6 +32,8 @@ std::optional<Stall> StallOf(const Cluster& cluster, Slot slot);
 
 // Its disk has lately finished a write, though slowly.
 bool WritesSlowly(const ServerView& server, Duration lately = kOneFault);
+// It has lately finished no slow write, and none is overdue.
+bool HasQuickDisk(const ServerView& server);
 
 // The server's export had already stalled when another was last cut off as hung, and still does.
 bool OutlastsCutExport(const Cluster& cluster, ServerId server);

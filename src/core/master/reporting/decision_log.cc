@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "core/master/judgement/placement.h"
+#include "core/master/judgement/probation.h"
 #include "core/master/judgement/replacement.h"
 
 namespace nightjar {
@@ -48,7 +49,9 @@ std::string WhyItLeads(const Cluster& cluster, const pb::ShardConfig& before,
   if (!Contains(now.in_sync(), before.primary())) return "takes over";
   const MachineView* former = cluster.MachineOf(Slot::Server(before.primary().server()));
   if (former != nullptr && former->report.draining()) return "takes over from a draining machine";
-  if (former != nullptr && FoundSlow(cluster, *former)) return "takes over from a slow machine";
+  if ((former != nullptr && FoundSlow(cluster, *former)) ||
+      IsOnProbation(cluster, before.primary().server()))
+    return "takes over from a slow machine";
   if (cluster.servers[before.primary().server()].relieved >= cluster.shards[now.shard()].changed)
     return "takes over from a machine that loses time to its host";
   return "takes back its lead";
@@ -70,7 +73,12 @@ std::string ExplainChange(const Cluster& cluster, const pb::ShardConfig& before,
     if (before.has_primary() && Contains(before.joining(), member)) note(member, "caught up");
   }
   for (const pb::Member& member : now.joining()) {
-    if (Contains(before.in_sync(), member)) note(member, "held commits up, and must catch up");
+    const bool on_probation = Contains(now.on_probation(), member);
+    if (on_probation != Contains(before.on_probation(), member)) {
+      note(member, on_probation ? "is too slow, and is put on probation" : "ends its probation");
+    } else if (Contains(before.in_sync(), member)) {
+      note(member, "held commits up, and must catch up");
+    }
   }
   if (now.has_primary() && !(before.has_primary() && now.primary() == before.primary())) {
     note(now.primary(), WhyItLeads(cluster, before, now));

@@ -6,6 +6,7 @@
 
 #include "core/master/judgement/link_survey.h"
 #include "core/master/judgement/notices.h"
+#include "core/master/judgement/probation.h"
 #include "core/master/judgement/relief.h"
 #include "core/master/judgement/seats.h"
 #include "core/master/judgement/step_timeout.h"
@@ -171,8 +172,22 @@ bool Attempts::AllServersAreWhole() const {
       cluster_.servers, [](const ServerView& server) { return server.whole_since.has_value(); });
 }
 
+void Attempts::WatchProbation(ServerId id) {
+  const Slot slot = Slot::Server(id);
+  if (cluster_.MachineOf(slot) == nullptr) return;
+  const std::optional<Laggard>& laggard = pace_.laggard();
+  const bool is_about_to_be = laggard && laggard->who.slot == slot && laggard->crippling() &&
+                              laggard->lagged_seconds >= Seconds(kSlowLimit / 2);
+  if (is_about_to_be || IsOnProbation(cluster_, id)) state_.NoteSlowServer(id);
+  const std::optional<MachineId> spare = MoveAfterProbation(cluster_, id);
+  if (!spare) return;
+  state_.NoteSlowMachine(cluster_.attempt(slot).machine(), 1);
+  Apply(slot, Decision{{pb::Replacement::SLOW, "it could not keep up with the job"}, spare});
+}
+
 void Attempts::LeaveSlowMachine() {
   if (!pace_.Survey()) return;
+  for (ServerId id = 0; id < cluster_.servers.size(); ++id) WatchProbation(id);
   const std::optional<Laggard> laggard = pace_.laggard();
   state_.SetPaceSetter(laggard ? std::optional(laggard->who) : std::nullopt);
   if (!laggard || !laggard->slow_machine) return;
@@ -181,8 +196,9 @@ void Attempts::LeaveSlowMachine() {
   if (!relief) return;
   // The mark on its machine makes a server that stays hand over its lead.
   state_.NoteSlowMachine(cluster_.attempt(slot).machine(), laggard->share);
-  if (!relief->move_to) return pace_.NoteHandOver();
+  if (!relief->move_to && !relief->probation) return pace_.NoteHandOver();
   pace_.NoteMove(slot);
+  if (relief->probation) return state_.NoteTooSlow(slot.id);
   Apply(slot, Decision{{pb::Replacement::SLOW, laggard->who.evidence}, relief->move_to});
   for (const TaskIndex task : laggard->neighbours) {
     const Laggard neighbour{{Slot::Worker(task), laggard->who.evidence}, laggard->share};

@@ -42,6 +42,7 @@ class Attempts {
   void FinishWaitingMoves();
   void StartWithoutUnplacedServers();
   void KeepScorers(size_t wanted);
+  void WatchProbation(ServerId id);
   void LeaveSlowMachine();
   bool AllServersAreWhole() const;
   void ReviewServer(ServerId id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/master/judgement/leadership.h"
+#include "core/master/judgement/probation.h"
 
 namespace nightjar {
 namespace {
@@ -58,6 +59,21 @@ void DropStalledBackup(const Cluster& cluster, ShardId shard, pb::ShardConfig& n
   in_sync.erase(stalled);
 }
 
+// A replica on probation is a joiner, so a backup that is put there leaves the in-sync set.
+void ReviewProbation(const Cluster& cluster, ShardId shard, pb::ShardConfig& next) {
+  Members& in_sync = *next.mutable_in_sync();
+  for (const ServerId server : cluster.map.ServersOf(shard)) {
+    const pb::Member member = cluster.Newest(server);
+    const auto listed = std::find(in_sync.begin(), in_sync.end(), member);
+    if (listed == in_sync.end() && !Contains(next.joining(), member)) continue;
+    if (!BelongsOnProbation(cluster, shard, member, in_sync)) continue;
+    *next.add_on_probation() = member;
+    if (listed == in_sync.end()) continue;
+    in_sync.erase(listed);
+    *next.add_joining() = member;
+  }
+}
+
 // Whether `in_sync` is a proper subset of the last set that could commit, whose disks are listed.
 bool HasShrunk(const Cluster& cluster, ShardId shard, const Members& in_sync) {
   const auto is_kept = [&](const pb::ReplicaDisk& disk) {
@@ -95,6 +111,7 @@ void ReviewShard(StateEditor& state, ShardId shard) {
   const pb::ShardConfig& config = cluster.config(shard);
   pb::ShardConfig next = NextMembers(cluster, shard);
   DropStalledBackup(cluster, shard, next);
+  ReviewProbation(cluster, shard, next);
   if (!next.in_sync().empty()) {
     // Keep the configuration while no in-sync replica reports: a change would gain nothing, and
     // would disqualify the disks that it drops. A resumed job also waits to hear the shard's epoch,
@@ -114,7 +131,9 @@ void ReviewShard(StateEditor& state, ShardId shard) {
   const bool new_primary = !(next.primary() == config.primary());
   if (new_primary || next.on_hold() != config.on_hold() ||
       !SameMembers(next.in_sync(), config.in_sync()) ||
-      !SameMembers(next.joining(), config.joining()) || JoinerHoldsCommits(cluster, shard)) {
+      !SameMembers(next.joining(), config.joining()) ||
+      !SameMembers(next.on_probation(), config.on_probation()) ||
+      JoinerHoldsCommits(cluster, shard)) {
     state.InstallConfig(shard, std::move(next));
   }
   state.RecordInSyncDisks(shard);

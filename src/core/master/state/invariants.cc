@@ -40,6 +40,8 @@ void CheckConfigFollows(const pb::ShardConfig& saved, const pb::ShardConfig& nex
   NJ_CHECK(next.term() > saved.term() || next.primary() == saved.primary());
   NJ_CHECK(Contains(next.in_sync(), next.primary()));
   for (const pb::Member& joiner : next.joining()) NJ_CHECK(!Contains(next.in_sync(), joiner));
+  for (const pb::Member& slow : next.on_probation())
+    NJ_CHECK(Contains(next.joining(), slow) && next.in_sync_size() >= 2);
 }
 
 // The splits that have been dealt, less those that a task holds or has given back.

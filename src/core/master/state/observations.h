@@ -92,6 +92,12 @@ struct MachineView : Contact {
     double bytes_per_second;
   };
   std::optional<LateCopy> late_copy;  // The last one here that would have outlasted a notice.
+  // The latest attempt here that was on probation, or was about to be.
+  struct SlowServer {
+    pb::Member member;
+    Moment seen;
+  };
+  std::optional<SlowServer> slow_server;
   double slow_share = 0;  // For how much of its time the job then waited for this machine.
 
   uint32_t load() const { return workers + static_cast<uint32_t>(servers.size()); }
@@ -156,6 +162,8 @@ struct ServerView : ProcessView {
   // It was moved to another domain by choice, or workers have missed its machine, and no worker's
   // agent has reached it since.
   bool untried_by_workers = false;
+  // When it was last found to cost most of the job's speed, with no machine to move to.
+  std::optional<Moment> found_too_slow;
   bool set_aside = false;  // See Decision::sets_aside.
 
   // It cannot read back what it writes, so it can bring no joiner up to date.

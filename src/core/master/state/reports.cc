@@ -26,8 +26,9 @@ bool Precedes(const pb::AgentReport& report, const pb::AgentReport& known) {
 bool IsNews(const pb::ReplicaReport* before, const pb::ReplicaReport& now) {
   return before == nullptr || before->state() != now.state() || before->epoch() != now.epoch() ||
          before->serving() != now.serving() || now.caught_up_size() > 0 || now.has_stalled() ||
-         before->needs_base() != now.needs_base() || before->has_exported() != now.has_exported() ||
-         !now.export_error().empty();
+         before->needs_base() != now.needs_base() || now.has_too_slow() ||
+         before->carry_job_size() != now.carry_job_size() ||
+         before->has_exported() != now.has_exported() || !now.export_error().empty();
 }
 
 // An attempt's first report is only a baseline: an earlier master may have counted it.

@@ -428,6 +428,7 @@ void StateEditor::InstallConfig(ShardId id, pb::ShardConfig next) {
   const bool repeats =
       !new_primary && next.on_hold() == state.config().on_hold() &&
       std::ranges::equal(next.in_sync(), state.config().in_sync(), std::equal_to()) &&
+      next.on_probation_size() == state.config().on_probation_size() &&
       std::ranges::equal(next.joining(), state.config().joining(), std::equal_to());
   view.repeated_epochs = repeats ? view.repeated_epochs + 1 : 0;
   view.changed = cluster_.clock.now();

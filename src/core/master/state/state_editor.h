@@ -94,6 +94,11 @@ class StateEditor {
   void NoteCutStart(TaskIndex id);
   void SetWhole(ServerId id, bool whole);
   void SetAside(ServerId id, bool aside);
+  void NoteSlowServer(ServerId id) {
+    observed_.machines[cluster_.attempt(Slot::Server(id)).machine()].slow_server = {
+        cluster_.Newest(id), cluster_.clock.now()};
+  }
+  void NoteTooSlow(ServerId id) { observed_.servers[id].found_too_slow = cluster_.clock.now(); }
 
   // Machines.
 

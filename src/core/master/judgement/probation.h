@@ -1,0 +1,23 @@
+// Which slow servers their shards do without for now. See core/replica/probation.h.
+//
+// A server's shards share its link and its disk, and every step needs every shard. So a server is
+// put on probation in all its shards, and stays there until it carries the job in all of them.
+#pragma once
+
+#include "core/master/state/cluster.h"
+
+namespace nightjar {
+
+// In any of its shards.
+bool IsOnProbation(const Cluster& cluster, ServerId server);
+// Each of the server's shards would keep two replicas in sync without it, and not too many of the
+// job's shards would then have only two.
+bool MayGoOnProbation(const Cluster& cluster, ServerId server);
+// Whether `member` is to be on probation in the shard's next configuration, given the replicas that
+// would otherwise be in sync there.
+bool BelongsOnProbation(const Cluster& cluster, ShardId shard, const pb::Member& member,
+                        const Members& in_sync);
+// The machine to which the server is to move because its probation does not end, if there is one.
+std::optional<MachineId> MoveAfterProbation(const Cluster& cluster, ServerId server);
+
+}  // namespace nightjar
