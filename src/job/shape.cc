@@ -29,11 +29,14 @@ uint64_t DeepWorkerBytes(const pb::JobSpec& job, uint64_t rows) {
 // docs/reference/sizing.md has the measurements. Other models were measured only on Criteo's rows.
 uint64_t WorkerBytes(const pb::JobSpec& job) {
   constexpr uint64_t kWithoutRows = uint64_t{34} << 20;
-  constexpr uint64_t kPerCriteoRow = 520;
+  // A job of an earlier release was admitted with less, and must still fit its machines.
+  constexpr uint64_t kEarlierBytesOfRow = 358;
+  const uint64_t of_row =
+      job.bytes_of_step_row() > 0 ? job.bytes_of_step_row() : kEarlierBytesOfRow;
   const uint64_t rows = uint64_t{job.step_rows()} * std::max(job.span_steps(), 1U);
   if (job.model() == pb::JobSpec::DEEP) return DeepWorkerBytes(job, rows);
   const bool is_known = !RunsProgram(job) && job.input().format() == pb::InputSpec::CRITEO;
-  return is_known ? kWithoutRows + kPerCriteoRow * rows : 0;
+  return is_known ? kWithoutRows + of_row * rows : 0;
 }
 
 }  // namespace

@@ -7,6 +7,9 @@
 
 namespace nightjar {
 
+// For a new job's JobSpec.bytes_of_step_row.
+constexpr uint32_t kBytesOfStepRow = 520;
+
 pb::JobShape ShapeOf(const pb::JobSpec& job);
 
 // The most rows that a built-in trainer's read may fail to reflect.

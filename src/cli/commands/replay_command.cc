@@ -331,8 +331,9 @@ absl::StatusOr<Manifest> FindLastVersion(const std::string& model, const Manifes
                        start.number, " again"));
     }
     NJ_RETURN_IF_ERROR(history.status());
-    if (std::ranges::count(history->nights(), start.job().id(), &pb::TrainedNight::job) == 0)
-      continue;
+    const absl::Status descends = FindLaterNights(model, start, NightsOf(*history)).status();
+    if (absl::IsInvalidArgument(descends)) continue;
+    NJ_RETURN_IF_ERROR(descends);
     absl::FPrintF(stderr, "Replaying the nights of version %d, which was rolled back.\n", number);
     return version;
   }

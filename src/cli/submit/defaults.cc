@@ -381,6 +381,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
                          const Capacity& capacity, const pb::JobSpec* previous, pb::JobSpec& job) {
   NJ_RETURN_IF_ERROR(CheckModel(options, input.spec.format()));
   job.set_model(options.model);
+  job.set_bytes_of_step_row(kBytesOfStepRow);
   *job.mutable_input() = input.spec;
   job.set_latest_level(options.latest_level.value_or(false));
   job.set_seed(options.seed.value_or(kDefaultSeed));

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "job/shape.h"
+
 #include "core/table/matrix_spec.h"
 #include "job/series.h"
 #include "job/shape.h"
@@ -253,6 +255,14 @@ TEST(CompleteJob, DealsColumnsAndWeightsInTurn) {
   EXPECT_THAT(job.matrices(0).columns(), ElementsAre(0, 2));
   EXPECT_THAT(job.matrices(1).columns(), ElementsAre(1));
   EXPECT_EQ(job.matrices(0).rows() + job.matrices(1).rows(), 101);
+}
+
+TEST(CompleteJob, AJobOfAnEarlierReleaseKeepsTheMemoryThatItWasAdmittedWith) {
+  pb::JobSpec job = Complete({.step_rows = 131'072}, 100'000'000).value();
+  job.mutable_input()->set_format(pb::InputSpec::CRITEO);
+  EXPECT_EQ(ShapeOf(job).worker_bytes() >> 20, 99);
+  job.clear_bytes_of_step_row();
+  EXPECT_EQ(ShapeOf(job).worker_bytes() >> 20, 78);
 }
 
 TEST(CompleteJob, NamesWhatIsWrong) {

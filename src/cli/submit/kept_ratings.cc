@@ -64,15 +64,6 @@ absl::StatusOr<KeptRatings> ReadRatings(std::span<const BlobInfo> files, const p
   return ratings;
 }
 
-absl::Status RemoveCopiesBut(const std::set<std::string>& wanted, const pb::JobSpec& job) {
-  const std::string folder = FolderOfCopies(job.out());
-  NJ_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(folder));
-  for (const std::string& name : names) {
-    if (!wanted.contains(name)) NJ_RETURN_IF_ERROR(RemoveBlob(JoinUrl(folder, name)));
-  }
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 absl::StatusOr<KeptRatings> ReadRatingsOfNight(const pb::TrainedNight& night,
@@ -89,24 +80,32 @@ absl::StatusOr<KeptRatings> ReadRatingsOfNight(const pb::TrainedNight& night,
 }
 
 absl::Status KeepRatings(const pb::InputHistory& history, std::span<const BlobInfo> tonight,
-                         const pb::JobSpec& job) {
+                         const std::set<std::string>& spared, const pb::JobSpec& job) {
   const std::string folder = FolderOfCopies(job.out());
   NJ_ASSIGN_OR_RETURN(const std::vector<std::string> present, ListNames(folder));
-  std::set<std::string> wanted{job.id()};
+  std::set<std::string> wanted = spared;
+  wanted.insert(job.id());
   for (const pb::TrainedNight& night : history.nights()) {
     wanted.insert(night.job());
     if (std::ranges::count(present, night.job()) > 0) continue;
     const absl::StatusOr<KeptRatings> rows = ReadRatingsOfNight(night, job);
-    if (absl::IsNotFound(rows.status())) return RemoveKeptRatings(job);
+    if (absl::IsNotFound(rows.status())) return RemoveKeptRatings(spared, job);
     NJ_RETURN_IF_ERROR(rows.status());
     NJ_RETURN_IF_ERROR(WriteCopy(*rows, JoinUrl(folder, night.job())));
   }
   NJ_ASSIGN_OR_RETURN(const KeptRatings rows, ReadRatings(tonight, job));
   NJ_RETURN_IF_ERROR(WriteCopy(rows, JoinUrl(folder, job.id())));
-  return RemoveCopiesBut(wanted, job);
+  return RemoveKeptRatings(wanted, job);
 }
 
-absl::Status RemoveKeptRatings(const pb::JobSpec& job) { return RemoveCopiesBut({}, job); }
+absl::Status RemoveKeptRatings(const std::set<std::string>& spared, const pb::JobSpec& job) {
+  const std::string folder = FolderOfCopies(job.out());
+  NJ_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(folder));
+  for (const std::string& name : names) {
+    if (!spared.contains(name)) NJ_RETURN_IF_ERROR(RemoveBlob(JoinUrl(folder, name)));
+  }
+  return absl::OkStatus();
+}
 
 absl::Status ForgetKeptRatings(const std::string& model,
                                const absl::flat_hash_set<Feature>& features) {

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -32,12 +33,12 @@ using KeptRatings = std::vector<KeptRating>;
 absl::StatusOr<KeptRatings> ReadRatingsOfNight(const pb::TrainedNight& night,
                                                const pb::JobSpec& job);
 
-// Leaves in --out the copies of the nights of `history` and of `tonight`, and no others. If one of
-// those nights is NotFound, the others are of no use, and it leaves none.
+// Leaves in --out the copies of the nights of `history` and of `tonight`, and those of the jobs in
+// `spared`. If one of the nights is NotFound, the others are of no use, and only `spared` stay.
 absl::Status KeepRatings(const pb::InputHistory& history, std::span<const BlobInfo> tonight,
-                         const pb::JobSpec& job);
+                         const std::set<std::string>& spared, const pb::JobSpec& job);
 
-absl::Status RemoveKeptRatings(const pb::JobSpec& job);
+absl::Status RemoveKeptRatings(const std::set<std::string>& spared, const pb::JobSpec& job);
 
 // Erases from the copies in `model` the ratings of these users or items.
 absl::Status ForgetKeptRatings(const std::string& model,

@@ -33,8 +33,9 @@ struct JobOptions : ModelChoices {
   std::string initial_values;  // Of `module`: see registry/model_io/initial_values.h.
   // Gives those of a new process, under any seed.
   std::function<absl::StatusOr<std::string>(uint64_t seed)> construct_module;
-  bool first_night = false;      // `init` named `out`, and was dropped since that held no model.
-  std::optional<uint32_t> keep;  // Earlier versions in `out`.
+  bool first_night = false;  // `init` named `out`, and was dropped since that held no model.
+  std::optional<std::string> current_job_at_start;  // See pb::JobSpec.
+  std::optional<uint32_t> keep;                     // Earlier versions in `out`.
 
   std::optional<uint32_t> workers;
   std::optional<uint32_t> least_workers;  // Of a range, whose other end is `workers`.

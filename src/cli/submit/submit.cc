@@ -362,6 +362,7 @@ class Submitter {
     job.set_final_check(options.model == pb::JobSpec::CUSTOM && !options.data.empty() &&
                         options.eval.empty() && !options.no_final_check);
     job.set_no_publish(options.no_publish);
+    if (options.current_job_at_start) job.set_current_job_at_start(*options.current_job_at_start);
     job.set_whole_version(options.whole_version);
     job.set_replayed(request_.replayed);
     if (request_.code_archive) *job.mutable_code() = request_.code;
@@ -681,8 +682,14 @@ class QueuedSubmitter {
 
 }  // namespace
 
-absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& store,
+absl::StatusOr<Submission> Submit(const JobRequest& given, const JobStore& store,
                                   const std::optional<StateFolder>& local) {
+  JobRequest request = given;
+  // A candidate's files may be listed long before its job starts, and a night published between.
+  if (request.job.no_publish) {
+    const absl::StatusOr<Manifest> current = ReadManifest(request.job.out);
+    request.job.current_job_at_start = current.ok() ? current->job().id() : "";
+  }
   if (!local) return QueuedSubmitter(request, store).Run();
   const auto submit = [&]() -> absl::StatusOr<Submission> {
     NJ_ASSIGN_OR_RETURN(Stored<pb::CurrentJob> current, ReadCurrentAsSpeltBy(request, store));

@@ -26,7 +26,7 @@ struct Submission {
 // `local` is a local cluster's folder: the caller holds its lock, and nothing runs there.
 // An unfinished job of another description there is refused, unless the request is `fresh` or names
 // no state folder. With agents, the call waits in the queue instead.
-absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& store,
+absl::StatusOr<Submission> Submit(const JobRequest& given, const JobStore& store,
                                   const std::optional<StateFolder>& local);
 
 }  // namespace nightjar

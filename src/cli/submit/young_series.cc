@@ -8,6 +8,8 @@
 #include "cli/submit/kept_ratings.h"
 #include "learn/models/mf/rating.h"
 #include "learn/models/mf/refit.h"
+#include "registry/model_io/input_history.h"
+#include "registry/model_io/model_folder.h"
 #include "registry/model_io/refit_files.h"
 #include "registry/model_io/warm_start.h"
 
@@ -35,6 +37,36 @@ bool IsRefitDue(const pb::InputHistory& history, const pb::JobSpec& job) {
     return std::floor(std::log(static_cast<double>(count + 1)) / std::log(kGrowthBetweenRefits));
   };
   return power(rows) > power(before);
+}
+
+// The jobs whose ratings a later refit may need, whatever becomes of tonight's job: the nights of
+// the current version and of those that may yet be promoted, and the jobs that are under way.
+absl::StatusOr<std::set<std::string>> JobsInUse(const std::string& model) {
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(model));
+  std::set<std::string> jobs;
+  for (const auto& [number, version] : folder.versions()) {
+    const pb::JobSpec& job = version.job();
+    const bool may_go_on = &version == folder.current() || AwaitsPromotion(folder.StateOf(version));
+    if (!may_go_on || job.series().keeps_no_ratings() || !IsYoung(job, job.series().rows()))
+      continue;
+    const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(model, version);
+    if (IsTransient(history.status())) return history.status();
+    if (!history.ok()) continue;  // No job can start from a version without its list.
+    for (const pb::TrainedNight& night : history->nights()) jobs.insert(night.job());
+  }
+  for (const auto& [name, file] : folder.job_files()) {
+    if (file.generation > folder.history().generation && folder.FindJob(file.job) == nullptr) {
+      jobs.insert(file.job);
+    }
+  }
+  return jobs;
+}
+
+absl::Status UpdateKeptRatings(bool keeps, const pb::InputHistory& history,
+                               const InputSurvey& tonight, const pb::JobSpec& job) {
+  if (!keeps && !job.no_publish()) return RemoveKeptRatings({}, job);
+  NJ_ASSIGN_OR_RETURN(const std::set<std::string> spared, JobsInUse(job.out()));
+  return keeps ? KeepRatings(history, tonight.files, spared, job) : RemoveKeptRatings(spared, job);
 }
 
 // A refit replaces every row of the parent, so it needs every rating of the series.
@@ -95,8 +127,7 @@ void KeepRatingsOfYoungSeries(const pb::InputHistory& history, const InputSurvey
     std::cerr << "A copy of the ratings stays in the model's folder until the series has 4 million."
                  " To keep none, give --keep-ratings no.\n";
   }
-  const absl::Status done =
-      keeps ? KeepRatings(history, tonight.files, job) : RemoveKeptRatings(job);
+  const absl::Status done = UpdateKeptRatings(keeps, history, tonight, job);
   if (!done.ok())
     std::cerr << "The copies of the ratings are not up to date: " << done.message() << ".\n";
 }

@@ -59,8 +59,11 @@ absl::Status PrepareModelFolders(pb::JobSpec& job) {
     parent_bytes = std::max(WholeBytes(manifest.index, PartKind::kWeights),
                             WholeBytes(manifest.index, PartKind::kState));
   }
-  const absl::Status readable = ReadManifest(job.out()).status();
-  if (!absl::IsNotFound(readable)) NJ_RETURN_IF_ERROR(readable);
+  const absl::StatusOr<Manifest> current = ReadManifest(job.out());
+  if (!absl::IsNotFound(current.status())) NJ_RETURN_IF_ERROR(current.status());
+  if (!job.has_current_job_at_start()) {
+    job.set_current_job_at_start(current.ok() ? current->job().id() : "");
+  }
   // The clock orders unpublished jobs; the models in place outrank a clock that is behind.
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   job.set_generation(std::chrono::duration_cast<std::chrono::microseconds>(now).count());

@@ -18,7 +18,7 @@ absl::Status OutwaitStorage(const std::string& task, absl::FunctionRef<absl::Sta
 
 // Call once, when a job is submitted and its matrices are final. Checks that job.out can be
 // written and that job.init suits the job, and sets the job's generation, init_job and
-// parts_of_shard, and expected_job if it starts from job.out.
+// parts_of_shard, current_job_at_start, and expected_job if it starts from job.out.
 absl::Status PrepareModelFolders(pb::JobSpec& job);
 
 // Writes one shard's files under new names, which mean nothing until they are published. `attempt`

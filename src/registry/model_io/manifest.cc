@@ -197,6 +197,9 @@ void ParseVersionFields(const Json& json, Manifest& manifest) {
   manifest.no_publish = json.value("no_publish", false);
   manifest.promoted = json.value("promoted", false);
   manifest.continues = json.value("continues", false);
+  if (json.contains("current_job_at_start")) {
+    manifest.current_job_at_start = json.value("current_job_at_start", "");
+  }
   manifest.replayed = json.value("replayed", false);
   if (json.contains("keep")) manifest.keep = json.value("keep", 0U);
   for (const Json& refusal : Member(json, "refusals")) {
@@ -284,6 +287,7 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
                {"replacements", Json::parse(report.replacements)},
                {"eval", report.eval ? Json::parse(ToJson(*report.eval)) : Json()}};
   if (job.has_expected_job()) json["continues"] = true;
+  if (job.has_current_job_at_start()) json["current_job_at_start"] = job.current_job_at_start();
   if (!job.vectors().tables().empty()) {
     json["init_tables"] = {{"job", job.vectors().tables_job()}, {"tables", job.vectors().tables()}};
   }

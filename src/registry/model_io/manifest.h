@@ -72,7 +72,8 @@ struct Manifest {
   bool replayed = false;    // It is one night of a `replay`.
   bool continues = false;   // Its job was to add to this folder's model, and not to replace it.
   bool leaves_copy = true;  // The swap that makes it current leaves a copy of report.json.
-  std::optional<uint32_t> keep;  // Its job's --keep, which a promotion needs.
+  std::optional<std::string> current_job_at_start;  // See pb::JobSpec.
+  std::optional<uint32_t> keep;                     // Its job's --keep, which a promotion needs.
   std::optional<History> history;
   uint64_t inputs_checksum = 0;   // See pb::InputSummary.
   std::vector<std::string> data;  // What it was given as --data.

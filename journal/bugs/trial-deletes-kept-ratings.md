@@ -1,0 +1,11 @@
+# A trial deleted the ratings that the current `mf` model kept
+
+**Found by** a tester (a model).
+
+**How it showed.** After two `--no-publish` trials of one night, the first was promoted. The series was never refitted again, and the tester measured an RMSE of 0.380 against 0.355 after 20 nights.
+
+**Cause.** Each job, as it was submitted, deleted all copies but those of its own ancestors.
+
+**Fix.** It also spares the nights of the current version and of those that await promotion, and the jobs that are under way. A job that is to publish and keeps no ratings still deletes all at once, since the user may have asked for that to be rid of personal data.
+
+**Test.** `tests/bugs/versions/trial-deletes-kept-ratings.py`.
