@@ -2,6 +2,7 @@
 
 import collections
 import json
+import re
 import shutil
 import tarfile
 
@@ -15,6 +16,16 @@ LATEST = pytest.param("0.4.0", marks=pytest.mark.skipif(SANITIZED, reason="0.3.0
 @pytest.fixture(params=[*EARLIER, LATEST])
 def release(request):
     return request.param
+
+
+def test_each_release_raises_the_record_version():
+    """That number is all by which agents and commands know another release's."""
+    build = (ROOT / "CMakeLists.txt").read_text()
+    release = re.search(r"project\(\w+ VERSION ([\d.]+)", build)[1]
+    source = (ROOT / "src/cluster/records/release.cc").read_text()
+    version = int(re.search(r"nightjar record version (\d+)", source)[1])
+    releases_since_version_2 = ["0.6.0"]  # Add each new one, and raise the version.
+    assert version == 3 + releases_since_version_2.index(release)
 
 
 def extract(lab, release, case):

@@ -8,6 +8,7 @@
 #include "cli/submit/cluster_lists.h"
 #include "cli/submit/cluster_view.h"
 #include "cli/submit/option_table.h"
+#include "cli/submit/other_releases.h"
 #include "cli/submit/resize.h"
 #include "cluster/records/continuations.h"
 #include "cluster/status/status_json.h"
@@ -142,8 +143,19 @@ absl::StatusOr<std::string> FindOwnJob(const ClusterView& view, const ClusterArg
       ". To go ahead all the same, name it: nightjar ", command, " ", latest.job()));
 }
 
+absl::StatusOr<ClusterView> OpenToChange(const ClusterArguments& arguments) {
+  NJ_ASSIGN_OR_RETURN(ClusterView view, arguments.Open());
+  // A record that cannot be read is the caller's to deal with.
+  if (const auto current = view.Current(); current.ok()) {
+    NJ_RETURN_IF_ERROR(CheckEarlierReleaseHasLeft(view.store(), *current));
+  } else if (absl::IsUnavailable(current.status())) {
+    return current.status();
+  }
+  return view;
+}
+
 absl::Status Cancel(const ClusterArguments& arguments) {
-  NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
+  NJ_ASSIGN_OR_RETURN(const ClusterView view, OpenToChange(arguments));
   std::string job = arguments.job;
   if (job.empty()) {
     NJ_ASSIGN_OR_RETURN(job, FindOwnJob(view, arguments, "cancel"));
@@ -176,7 +188,7 @@ absl::Status Cancel(const ClusterArguments& arguments) {
 }
 
 absl::Status Resize(const ClusterArguments& arguments) {
-  NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
+  NJ_ASSIGN_OR_RETURN(const ClusterView view, OpenToChange(arguments));
   std::string job = arguments.job;
   if (job.empty()) {
     NJ_ASSIGN_OR_RETURN(job, FindOwnJob(view, arguments, "resize"));

@@ -156,10 +156,20 @@ absl::Status NoteReported(const JobStore& store, const pb::JobSpec& job) {
     record->clear_unreported();
     return true;
   });
-  if (noted.ok() || absl::IsAborted(noted)) return absl::OkStatus();
-  return absl::UnavailableError(
-      absl::StrCat("the job has succeeded, but the store could not note that; repeat the command: ",
-                   noted.message()));
+  if (!noted.ok() && !absl::IsAborted(noted)) {
+    return absl::UnavailableError(absl::StrCat(
+        "the job has succeeded, but the store could not note that; repeat the command: ",
+        noted.message()));
+  }
+  // A store that is restored from a backup forgets this, so --out gets a note too. That note comes
+  // second, since after it the command must exit 0.
+  if (!job.has_expected_job()) return absl::OkStatus();  // It does not train on its own result.
+  if (const absl::Status written = WriteBlob(ReportedNoteUrl(job), ""); !written.ok()) {
+    std::cerr << "After a restore of the store, this command could print this result again instead "
+                 "of training: "
+              << written.message() << '\n';
+  }
+  return absl::OkStatus();
 }
 
 absl::Status TrainOnAgents(const JobRequest& request, TrainGuard& guard) {

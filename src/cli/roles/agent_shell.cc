@@ -18,6 +18,7 @@
 #include "cli/roles/memory_warmer.h"
 #include "cli/roles/own_address.h"
 #include "cli/roles/parcels.h"
+#include "cli/submit/other_releases.h"
 #include "cluster/agent/agent.h"
 #include "cluster/records/earlier_jobs.h"
 #include "cluster/store/agent_folder.h"
@@ -168,7 +169,11 @@ class AgentShell : public Node, public AgentHost {
   }
 
   absl::StatusOr<CurrentRecord> ReadCurrent() override {
-    const absl::StatusOr<Stored<pb::CurrentJob>> current = store_.ReadCurrent();
+    absl::StatusOr<Stored<pb::CurrentJob>> current = store_.ReadCurrent();
+    if (current.ok() && !machine_.whole_cluster()) {
+      const absl::Status ours = CheckEarlierReleaseHasLeft(store_, current->record);
+      if (!ours.ok()) current = ours;
+    }
     LogChange(current_error_, current.status());
     if (!current.ok()) return current.status();
     UpholdCancellations(setup_.folder, store_, current->record).IgnoreError();  // Or the next will.
@@ -249,6 +254,7 @@ class AgentShell : public Node, public AgentHost {
   }
 
   void RemoveSpentJobs(const pb::CurrentJob& current) override {
+    if (!machine_.whole_cluster()) NoteDiscardedJobs(setup_.folder, current);
     setup_.folder.RemoveSpentJobs(current,
                                   machine_.whole_cluster() ? kLocalCluster : current.cluster());
     if (machine_.whole_cluster()) return;
@@ -386,7 +392,9 @@ absl::StatusOr<pb::AgentReport> DescribeOffer(const AgentOptions& options,
   pb::AgentReport machine = DescribeMachine(folder.root());
   const std::string& host = options.listen.advertised_host();
   NJ_ASSIGN_OR_RETURN(*machine.mutable_name(),
-                      ReadOrCreateWord(folder.name_file(), absl::StrCat(host, "-", RandomHex(4))));
+                      options.whole_cluster
+                          ? ReadOrCreateWord(folder.name_file(), NewAgentName(host))
+                          : ChooseAgentName(folder, host));
   machine.set_host(host);
   machine.set_domain(options.domain);
   if (options.cores != 0) machine.set_cores(options.cores);

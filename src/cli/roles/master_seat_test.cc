@@ -76,11 +76,11 @@ TEST_F(MasterSeatTest, RefusesAServersMarkOfAnUnknownVersion) {
 
 TEST_F(MasterSeatTest, RefusesARecordOfAnUnknownVersion) {
   pb::JobRecord record;
-  record.set_version(3);
+  record.set_version(99);
   const auto raw = Store::Open(folder_.store_url()).value();
   ASSERT_TRUE(
       raw->CompareAndSwap("jobs/" + job_ + "/spec", kAbsent, record.SerializeAsString()).ok());
-  EXPECT_NE(Seat(1).TakeOver().status().ToString().find("version 3"), std::string::npos);
+  EXPECT_NE(Seat(1).TakeOver().status().ToString().find("version 99"), std::string::npos);
 }
 
 }  // namespace

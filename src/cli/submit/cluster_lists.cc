@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "cli/submit/other_releases.h"
 #include "cli/submit/queue_place.h"
 #include "cli/submit/roster.h"
 #include "cluster/records/earlier_jobs.h"
@@ -100,7 +101,8 @@ absl::StatusOr<Listing> ListJobs(const ClusterView& view, bool ended) {
   for (const pb::PastJob& job : jobs) {
     const pb::CurrentJob* record = FindJobRecord(current, job.job());
     list.push_back(ListedJob(job));
-    list.back()["resumable"] = record != nullptr && NeedsReplicas(*record);
+    list.back()["resumable"] = record != nullptr && NeedsReplicas(*record) &&
+                               !view.store().HasFoundStoreOutdated(job.job()).value_or(false);
   }
   return list;
 }
@@ -114,6 +116,8 @@ absl::StatusOr<Listing> ListAgents(const ClusterView& view) {
     if (live.ours.empty()) return absl::UnauthenticatedError("all " + strangers);
     std::cerr << strangers << ", and are not listed.\n";
   }
+  NJ_ASSIGN_OR_RETURN(const std::string others, NameAgentsOfOtherReleases(view.store()));
+  if (!others.empty()) std::cerr << "Not all are listed, since " << others << ".\n";
   // The agents are worth listing even if the jobs cannot be read.
   const pb::CurrentJob current = view.Current().value_or(pb::CurrentJob());
   Listing list = Listing::array();

@@ -11,7 +11,7 @@ TEST(ClusterView, AMasterThatLeftBecauseItsJobEndedIsNotMissed) {
   MemoryStoreContents contents;
   const ClusterView view(JobStore(std::make_shared<MemoryStore>(contents), "secret"));
   pb::CurrentJob seen;
-  seen.set_version(kRecordVersion);
+  seen.set_version(RecordVersion());
   seen.set_job(NewJobId(""));
   ASSERT_TRUE(view.store().SwapCurrent(view.store().ReadCurrent()->version, seen).ok());
   EXPECT_TRUE(absl::IsUnavailable(view.AskStatus(seen).status()));

@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "cli/submit/other_releases.h"
 #include "cli/submit/queue_place.h"
 #include "cli/submit/roster.h"
 #include "cluster/records/earlier_jobs.h"
@@ -110,6 +111,13 @@ absl::Status WrongSecret(const JobRequest& request) {
                                                  SharedSecretFile(request.secret_file).string()));
 }
 
+// For a cluster that has too few agents of this release.
+absl::Status RefuseOtherReleases(const JobStore& store) {
+  NJ_ASSIGN_OR_RETURN(const std::string others, NameAgentsOfOtherReleases(store));
+  if (others.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(others + ". Install the same release on every machine");
+}
+
 // A machine may hold only one of a shard's replicas, however large it is.
 uint64_t ServersThatFit(const pb::JobSpec& job, const pb::AgentReport& machine, bool with_disk) {
   if (!machine.runs_servers()) return 0;
@@ -210,6 +218,7 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
   for (size_t seen = 0;;) {
     NJ_ASSIGN_OR_RETURN(Roster live, ReadRoster(store));
     if (live.ours.empty() && live.strangers > 0) return WrongSecret(request);
+    if (live.ours.empty()) NJ_RETURN_IF_ERROR(RefuseOtherReleases(store));
     std::vector<pb::AgentRecord>& agents = live.ours;
     NJ_RETURN_IF_ERROR(CheckSomeAllowCode(agents, request));
     std::erase_if(agents, [](const pb::AgentRecord& agent) { return agent.machine().draining(); });
@@ -233,6 +242,7 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
     }
     if (!lacking.empty() && Time::clock::now() - start > patience) {
       if (live.strangers > 0) return WrongSecret(request);
+      NJ_RETURN_IF_ERROR(RefuseOtherReleases(store));
       NJ_RETURN_IF_ERROR(store.CheckHasRoom());
       return absl::FailedPreconditionError(
           absl::StrCat(lacking, ". ", AdviceOnMissingAgents(live, request)));
@@ -248,7 +258,7 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
 
 absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request) {
   const auto current = store.ReadCurrent();
-  if (current.ok() && current->exists()) return absl::OkStatus();
+  if (current.ok() && current->exists()) return CheckEarlierReleaseHasLeft(store, current->record);
   if (!absl::IsUnauthenticated(current.status())) NJ_RETURN_IF_ERROR(current.status());
   // An agent with --adopt-unsigned signs an earlier release's job before it registers.
   if (!current.ok()) {

@@ -16,10 +16,10 @@ constexpr Duration kRosterPatience = 6s;
 
 }  // namespace
 
-absl::StatusOr<Roster> ReadRoster(const JobStore& store, const pb::Notice* notice) {
-  NJ_ASSIGN_OR_RETURN(const LiveDelegates live, store.ListDelegates());
+Roster AskDelegates(const JobStore& store, const pb::Delegates& delegates,
+                    const pb::Notice* notice) {
   std::vector<std::string> addresses;
-  for (const pb::Seat& seat : live.ours.seats()) addresses.push_back(seat.address());
+  for (const pb::Seat& seat : delegates.seats()) addresses.push_back(seat.address());
   pb::ClusterMessage question;
   question.set_wants_roster(true);
   if (notice != nullptr) *question.mutable_notice() = *notice;
@@ -27,8 +27,8 @@ absl::StatusOr<Roster> ReadRoster(const JobStore& store, const pb::Notice* notic
                               question.SerializeAsString(), kRosterPatience);
 
   // A new delegate has not yet met every agent, so their lists are joined.
-  Roster roster{.strangers = live.strangers};
-  for (const pb::Seat& seat : live.ours.seats()) {
+  Roster roster;
+  for (const pb::Seat& seat : delegates.seats()) {
     const std::string& address = seat.address();
     if (IsLoopback(address.substr(0, address.rfind(':')))) roster.on_loopback = seat.agent();
   }
@@ -40,15 +40,22 @@ absl::StatusOr<Roster> ReadRoster(const JobStore& store, const pb::Notice* notic
       continue;
     }
     const auto answer = ParseCluster(FrameType::kCluster, *answers[i]);
-    if (!answer || answer->roster().cluster() != live.ours.cluster()) continue;
+    if (!answer || answer->roster().cluster() != delegates.cluster()) continue;
     roster.delegates.push_back(addresses[i]);
-    roster.seats.push_back(live.ours.seats(static_cast<int>(i)));
+    roster.seats.push_back(delegates.seats(static_cast<int>(i)));
     for (const pb::AgentRecord& agent : answer->roster().agents()) {
       by_name[agent.machine().name()] = agent;
     }
   }
   for (auto& [name, agent] : by_name) roster.ours.push_back(std::move(agent));
   if (!roster.ours.empty()) roster.unreachable.clear();
+  return roster;
+}
+
+absl::StatusOr<Roster> ReadRoster(const JobStore& store, const pb::Notice* notice) {
+  NJ_ASSIGN_OR_RETURN(const LiveDelegates live, store.ListDelegates());
+  Roster roster = AskDelegates(store, live.ours, notice);
+  roster.strangers = live.strangers;
   return roster;
 }
 

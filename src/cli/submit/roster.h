@@ -17,5 +17,8 @@ struct Roster {
 
 // Blocks for a few seconds at most. The delegates pass `notice` on to the agents.
 absl::StatusOr<Roster> ReadRoster(const JobStore& store, const pb::Notice* notice = nullptr);
+// Likewise, for the agents of these delegates. It counts no strangers.
+Roster AskDelegates(const JobStore& store, const pb::Delegates& delegates,
+                    const pb::Notice* notice = nullptr);
 
 }  // namespace nightjar

@@ -196,6 +196,12 @@ class Submitter {
     const pb::JobSpec& job = stored_.spec();
     NJ_ASSIGN_OR_RETURN(const bool has_new_parent, HasNewParent(job));
     if (has_new_parent && request_.job.init != request_.job.out) return ExamineNew();
+    if (has_new_parent && HasCustomWorker(job.model())) {
+      // A restored store may have forgotten that a command reported the success, or even the end.
+      const absl::Status reported = StatBlob(ReportedNoteUrl(job)).status();
+      if (reported.ok()) return ExamineNew();
+      if (absl::IsUnavailable(reported)) return reported;
+    }
     if (!local_ && !own_->ended()) {
       NJ_RETURN_IF_ERROR(CheckCodeIsSame(request_, job, store_));
       return Attach();
@@ -235,6 +241,12 @@ class Submitter {
       return Submission{Submission::kWithheld, job};
     }
     if (own_->discarded()) return ExamineNew();
+    // The newest store could still resume such a job, so other commands leave it to --fresh. But a
+    // run with --only-new goes on to later files only once these are trained.
+    if (request_.job.only_new) {
+      NJ_ASSIGN_OR_RETURN(const bool is_outdated, store_.HasFoundStoreOutdated(own_->job()));
+      if (is_outdated) return ExamineNew();
+    }
     if (result.kind == JobResult::kNone) {
       NJ_ASSIGN_OR_RETURN(const bool starts_over, MustStartOver(job));
       if (starts_over) return ExamineNew();
@@ -463,6 +475,7 @@ class Submitter {
     if (dead) {
       dead->Remove();
       dead->RemoveSavePoints();
+      if (!local_) dead->BarRunsThrough(LastRunWithoutCommand(*own_));
     }
     if (local_) local_->RemoveServersOfOtherJobs(job.id(), current_.record.job());
     return Submission{Submission::kNew, job,

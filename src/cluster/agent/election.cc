@@ -11,6 +11,8 @@ constexpr Duration kPatience = 4s;
 constexpr Duration kLongestPatience = 12s;
 // The kernel says that the agent's own master lives, so it is more likely starved than hung.
 constexpr Duration kOwnMasterPatience = 20s;
+// Once masters on so many machines have been in doubt, the fault is not theirs, and the last stays.
+constexpr int kMostOpinions = 3;
 
 }  // namespace
 
@@ -26,7 +28,9 @@ std::optional<pb::CurrentJob> Election::Observe(const Observation& seen) {
   }
   last_ = seen.current;
   last_answer_ = seen.answered;
-  if (last_.version == 0 || current.ended() || !ShouldClaim(seen)) return std::nullopt;
+  if (last_.version == 0 || current.ended()) return std::nullopt;
+  const bool gives_opinion = OwesOpinion(current);
+  if (!gives_opinion && !ShouldClaim(seen)) return std::nullopt;
 
   pb::CurrentJob claim = current;
   claim.set_attempt(current.attempt() + 1);
@@ -35,8 +39,22 @@ std::optional<pb::CurrentJob> Election::Observe(const Observation& seen) {
   claim.clear_address();
   claim.clear_isolated();
   claim.clear_stranded();
-  claim.set_fruitless_claims(current.fruitless_claims() + 1);
+  claim.clear_in_doubt();
+  if (gives_opinion) {
+    if (std::ranges::count(claim.opinions(), current.agent()) == 0) {
+      claim.add_opinions(current.agent());
+    }
+    claim.add_opinions(agent_);
+  } else {
+    claim.set_fruitless_claims(current.fruitless_claims() + 1);
+  }
   return claim;
+}
+
+bool Election::OwesOpinion(const pb::CurrentJob& current) const {
+  return current.in_doubt() && !current.agent().empty() && current.agent() != agent_ &&
+         current.opinions_size() < kMostOpinions &&
+         std::ranges::count(current.opinions(), agent_) == 0;
 }
 
 bool Election::IsVacant() const {

@@ -22,7 +22,8 @@ struct Observation {
 };
 
 // A needless claim costs only time, since every save is a compare-and-swap. The aim is to replace a
-// lost master quickly, and a slow one rarely.
+// lost master quickly, and a slow one rarely. A master that is in doubt of itself is replaced by
+// each other delegate in turn, until one gets the job going or all have seen the same.
 class Election {
  public:
   // `boot` is random, and new at every start of the agent.
@@ -41,6 +42,7 @@ class Election {
 
  private:
   bool ShouldClaim(const Observation& seen) const;
+  bool OwesOpinion(const pb::CurrentJob& current) const;
   bool IsVacant() const;
   Duration Patience() const;
 

@@ -1,5 +1,6 @@
 #include "cluster/agent/election.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 namespace nightjar {
@@ -133,6 +134,22 @@ TEST_F(ElectionTest, TakesOverFromAStrandedMasterOnlyIfItHearsAnAgentThatMissesI
 TEST_F(ElectionTest, TakesOverFromAMasterThatNoOtherAgentReaches) {
   current().set_isolated(true);
   EXPECT_TRUE(ReadAfter(0s));
+}
+
+TEST_F(ElectionTest, GivesOneSecondOpinionOnAMasterInDoubt) {
+  current().set_in_doubt(true);
+  const pb::CurrentJob claim = ReadAfter(0s).value_or(pb::CurrentJob());
+  EXPECT_THAT(claim.opinions(), testing::ElementsAre("other", "me"));
+  EXPECT_FALSE(claim.in_doubt());
+  EXPECT_EQ(claim.fruitless_claims(), 0);  // The next master that dies is replaced as quickly.
+  *current().mutable_opinions() = claim.opinions();
+  EXPECT_FALSE(ReadAfter(0s));
+}
+
+TEST_F(ElectionTest, LeavesTheThirdMasterInDoubtAlone) {
+  current().set_in_doubt(true);
+  for (const char* agent : {"first", "second", "other"}) current().add_opinions(agent);
+  EXPECT_FALSE(ReadAfter(0s));
 }
 
 }  // namespace

@@ -243,6 +243,7 @@ void Hub::SendNews(Time now, ConnectionId connection, Follower& follower) {
   pb::ClusterMessage message;
   *message.mutable_news() = news_;
   message.mutable_news()->set_boot(own_.boot());
+  message.mutable_news()->set_record_version(own_.record_version());
   message.mutable_news()->set_next_within_ms(static_cast<uint32_t>(interval / 1ms));
   SendCluster(network_, connection, message);
 }

@@ -1,11 +1,13 @@
 #include "cluster/agent/member.h"
 
 #include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
 
 #include <bit>
 
 #include "cluster/agent/news.h"
 #include "cluster/agent/tunnel.h"
+#include "cluster/records/release.h"
 
 namespace nightjar {
 namespace {
@@ -31,11 +33,13 @@ Member::Member(MemberSetup setup, pb::AgentRecord offer, uint64_t seed,
       seating_(greeting_, uplinks_, current.job, setup_.store_has_login, jitter_.Next()) {
   *greeting_.mutable_offer() = std::move(offer);
   greeting_.set_boot(jitter_.Next());
+  greeting_.set_record_version(RecordVersion());
   greeting_.set_started_unix_ms(setup_.started_unix_ms);
 }
 
 std::optional<CurrentRecord> Member::OnMessage(Time now, ConnectionId connection,
                                                pb::ClusterMessage message) {
+  if (IsOfOtherRelease(message)) return std::nullopt;
   AnswerIfAsked(connection, message.log_query());
   if (message.parcel().agent() == greeting_.offer().machine().name()) {
     TakeParcel(connection, std::move(*message.mutable_parcel()));
@@ -66,6 +70,18 @@ std::optional<CurrentRecord> Member::OnMessage(Time now, ConnectionId connection
   OnNotice(message.news().notice());
   greeting_.set_unix_ms(host_.WallMillis());
   return uplinks_.OnNews(now, connection, message.news(), current_);
+}
+
+// Such an agent hears of no job, since its greeting gets no answer.
+bool Member::IsOfOtherRelease(const pb::ClusterMessage& message) {
+  if (message.has_news()) return message.news().record_version() != RecordVersion();
+  if (!message.has_greeting() || message.greeting().record_version() == RecordVersion())
+    return false;
+  const std::string& name = message.greeting().offer().machine().name();
+  if (refused_agents_.insert(name).second) {
+    spdlog::warn("agent {} is of another release, so this cluster does without it", name);
+  }
+  return true;
 }
 
 void Member::OnNotice(const pb::Notice& notice) {

@@ -94,6 +94,7 @@ class Member {
  private:
   bool IsUntried(const pb::Seat& seat) const;
   void UpdateGreeting(Time now);
+  bool IsOfOtherRelease(const pb::ClusterMessage& message);
   void UpdateComplaint(Time now);
   void UpdateNews();
   Time PollStore(Time now);
@@ -136,6 +137,7 @@ class Member {
   std::optional<absl::StatusOr<DelegatesRecord>> answer_;  // Waits for the next Poll.
   std::optional<absl::Status> last_answer_;
   absl::Status refusal_;
+  std::set<std::string> refused_agents_;  // Of other releases. Each is logged once.
 
   bool checking_in_ = false;
   bool checked_in_ = false;

@@ -15,6 +15,8 @@ inline bool SameToAgents(pb::CurrentJob a, pb::CurrentJob b) {
     job.clear_beats();
     job.clear_fruitless_claims();
     job.clear_isolated();
+    job.clear_in_doubt();
+    job.clear_opinions();
     job.clear_demand();
     job.clear_exposed();
   };

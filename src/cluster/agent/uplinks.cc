@@ -94,6 +94,7 @@ void Uplinks::OnRead(const DelegatesRecord& record) {
   pb::ClusterMessage message;
   *message.mutable_news()->mutable_delegates() = record.record;
   message.mutable_news()->set_delegates_version(record.version);
+  message.mutable_news()->set_record_version(own_.record_version());
   for (const auto& [address, link] : links_) {
     if (link.contact == Contact::kSecondHand) SendCluster(network_, link.connection, message);
   }

@@ -15,11 +15,6 @@ void TakeAgentsAway(pb::CurrentJob& job) {
   job.clear_gathering();
 }
 
-// Only its record keeps a custom job's repeated command from running it again.
-bool AwaitsItsCommand(const pb::CurrentJob& job) {
-  return job.custom_worker() && job.succeeded() && job.unreported() && !job.discarded();
-}
-
 }  // namespace
 
 pb::CurrentJob PutFirst(pb::CurrentJob current, pb::CurrentJob next) {
@@ -89,6 +84,8 @@ void ForgetMasters(pb::CurrentJob& job) {
   job.clear_page();
   job.clear_fruitless_claims();
   job.clear_stranded();
+  job.clear_in_doubt();
+  job.clear_opinions();
   job.clear_exposed();
   job.clear_failed_on();
   job.clear_attempt_without_out();

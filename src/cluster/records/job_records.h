@@ -82,6 +82,11 @@ inline bool IsFallback(const pb::CurrentJob& current, const std::string& id) {
   return falls_back(current) || std::ranges::any_of(current.earlier(), falls_back);
 }
 
+// Only its record keeps a custom job's repeated command from running it again.
+inline bool AwaitsItsCommand(const pb::CurrentJob& job) {
+  return job.custom_worker() && job.succeeded() && job.unreported() && !job.discarded();
+}
+
 // It may go on, but has no master now to look after its replicas.
 inline bool IsDormant(const pb::CurrentJob& job) {
   return !job.job().empty() && NeedsReplicas(job) && !IsRunning(job);

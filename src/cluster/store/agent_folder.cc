@@ -1,10 +1,12 @@
 #include "cluster/store/agent_folder.h"
 
 #include <absl/strings/str_cat.h>
+#include <unistd.h>
 
 #include <fstream>
 
 #include "io/os/files.h"
+#include "io/os/process.h"
 
 namespace nightjar {
 namespace {
@@ -20,10 +22,27 @@ void ReplaceSmallFile(const std::filesystem::path& path, std::string_view text) 
 
 }  // namespace
 
+std::string NewAgentName(const std::string& host) { return absl::StrCat(host, "-", RandomHex(4)); }
+
+absl::StatusOr<std::string> ChooseAgentName(const StateFolder& folder, const std::string& host) {
+  const std::string place = absl::StrCat(host, " ", folder.root().string(), " ",
+                                         ReadWord("/proc/sys/kernel/random/boot_id").value_or("-"));
+  const bool has_moved = ReadWord(folder.named_on_file()).value_or("") != place;
+  if (has_moved && !folder.HoldsServers()) unlink(folder.name_file().c_str());
+  NJ_ASSIGN_OR_RETURN(std::string name, ReadOrCreateWord(folder.name_file(), NewAgentName(host)));
+  if (has_moved) ReplaceSmallFile(folder.named_on_file(), place);
+  return name;
+}
+
 pb::KnownCluster RecallCluster(const StateFolder& folder, const std::string& store_url) {
   pb::KnownCluster known;
   std::ifstream file(folder.cluster_file());
   if (!known.ParseFromIstream(&file) || known.store() != store_url) known.Clear();
+  // Each release has delegates of its own. The port stays, since --join may name it.
+  if (known.delegates().version() != RecordVersion()) {
+    known.clear_delegates();
+    known.clear_reserves();
+  }
   known.set_store(store_url);
   return known;
 }

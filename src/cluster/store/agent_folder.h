@@ -6,6 +6,14 @@
 
 namespace nightjar {
 
+std::string NewAgentName(const std::string& host);
+// The name by which jobs know this agent, and the replicas on its disk.
+//
+// A folder from a machine image brings a name that other machines may have too, and must not be
+// taken for one of theirs. So a folder without replicas keeps its name only while it stays at the
+// same path, on the same host, in the same boot.
+absl::StatusOr<std::string> ChooseAgentName(const StateFolder& folder, const std::string& host);
+
 // Empty if nothing is remembered of the cluster at `store_url`.
 pb::KnownCluster RecallCluster(const StateFolder& folder, const std::string& store_url);
 // Only a hint, so it is not synced, and a failure is ignored.

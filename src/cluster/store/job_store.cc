@@ -71,19 +71,9 @@ absl::StatusOr<Record> ReadExisting(Store& store, const std::string& key) {
 }
 
 // Reads a record whoever wrote it, to judge it.
-template <typename Record = pb::CurrentJob>
-absl::StatusOr<Stored<Record>> DecodeUnverified(StoreEntry entry) {
+absl::StatusOr<Stored<pb::CurrentJob>> DecodeUnverified(StoreEntry entry) {
   entry.signer = Signer::kUs;
-  return DecodeRecord<Record>(entry);
-}
-
-// A damaged state says nothing of that, and must not keep other jobs waiting.
-absl::StatusOr<bool> HasFoundStoreOutdated(const JobStore& store, const std::string& job) {
-  const absl::StatusOr<MasterLog> master = store.ReadMaster(job);
-  if (absl::IsUnavailable(master.status())) return master.status();
-  if (!master.ok()) return false;
-  const std::optional<pb::MasterState> state = master->State().value_or(std::nullopt);
-  return state && state->outdated();
+  return DecodeRecord<pb::CurrentJob>(entry);
 }
 
 }  // namespace
@@ -187,11 +177,20 @@ absl::Status JobStore::NotePublished(const pb::CurrentJob& seen) const {
   return absl::IsAborted(updated) ? absl::OkStatus() : updated;
 }
 
+// A damaged state says nothing of that, and must not keep other jobs waiting.
+absl::StatusOr<bool> JobStore::HasFoundStoreOutdated(const std::string& job) const {
+  const absl::StatusOr<MasterLog> master = ReadMaster(job);
+  if (absl::IsUnavailable(master.status())) return master.status();
+  if (!master.ok()) return false;
+  const std::optional<pb::MasterState> state = master->State().value_or(std::nullopt);
+  return state && state->outdated();
+}
+
 absl::Status JobStore::CheckMayResume(const pb::CurrentJob& seen, const std::string& job) const {
   for (const pb::CurrentJob& later : JobRecords(seen)) {
     if (later.job() == job) break;
     if (!later.ended()) continue;
-    NJ_ASSIGN_OR_RETURN(const bool is_restored, HasFoundStoreOutdated(*this, later.job()));
+    NJ_ASSIGN_OR_RETURN(const bool is_restored, HasFoundStoreOutdated(later.job()));
     if (!is_restored) continue;
     NJ_RETURN_IF_ERROR(Abandon(job, kSuspendedInBackup));
     return absl::AbortedError("the cluster's jobs have changed");
@@ -314,7 +313,11 @@ absl::Status JobStore::DiscardCurrent(bool even_unfinished) const {
   NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store_->Get(kCurrentKey));
   if (entry.signer == Signer::kUs) return absl::OkStatus();
   const auto claimed = DecodeUnverified(entry);
-  if (even_unfinished || (claimed.ok() && claimed->record.ended())) {
+  const auto is_still_needed = [](const pb::CurrentJob& job) {
+    return !job.ended() || NeedsReplicas(job) || AwaitsItsCommand(job);
+  };
+  if (even_unfinished ||
+      (claimed.ok() && std::ranges::none_of(JobRecords(claimed->record), is_still_needed))) {
     return store_->CompareAndDelete(kCurrentKey, entry.version);
   }
   return absl::UnauthenticatedError(
@@ -342,7 +345,8 @@ absl::Status JobStore::AdoptCurrent(const std::function<bool(const std::string&)
 }
 
 std::string JobStore::DelegatesKey() const {
-  return kDelegatesPrefix + absl::BytesToHexString(Sign(secret_, {"candidates key"}).substr(0, 8));
+  const std::string hash = Sign(secret_, {"candidates key", absl::StrCat(RecordVersion())});
+  return kDelegatesPrefix + absl::BytesToHexString(hash.substr(0, 8));
 }
 
 absl::StatusOr<Stored<pb::Delegates>> JobStore::ReadDelegates() const {
@@ -366,12 +370,15 @@ absl::StatusOr<LiveDelegates> JobStore::ListDelegates() const {
   NJ_ASSIGN_OR_RETURN(const std::vector<bool> leased, store_->AreLeased(entries));
   LiveDelegates live;
   for (size_t i = 0; i < entries.size(); ++i) {
-    const auto stored = DecodeUnverified<pb::Delegates>(entries[i]);
-    if (!leased[i] || !stored.ok() || stored->record.seats().empty()) continue;
-    if (entries[i].key != DelegatesKey()) {
-      live.strangers += stored->record.agents();
-    } else if (entries[i].signer == Signer::kUs) {
-      live.ours = stored->record;
+    pb::Delegates record;  // Of any version, since an agent of another release is to be named.
+    if (!leased[i] || !record.ParseFromString(entries[i].value) || record.seats().empty()) continue;
+    const bool has_our_key = entries[i].key == DelegatesKey();
+    if (entries[i].signer != Signer::kUs) {
+      if (!has_our_key) live.strangers += record.agents();
+    } else if (has_our_key) {
+      live.ours = std::move(record);
+    } else {
+      live.of_other_releases.push_back(std::move(record));
     }
   }
   return live;

@@ -5,7 +5,7 @@
 //   jobs/ID/plan/N     pb::PlanChunk
 //   jobs/ID/master[/N] pb::MasterRecord
 //   code/ID/N          pb::CodeChunk; apart, so that a list of jobs/ stays small
-//   candidates/HASH    pb::Delegates; agents with another secret have another HASH
+//   candidates/HASH    pb::Delegates; another secret or release has another HASH
 //   queue/RANDOM       pb::Ticket
 //   history/TIME-ID    pb::PastJob
 #pragma once
@@ -31,7 +31,8 @@ inline constexpr char kCancelledWithoutMaster[] = "it was cancelled while it had
 
 struct LiveDelegates {
   pb::Delegates ours;
-  size_t strangers = 0;  // About how many agents have another secret.
+  size_t strangers = 0;                          // About how many agents have another secret.
+  std::vector<pb::Delegates> of_other_releases;  // With our secret.
 };
 
 int64_t UnixMillis();
@@ -71,6 +72,8 @@ class JobStore {
   absl::Status NoteWithdrawn(const pb::CurrentJob& seen) const;
   // Records that the run in `seen`, which was ended as it was publishing, has succeeded after all.
   absl::Status NotePublished(const pb::CurrentJob& seen) const;
+  // Whether the job has stopped because the store was restored from a backup.
+  absl::StatusOr<bool> HasFoundStoreOutdated(const std::string& job) const;
   // Fails, and ends the suspended job, if a later one in `seen` found that the store was restored.
   absl::Status CheckMayResume(const pb::CurrentJob& seen, const std::string& job) const;
   // Has the agents delete the replicas of an ended job. Aborted if there is no such job.
@@ -98,7 +101,7 @@ class JobStore {
   // The next three deal with a current record that is not ours, and do nothing to one that is.
   // Puts `last` back, also if the record was deleted.
   absl::Status RestoreCurrent(const pb::CurrentJob& last) const;
-  // Removes it. Unless `even_unfinished`, fails if it claims that its job has not ended.
+  // Removes it. Unless `even_unfinished`, fails if it lists a job that runs or can be resumed.
   absl::Status DiscardCurrent(bool even_unfinished) const;
   // Signs the records of a job from a release that did not sign, if `is_known` vouches for it.
   absl::Status AdoptCurrent(const std::function<bool(const std::string& job)>& is_known) const;

@@ -26,7 +26,7 @@ class JobStoreTest : public testing::Test {
     ASSERT_TRUE(raw.CompareAndSwap(key, raw.Get(key)->version, value).ok());
   }
 
-  pb::CurrentJob Current(uint32_t version = kRecordVersion) const {
+  pb::CurrentJob Current(uint32_t version = RecordVersion()) const {
     pb::CurrentJob current;
     current.set_version(version);
     current.set_job(job_);
@@ -258,6 +258,23 @@ TEST_F(JobStoreTest, NoSaveSucceedsInAStoreThatWasRestoredUnderTheMaster) {
     EXPECT_TRUE(absl::IsAborted(log.Save(1, StateAt(1001))));
     EXPECT_TRUE(store_.ReadMaster(job_).value().State().value()->outdated());
   }
+}
+
+TEST_F(JobStoreTest, AnotherSecretDiscardsOnlyAListOfWhichNoJobCanGoOn) {
+  pb::CurrentJob spent = Current();
+  spent.set_ended(true);
+  spent.set_succeeded(true);
+  pb::CurrentJob resumable = spent;
+  resumable.clear_succeeded();
+  pb::CurrentJob beside_running = spent;
+  *beside_running.add_earlier() = Current();
+  for (const pb::CurrentJob& needed : {resumable, beside_running}) {
+    Put("current", EncodeRecord(needed));
+    EXPECT_TRUE(absl::IsUnauthenticated(store_.DiscardCurrent(/*even_unfinished=*/false)));
+  }
+  Put("current", EncodeRecord(spent));
+  EXPECT_TRUE(store_.DiscardCurrent(/*even_unfinished=*/false).ok());
+  EXPECT_FALSE(store_.ReadCurrent().value().exists());
 }
 
 }  // namespace

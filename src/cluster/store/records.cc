@@ -35,10 +35,10 @@ absl::Status CheckSigner(const StoreEntry& entry) {
 }
 
 absl::Status CheckRecordVersion(const std::string& key, uint32_t version) {
-  if (version >= 1 && version <= kRecordVersion) return absl::OkStatus();
+  if (version >= 1 && version <= RecordVersion()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       absl::StrCat("the store's record ", key, " has version ", version,
-                   ", and this program reads only versions 1 to ", kRecordVersion));
+                   ", and this program reads only versions 1 to ", RecordVersion()));
 }
 
 bool HasSoundNames(const std::string& /*key*/, const pb::CurrentJob& current) {

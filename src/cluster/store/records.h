@@ -4,12 +4,10 @@
 #include <optional>
 
 #include "cluster/records/cluster.pb.h"
+#include "cluster/records/release.h"
 #include "cluster/store/store.h"
 
 namespace nightjar {
-
-// Version 1 had no signatures, and the master's whole state in every record.
-inline constexpr uint32_t kRecordVersion = 2;
 
 template <typename Record>
 struct Stored {
@@ -36,7 +34,7 @@ inline bool HasSoundNames(const std::string&, const pb::MasterRecord&) { return 
 
 template <typename Record>
 std::string EncodeRecord(Record record) {
-  record.set_version(kRecordVersion);
+  record.set_version(RecordVersion());
   return record.SerializeAsString();
 }
 

@@ -5,9 +5,11 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
 #include "cluster/records/earlier_jobs.h"
 #include "cluster/records/names.h"
@@ -73,18 +75,28 @@ bool KeepsReplicasOf(const pb::CurrentJob& current, const std::string& job) {
   return earlier != nullptr && NeedsReplicas(*earlier);
 }
 
-// The mark holds its version, a space and the sequence.
+// The mark holds its version and the sequence, and then on a second line the checksum of the first.
+std::string FormatSequence(uint64_t sequence) {
+  const std::string line = absl::StrFormat("%d %020d\n", kSequenceVersion, sequence);
+  return absl::StrFormat("%s%016x\n", line, XXH3_64bits(line.data(), line.size()));
+}
+
+// A server is launched only after a write, so even an empty or a damaged mark proves one.
 absl::StatusOr<uint64_t> ReadSequence(const fs::path& mark) {
-  std::ifstream file(mark);
+  std::ostringstream bytes;
+  bytes << std::ifstream(mark).rdbuf();
+  const std::string text = bytes.str();
+  std::istringstream words(text);
   uint32_t version = 0;
-  if (file >> version && version != kSequenceVersion) {
-    return absl::FailedPreconditionError(absl::StrCat(mark.string(), " has version ", version,
-                                                      ", and this program reads only version ",
-                                                      kSequenceVersion));
-  }
   uint64_t sequence = 0;
-  // A server is launched only after a write, so even an empty mark proves one.
-  return file >> sequence ? sequence : 1;
+  if (!(words >> version >> sequence)) return 1;
+  if (text.size() >= FormatSequence(0).size())
+    return text == FormatSequence(sequence) ? sequence : 1;
+  // Earlier releases wrote no checksum.
+  if (version == kSequenceVersion) return sequence;
+  return absl::FailedPreconditionError(absl::StrCat(mark.string(), " has version ", version,
+                                                    ", and this program reads only version ",
+                                                    kSequenceVersion));
 }
 
 }  // namespace
@@ -138,6 +150,15 @@ std::map<std::string, uint64_t> StateFolder::ForeignReplicaBytes(
   for (const std::string& job : JobsOf(current.cluster())) bytes.erase(job);
   for (const pb::CurrentJob& job : JobRecords(current)) bytes.erase(job.job());
   return bytes;
+}
+
+std::vector<std::string> StateFolder::ForgottenJobs(const pb::CurrentJob& current) const {
+  std::vector<std::string> jobs = JobsOf(current.cluster());
+  std::erase_if(jobs, [&](const std::string& job) {
+    return FindJobRecord(current, job) != nullptr || KeepsReplicasOf(current, job) ||
+           IsAbsent(OfJob("servers", job));
+  });
+  return jobs;
 }
 
 absl::Status StateFolder::PrepareServer(const std::string& job, uint32_t id) const {
@@ -233,7 +254,7 @@ void StateFolder::RemoveAll() const {
 // The marks are not synced: one that lags after a power loss never blames a sound store.
 void StateFolder::NoteStoreSequence(const std::string& job, uint32_t servers,
                                     uint64_t sequence) const {
-  const std::string text = absl::StrFormat("%d %020d\n", kSequenceVersion, sequence);
+  const std::string text = FormatSequence(sequence);
   for (uint32_t id = 0; id < servers; ++id) {
     const Descriptor file(open((server(job, id) / kSequenceFile).c_str(), O_WRONLY | O_CLOEXEC));
     if (file) std::ignore = write(file.get(), text.data(), text.size());

@@ -1,10 +1,11 @@
 // An agent's state folder, which is also a local cluster's:
 //
-//   name, agent.lock, health, cluster
+//   name, named-on, agent.lock, health, cluster
 //   servers/JOB/N/               one server's replicas
 //   logs/JOB/ROLE-N.ATTEMPT.log
 //   job-code/JOB/                the job's program, while the job runs here
 //   cluster-of/JOB               whose job that is
+//   discarded/JOB                see store_mark.h
 //   store/, secret, train.lock, logs/agent.log    local clusters only
 //
 // The folder may also hold a user's files, or another cluster's jobs. So a job's files are removed
@@ -31,6 +32,8 @@ class StateFolder {
 
   const Path& root() const { return root_; }
   Path name_file() const { return root_ / "name"; }
+  Path named_on_file() const { return root_ / "named-on"; }
+  Path discarded() const { return root_ / "discarded"; }
   Path agent_lock() const { return root_ / "agent.lock"; }
   Path health_file() const { return root_ / "health"; }
   Path cluster_file() const { return root_ / "cluster"; }
@@ -58,6 +61,8 @@ class StateFolder {
   // ReplicaBytes for the jobs that this cluster will never remove, such as those of an earlier
   // secret.
   std::map<std::string, uint64_t> ForeignReplicaBytes(const pb::CurrentJob& current) const;
+  // This cluster's jobs that have replicas here, and have dropped out of its list.
+  std::vector<std::string> ForgottenJobs(const pb::CurrentJob& current) const;
   // Creates the server's folder, with an empty mark for NoteStoreSequence.
   absl::Status PrepareServer(const std::string& job, uint32_t id) const;
 

@@ -1,5 +1,8 @@
-// An agent's copy of the last pb::StoreMark of a job. It lies beside the job's servers' folders,
-// and goes with them. Calls block.
+// What an agent's disk remembers of a job's records in the store, so that the job's master notices
+// a store that was restored from a backup. Calls block.
+//
+// The job's last pb::StoreMark lies beside its servers' folders, and goes with them. So for a job
+// that was replaced, discarded or continued under a new id, a note that outlasts them says so.
 #pragma once
 
 #include "cluster/store/state_folder.h"
@@ -7,11 +10,14 @@
 
 namespace nightjar {
 
-// Empty if there is none.
+// Empty if there is none, or it is damaged. A discarded job's has kSavesOfDiscardedJob.
 pb::StoreMark RecallStoreMark(const StateFolder& folder, const std::string& job);
 // A failure is ignored: a mark that lags never blames a sound store.
 void KeepStoreMark(const StateFolder& folder, const std::string& job, const pb::StoreMark& mark);
 // For a machine whose last server of the job has moved.
 void RemoveStoreMark(const StateFolder& folder, const std::string& job);
+// Notes the jobs that have not succeeded and can never go on. Call it before their replicas are
+// removed. A failure is ignored.
+void NoteDiscardedJobs(const StateFolder& folder, const pb::CurrentJob& current);
 
 }  // namespace nightjar

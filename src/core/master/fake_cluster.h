@@ -126,6 +126,8 @@ class FakeCluster : private Network, private MasterHost {
   std::map<uint64_t, int> times_read;  // By place in the plan.
   std::vector<pb::JobResults> publications;
   Duration idle{};  // That workers spent without a split while the job had more.
+  Fitness fitness = Fitness::kUnproven;  // As the master last said.
+  bool has_shown_doubt = true;
   size_t frames_sent = 0;
   size_t frames_received = 0;
   size_t saves = 0;
@@ -139,6 +141,8 @@ class FakeCluster : private Network, private MasterHost {
   size_t UnsentBytes(ConnectionId /*connection*/) const override { return 0; }
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override;
   void Publish(const pb::JobResults& publication, std::function<void(absl::Status)> done) override;
+  void SetFitness(Fitness said) override { fitness = said; }
+  bool HasShownDoubt() const override { return has_shown_doubt; }
   // Its jobs make no save points. The simulator covers those.
   void WriteManifest(const pb::SavePointManifest&, Done) override { NJ_CHECK(false); }
   void FindSavePoint(const pb::SavePoint&, Done) override { NJ_CHECK(false); }

@@ -67,6 +67,51 @@ TEST(GivingUp, TheSilenceOfMostMachinesGetsFiveMinutes) {
   EXPECT_TRUE(cluster.IsContinued());
 }
 
+TEST(GivingUp, ANewMasterGoesOnWithTheWaitUnlessTheJobWasResumed) {
+  for (const bool resumed : {false, true}) {
+    ContinuableCluster cluster;
+    cluster.FreezeRing();
+    cluster.Run(30s);
+    cluster.StopMaster();
+    cluster.setup.run += resumed ? 1 : 0;
+    cluster.StartMaster();
+    EXPECT_NEAR(cluster.SecondsUntilFailure(), resumed ? 60 : 32, 2);
+  }
+}
+
+TEST(GivingUp, ANewMasterListensForTenSecondsHoweverLongTheLastOneWaited) {
+  ContinuableCluster cluster;
+  cluster.FreezeRing();
+  cluster.Run(58s);
+  cluster.StopMaster();
+  cluster.StartMaster();
+  EXPECT_NEAR(cluster.SecondsUntilFailure(), 10.5, 0.6);
+}
+
+TEST(GivingUp, ANewMasterKnowsThatMostMachinesFellSilentThoughSomeHadNoWork) {
+  ContinuableCluster cluster;
+  cluster.FreezeRing();
+  for (size_t machine = 9, frozen = 0; frozen < 2; --machine) {
+    if (std::ranges::count(cluster.ring, machine) > 0) continue;
+    cluster.Freeze(machine);
+    ++frozen;
+  }
+  cluster.Run(30s);
+  cluster.StopMaster();
+  cluster.StartMaster();
+  EXPECT_NEAR(cluster.SecondsUntilFailure(), 272, 2);
+}
+
+TEST(GivingUp, NotBeforeTheDelegatesKnowOfTheMastersDoubt) {
+  ContinuableCluster cluster({.allowed = true, .after = 10s});
+  cluster.has_shown_doubt = false;
+  cluster.FreezeRing();
+  cluster.Run(60s);
+  EXPECT_FALSE(cluster.HasFailed());
+  cluster.has_shown_doubt = true;
+  EXPECT_LT(cluster.SecondsUntilFailure(), 2);
+}
+
 TEST(GivingUp, TheUsersWaitTakesThePlaceOfBoth) {
   for (const int seconds : {10, 900}) {
     ContinuableCluster cluster({.allowed = true, .after = seconds * 1s});

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/master/judgement/placement.h"
+#include "core/master/judgement/self_check.h"
 #include "core/master/judgement/suspects.h"
 #include "core/master/reporting/decision_log.h"
 #include "core/master/reporting/status.h"
@@ -254,6 +255,9 @@ class MasterImpl final : public Master {
     }
     host_.SetStranded(IsStranded(cluster_));
     host_.SetExposed(RestsOnLastReplica(cluster_) || cuts_.last_cut().NeedsTime());
+    const Fitness fitness = self_check_.Judge(now);
+    host_.SetFitness(fitness);
+    observed_.has_shown_doubt = fitness == Fitness::kInDoubt && host_.HasShownDoubt();
     store_.StartSave(now);
   }
 
@@ -271,6 +275,7 @@ class MasterImpl final : public Master {
   Cuts cuts_{state_, outbox_, host_};
   SavePointKeeper keeper_{state_, host_};
   Suspects suspects_{cluster_};
+  SelfCheck self_check_{cluster_};
   Chronicle chronicle_{cluster_};
   DecisionLog decisions_{cluster_};
   Finish finish_;

@@ -19,6 +19,7 @@
 #include <string>
 
 #include "core/master/finisher.h"
+#include "core/protocol/fitness.h"
 #include "core/protocol/master_state.pb.h"
 #include "core/protocol/ports.h"
 #include "core/protocol/report_rates.h"
@@ -88,6 +89,10 @@ class MasterHost {
   virtual void SetStranded(bool /*stranded*/) {}
   // Likewise: whether stopping the servers now could lose the job.
   virtual void SetExposed(bool /*exposed*/) {}
+  // Likewise: see judgement/self_check.h.
+  virtual void SetFitness(Fitness /*fitness*/) {}
+  // Whether the store has shown its doubt for so long that a delegate could have taken over.
+  virtual bool HasShownDoubt() const { return true; }
 };
 
 class Master : public Node {

@@ -179,6 +179,7 @@ void RemoveUnkeptFiles(const ModelFolder& folder) {
     }
     for (const PartFile& file : FilesOf(folder.url(), version)) kept.insert(NameOf(file.url));
     kept.insert(InputHistoryName(version.job()));
+    kept.insert(ReportedNoteName(version.job()));
   }
   RemoveFiles(folder, [&](const FolderFile& file, const std::string& name) {
     if (IsSparedByClaim(folder, file.job)) return false;
@@ -217,6 +218,7 @@ absl::Status RemoveAllButVersions(const ModelFolder& folder, uint64_t generation
   for (const PartFile& file : parts) kept.insert(NameOf(file.url));
   for (const auto& [number, version] : folder.versions()) {
     kept.insert(InputHistoryName(version.job()));
+    kept.insert(ReportedNoteName(version.job()));
   }
   const IsDead is_dead = [&](const FolderFile& file, const std::string& name) {
     return file.generation <= generation && !kept.contains(name);

@@ -1,5 +1,6 @@
 #include "registry/model_io/dead_exports.h"
 
+#include "io/blob/blob.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/versions.h"
 
@@ -18,5 +19,10 @@ void DeadExports::Remove() const {
 }
 
 void DeadExports::RemoveSavePoints() const { SweepSavePoints(job_, {.through = UINT32_MAX}); }
+
+void DeadExports::BarRunsThrough(uint32_t run) const {
+  // Without its list of inputs in --out, the job cannot publish anyway.
+  if (CheckOutKnowsJob(job_).ok()) WriteBlob(WithdrawalUrl(job_, run), "").IgnoreError();
+}
 
 }  // namespace nightjar

@@ -9,7 +9,7 @@
 
 namespace nightjar {
 
-// Both calls block on storage. A failure only leaves the files for the next publication to remove.
+// The calls block on storage. A failure only leaves the files for the next publication to remove.
 class DeadExports {
  public:
   // Lists what the job has exported so far.
@@ -20,6 +20,8 @@ class DeadExports {
   void Remove() const;
   // Call only for a job that another has replaced, and that can thus never be resumed.
   void RemoveSavePoints() const;
+  // Likewise. The job then publishes nothing even if an older store brings it back.
+  void BarRunsThrough(uint32_t run) const;
 
  private:
   pb::JobSpec job_;

@@ -55,6 +55,12 @@ std::string WithdrawalUrl(const pb::JobSpec& job, uint32_t run) {
   return InVersions(job.out(), absl::StrCat(JobPrefix(job), "run", run, ".withdrawn"));
 }
 
+std::string ReportedNoteName(const pb::JobSpec& job) { return JobPrefix(job) + "success.reported"; }
+
+std::string ReportedNoteUrl(const pb::JobSpec& job) {
+  return InVersions(job.out(), ReportedNoteName(job));
+}
+
 std::string ClaimUrl(const pb::JobSpec& job) {
   return InVersions(job.out(), JobPrefix(job) + "candidate.claim");
 }
@@ -71,11 +77,12 @@ std::string SaveManifestUrl(const pb::JobSpec& job, uint32_t number) {
 }
 
 std::optional<FolderFile> ParseFolderFile(const std::string& name) {
-  // Groups 3 to 8 are the kinds, in their order. The next is the number of a save point.
+  // Groups 3 to 9 are the kinds, in their order. The next is the number of a save point.
   static const std::regex kName(
       R"((\d+)-(\w+)-(?:(shard\d+-server\d+-attempt\d+(?:-[0-9a-f]{16})?\.(?:weights|state)))"
       R"(|(trained\.inputs)|(repeated\.inputs)|from-(\w+)\.hold|run(\d{1,9})\.withdrawn)"
-      R"(|(candidate\.claim)|save(\d{1,9})(?:-shard\d+-part\.snapshot|\.manifest))"
+      R"(|(candidate\.claim)|(success\.reported))"
+      R"(|save(\d{1,9})(?:-shard\d+-part\.snapshot|\.manifest))"
       R"(|initial\.values|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
       R"(|from\d+\.pieces?|initial\.vectors|probe|previous|sampled)"
       R"(|parent\d*\.(?:weights|state|json))))");

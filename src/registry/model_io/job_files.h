@@ -30,6 +30,10 @@ std::string HoldUrl(const pb::JobSpec& job);
 // An empty file, which forbids the job's masters to publish, up to this run.
 std::string WithdrawalUrl(const pb::JobSpec& job, uint32_t run);
 
+// An empty file, which says that a command has reported the success of this custom worker's job.
+std::string ReportedNoteName(const pb::JobSpec& job);
+std::string ReportedNoteUrl(const pb::JobSpec& job);
+
 // See claims.h.
 std::string ClaimUrl(const pb::JobSpec& job);
 // See save_points.h.
@@ -37,7 +41,7 @@ std::string SavePartUrl(const pb::JobSpec& job, uint32_t number, uint32_t shard)
 std::string SaveManifestUrl(const pb::JobSpec& job, uint32_t number);
 
 struct FolderFile {
-  enum Kind { kPart, kInputHistory, kVerdict, kHold, kWithdrawal, kClaim, kScratch };
+  enum Kind { kPart, kInputHistory, kVerdict, kHold, kWithdrawal, kClaim, kReported, kScratch };
   Kind kind = kScratch;  // An unfinished draft of any of them is scratch.
   uint64_t generation = 0;
   std::string job;

@@ -1,26 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""HANG: a continuation never starts if its master's machine alone cannot reach the storage.
+"""A job with --out on S3 has a save point. Its master's machine loses its route to the storage, and the
+three machines of its servers are lost and replaced. The continuation must start once another machine
+may run the master. Its first master used to wait for the save point's manifest for ever.
 
-A job with --out on S3 has a save point. Its master's machine loses its route to the storage, and the
-three machines of its servers are lost and replaced. The job gives up, as it should. The continuation's
-master then starts on the same machine, and waits for the save point's manifest for ever. It keeps its
-claim, so no other machine gets a turn, although every other one can reach the storage. `status` finds
-no master, and `train` says that "the agents have yet to start the master". In the control the route
-stays up. With three machines that may run the master, the election chose the cut one too. Here the
-sound ones come later only so that it always does.
-
-It breaks docs/reference/save-points.md: "A master or server that cannot read its save point is
-replaced. If none can, the job fails". A server in this state is replaced within seconds, and so is a
-master that storage refuses. The earlier job stops waiting for storage after 45 s precisely because
-"the fault may lie with this machine alone". A resize starts its new master in the same way.
-
-The cause: MasterSeat::TakeOver in src/cli/roles/master_seat.cc reads the manifest under Retry, which
-repeats an Unavailable call without a limit. Heartbeat::Poll in src/cluster/agent/heartbeat.cc beats
-all the while for a master that has not loaded, so Election::ShouldClaim never fires.
-
-The cure that I would try is to let such a master end after some seconds without an answer, so that
-another machine is elected, and not to count that as a crash while no machine has had an answer.
+--control: the route stays up.
 """
 
 import os

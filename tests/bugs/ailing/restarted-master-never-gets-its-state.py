@@ -1,18 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""HANG. A master that cannot finish reading its state from etcd keeps its seat without a limit.
-
-Full-sized packets from etcd to one master machine are lost, as with a tunnel's small MTU. The
-running master only writes, and is not troubled. Then it is killed, together with a worker. Its agent
-starts the next master, whose reads time out again and again, while its small beats get through. The
-other delegate, which has a sound link, never takes over, so the worker is never replaced.
-
-This breaks the promises that a dead master is restarted at once and a silent one replaced in about
-4 s, and that every task advances within 30 s.
-
-The cause is in Heartbeat::Poll (src/cluster/agent/heartbeat.cc): while `address_` is empty, the
-master counts as working, however long MasterSeat::Retry repeats its reads. So Election::ShouldClaim
-always sees a live master. A cure is to beat during loading only while a read has lately got further.
+"""Full-sized packets from etcd to the master's machine are lost. The master is then killed, together with
+a worker. Every task must advance within 30 s. The next master on that machine used to keep its seat
+for ever, since its small beats got through while its reads timed out.
 
 --control loses no packets.
 """

@@ -1,24 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""STALL. A master whose machine runs for only 0.1 s in every 1.6 s keeps its seat, but counts time
-over ten times too slowly. One lost server machine then stops the job for over a minute.
-
-The throttled master alone costs the job nothing, since steps do not pass through it. A second
-machine that may run the master is healthy and idle throughout. When a server's machine is lost for
-good, status says after 80 s that it "has been silent for 4 s". Without the throttle, the job goes
-on after about 3 s.
-
-This breaks the promises that every task advances within 30 s of the last failure, and that a lost
-process is replaced in about 2 s, or a silent one in 10 s (docs/reference/liveness.md).
-
-The cause is in ListeningClock::Advance (src/core/master/state/listening.cc), which counts any gap of
-over 0.2 s as 0.05 s, however many such gaps follow each other and although the master has read
-all waiting reports in between. Heartbeat::Poll (src/cluster/agent/heartbeat.cc) still beats in each
-short run, so Election::ShouldClaim never sees the 4 s of silence that would replace this master.
-
-A cure is to count a gap in full once the other machines' reports from after it have been read. A
-master whose listening clock runs at under half speed could also say so in its beat, as one that is
-isolated does, so that another delegate takes over.
+"""The master's machine runs for only 0.1 s in every 1.6 s, and then a server's machine is lost. Every task
+must advance within 30 s. That master used to keep its seat, though it counted time over ten times too
+slowly.
 
 --control leaves the throttle out.
 """

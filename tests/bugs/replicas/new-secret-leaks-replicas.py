@@ -37,7 +37,7 @@ old = glob.glob("a?/servers/*") or end(2, "could not judge: no replicas")
 if not CONTROL:
     os.remove("secret")
 agents = etcd.agents(3)
-must(*train)
+must(*train, *([] if CONTROL else ["--fresh"]))  # The cancelled job could still be resumed.
 if CONTROL:
     freed = wait_for(lambda: not any(map(os.path.exists, old)), 30)
     end(int(not freed), f"freed: {bool(freed)}")

@@ -1,21 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. One flipped bit in one file of one machine ends a healthy job for good, with the untrue
-message that the store is older than the servers' state.
-
-A server's machine reboots, and its 18-byte file `store-mark` comes back with one bit changed. etcd
-and all replicas are whole. As soon as that agent reports, the master fails the job and tells the
-operator to restore etcd. The same command cannot resume it, not even once that machine has been
-emptied, so all acknowledged updates are lost. The same damage to a log costs nothing.
-
-This breaks the promises that acknowledged updates survive the failure of any one server, that a
-replica with damaged files catches up (docs/reference/recovery.md), and that every record has a
-checksum (docs/reference/architecture.md).
-
-The cause is in KeepStoreMark and RecallStoreMark (src/cluster/store/store_mark.cc), which keep the
-mark as a bare protobuf without a checksum. StoreWitnesses::OnReport
-(src/core/master/state/store_witnesses.cc) takes one agent's mark as proof, and FailOutdated is
-final. A cure is to write the mark as a record with a checksum, and to ignore one that does not match.
+"""A server's machine reboots, and its file `store-mark` comes back with one bit changed. etcd and all
+replicas are whole, so the job must go on. The master used to take that mark for proof of a restored
+store, and ended the job for good.
 
 --control flips a bit in that server's log instead.
 """

@@ -1,30 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. A network fault at the master's machine alone makes the job discard acknowledged updates,
-although every server, disk and worker is healthy and another machine could run the master.
-
-The master's machine stops receiving packets of over 1,400 bytes, as behind a switch port or tunnel
-with too small an MTU. The servers' reports are larger, so the master hears no server again. It still
-hears idle and worker machines, and reaches etcd. It keeps its seat and says that no copy of any
-shard is at hand, while the workers go on saving steps on those very shards.
-After --give-up-after it declares the shards gone, all three healthy replicas of each are discarded,
-and a continuation goes on from the last save point, or from nothing. Without
-that option, status says that the job will fail after 300 s and need --fresh. If the same machine is
-cut off altogether or crashes, another master takes over within seconds and nothing is lost.
-
-This breaks the promises that acknowledged updates survive the failure of the master, that cutting
-off a node may cost only time, and that the loss of one machine causes no continuation
-(docs/reference/continuations.md).
-
-The master knows that it is stranded (IsStranded in src/core/master/judgement/placement.cc) and says
-so in its beats. But Election::ShouldClaim (src/cluster/agent/election.cc) replaces it only if
-Member::HearsStray finds an agent that misses the master's agent. None does, since that agent's small
-messages still arrive. Heartbeat::OnTrunk takes any one machine's report for proof that it is not
-isolated. EndWaitIfDue (src/core/master/safety/recovery.cc) then gives the shards up on this one
-machine's word.
-
-A cure is to let another delegate claim the seat when it hears a machine that the stranded master
-lists as silent. No master should give a shard up while a delegate still hears that shard's machines.
+"""The master's machine stops receiving packets of over 1,400 bytes, as behind a tunnel with too small an
+MTU. It hears no server again, but still hears the other machines and reaches etcd. Another machine
+must take the master over. This one used to give up all shards, whose replicas were healthy.
 
 --control cuts the master's machine off altogether instead.
 """

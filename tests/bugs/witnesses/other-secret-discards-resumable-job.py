@@ -1,24 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. A plain `train` under another secret discards a cluster's resumable job, if it brings more agents.
-
-A job is cancelled for a while, and is listed as resumable. Somebody with a secret of their own starts
-four agents on the same etcd and default prefix, beside the cluster's three, and trains a small job
-without --fresh. A change of secret that has reached most agents looks the same. That command is not
-refused: it deletes the list of jobs, and says nothing of it. Once those agents are gone, the first
-job's command starts a new job from the first row, although all nine replicas are still on the disks.
-If an older job is still running and the newest has ended, the list is deleted too, and the running
-job's command exits 1 with "the store is older than the servers' state".
-
-It breaks docs/reference/network-and-store.md: "Without the secret, train and cancel are refused", and
-docs/reference/jobs.md, by which a cancelled or failed job resumes. The program means to guard this: for
-a newest job that has not ended it answers "To discard that job, use --fresh".
-
-The cause: JobStore::DiscardCurrent in src/cluster/store/job_store.cc asks only whether the list's first
-record has ended. It overlooks jobs that can be resumed, and all earlier records, even running ones.
-CheckMaySubmit in src/cli/submit/offer.cc lets the command get there if most agents have its secret.
-
-The cure that I would try is to demand --fresh if any listed job is unfinished or needs its replicas.
+"""A job is cancelled, and can be resumed. Somebody with another secret starts more agents than the cluster
+has on the same etcd, and trains without --fresh. The first job must still resume afterwards. That
+command used to delete the list of jobs.
 
 --control: the other secret has three agents, and its command is refused."""
 

@@ -1,21 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. After a restore of etcd, the next night's `run` exits 0 without training.
-
-A custom worker finds its own input, so the same `run` with --init as its --out trains each night.
-etcd's backup is taken during one night's job, which then succeeds, and its command exits 0. etcd is
-restored later, while the cluster is idle. The next night's command prints "Trained 100 rows" and "This
-job finished while no command followed it", and exits 0. The model is still that of the night before.
-
-It breaks docs/reference/jobs.md, by which such a `run` starts over "once a command has told of its
-success", and exit code 0, which means that the night was trained.
-
-The cause: only CurrentJob.unreported in the store says whether a command has told of a success, and
-Submitter::ExamineRepeat in src/cli/submit/submit.cc believes it. MasterShell::AskOut in
-src/cli/roles/master_shell.cc ends the revived job as a success, and leaves no sign of the restore.
-
-The cure that I would try is to keep that fact beside the version in --out, or to have the command exit
-with 4 or 2 if the store has learnt of the success only from --out.
+"""The same `run`, with --init as its --out, trains each night. etcd is backed up during one night's job,
+and restored after that job's command has exited 0. The next night's command must train. It used to
+print the earlier night's result, and exit 0.
 
 --control: the backup is taken after the job has ended."""
 

@@ -1,21 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""STALL. After a restore of etcd, every later `--only-new` run exits 1 and trains nothing.
-
-etcd is restored while an hourly job trains, which stops that job, as documented. Each following hour's
-run then chooses that job's files, prints "Resuming job", and fails at once: "the store is older than
-the servers' state; restore the newest store, or start a new job". The new hours are never reached,
-until somebody runs the cron line once with --fresh, which the message does not name. `nightjar jobs`
-lists the job as resumable all along. A nightly series recovers by itself with its next night.
-
-It breaks docs/reference/growing-folders.md, by which a run deals with an unfinished job and then trains
-the rest, and the list of jobs contradicts docs/reference/recovery.md: a restored store "cannot resume" it.
-
-The cause: Submitter::ExamineRepeat and MustStartOver in src/cli/submit/submit.cc resume any failed job
-whose replicas are kept, and never look at MasterState.outdated, which says that it must never be resumed.
-TrainNewFiles in src/cli/commands/train_new_files.cc stops at that failure.
-
-The cure that I would try is to start such a job over, and to list it as not resumable.
+"""etcd is restored while an hourly `--only-new` job trains, which stops that job. A later run must train
+its files and the new ones. Every run used to resume the stopped job, and fail at once.
 
 --control: the job is cancelled, and etcd is not restored."""
 

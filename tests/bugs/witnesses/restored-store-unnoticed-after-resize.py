@@ -1,25 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS: a store that is restored to before a resize goes unnoticed, and saved training is dropped.
+"""etcd is backed up while a job trains. The job is resized, trains on, and etcd is restored. The job must
+stop and say why. The job from before the resize used to come back, find its disks empty, and get a
+continuation, which dropped the saved training without a word.
 
-etcd is backed up while a job trains. The job is resized, trains on, and etcd is restored. Nothing
-stops. The agents end the resized job, although all its replicas are sound, and bring the earlier one
-back. That finds its own disks empty, and is continued from an old save point or from the beginning.
-`train` follows it and exits 0. The report has no resize, blames lost copies, and counts only a
-fraction of the rows that were trained again. In the control there is no resize, and the same restore
-stops the job and says why.
-
-It breaks docs/reference/recovery.md: "A store that was restored from a backup stops the job". So
-acknowledged updates are dropped with no word to the operator, and a custom worker repeats its steps
-unannounced. It also breaks the report's `rows_trained_again`. Any continuation hides a restore alike.
-
-The cause: the only witness of a restore is the store mark, which KeepStoreMark in
-src/cluster/store/store_mark.cc keeps in the folder of one job's replicas. StartContinuation in
-src/cluster/records/continuations.cc discards the earlier job, so its marks go with its replicas. The
-marks of the later job lie under an id that the restored store does not know, and nobody shows them.
-
-The cure that I would try is to keep the mark under the chain's first id, with the id of the job that
-made it, and to have a master fail as outdated when an agent shows the mark of a later job.
+--control leaves the resize out.
 """
 
 import time

@@ -72,6 +72,8 @@ class Masters::Host : public Node, public MasterHost {
   bool HearsAgents(Time now) const override { return heartbeat_.HearsAgents(now); }
   void SetStranded(bool stranded) override { heartbeat_.SetStranded(stranded); }
   void SetExposed(bool exposed) override { heartbeat_.SetExposed(exposed); }
+  void SetFitness(Fitness fitness) override { heartbeat_.SetFitness(fitness); }
+  bool HasShownDoubt() const override { return heartbeat_.HasShownDoubt(); }
 
   void Publish(const pb::JobResults& publication, std::function<void(absl::Status)> done) override {
     const auto publish = [this, publication] {

@@ -15,19 +15,11 @@ namespace {
 constexpr Duration kLongestSearch = 45s;  // For the save point, in storage that does not answer.
 
 // When most machines fall silent together, the cause is more likely a power cut or the network than
-// their loss. A machine that had left the job before the shard went down does not count.
+// their loss.
 bool MostMachinesReport(const Cluster& cluster, ShardId shard) {
-  const Moment before_loss = cluster.shards[shard].last_present - kPromise;
-  int reporting = 0;
-  int silent = 0;
-  for (const MachineView& machine : cluster.machines) {
-    if (cluster.Responsive(machine)) {
-      ++reporting;
-    } else if (cluster.HasWork(machine) || (machine.heard && machine.last_heard >= before_loss)) {
-      ++silent;
-    }
-  }
-  return reporting > silent;
+  const auto reports = [&](const MachineView& machine) { return cluster.Responsive(machine); };
+  return std::ranges::count_if(cluster.machines, reports) >
+         std::ssize(MachinesSilentWith(cluster, shard));
 }
 
 // A continuation redoes the training from the newest save point up to the loss.
@@ -128,6 +120,21 @@ bool MayFallBack(const Cluster& cluster) {
 }
 
 }  // namespace
+
+std::vector<MachineId> MachinesSilentWith(const Cluster& cluster, ShardId shard) {
+  const Moment before_loss = cluster.shards[shard].last_present - kPromise;
+  const auto& known = cluster.shard(shard).silent_machines();
+  std::vector<MachineId> silent;
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    const MachineView& machine = cluster.machines[id];
+    if (cluster.Responsive(machine)) continue;
+    if (cluster.HasWork(machine) || (machine.heard && machine.last_heard >= before_loss) ||
+        std::ranges::binary_search(known, id)) {
+      silent.push_back(id);
+    }
+  }
+  return silent;
+}
 
 Duration PatienceWithLostShard(const Cluster& cluster, ShardId shard) {
   if (cluster.continuation.after) return *cluster.continuation.after;

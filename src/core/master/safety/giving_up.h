@@ -9,6 +9,10 @@
 
 namespace nightjar {
 
+// The job's machines that do not report, in order, without those that had left it before the shard
+// went down.
+std::vector<MachineId> MachinesSilentWith(const Cluster& cluster, ShardId shard);
+
 // How long the shard's machines may stay silent before a continuation takes over.
 Duration PatienceWithLostShard(const Cluster& cluster, ShardId shard);
 

@@ -290,12 +290,21 @@ void EndWaitIfDue(StateEditor& state, ShardId shard) {
   const Census census = CountDisks(cluster, shard);
   // The wait may have been over for long, for want of room. A disk that returns is still read.
   if (census.coming > 0) return state.NoteShardPresent(shard);
-  if (census.has_arrival) return;
   const Duration waited = cluster.clock.Since(cluster.shards[shard].last_present);
+  // Each awaited machine gets the whole time, also one that fell silent after the others. For
+  // machines that this master has never heard, the wait of the masters before it counts too.
+  const bool heard_one = census.away_for && *census.away_for < cluster.clock.now();
+  const Duration all_away_for = heard_one ? std::min(waited, *census.away_for) : waited;
+  state.NoteShardAwaited(shard, census.has_arrival ? Duration{} : all_away_for,
+                         MachinesSilentWith(cluster, shard));
+  if (census.has_arrival) return;
+  // This master may be the deaf one, so it first lets another machine have a turn. And however long
+  // its predecessors have waited, it listens for a while itself.
+  if (census.away_for && !cluster.observed.has_shown_doubt) return;
+  if (cluster.clock.now() < kOneFault) return;
   if (MayGiveUp(cluster) && census.IsLost()) {
-    // Each awaited machine gets the whole time, also one that fell silent after the others.
     const Duration patience = PatienceWithLostShard(cluster, shard);
-    if (std::min(waited, census.away_for.value_or(waited)) < patience) return;
+    if (all_away_for < patience) return;
     return GiveUp(state, DescribeLoss(cluster, shard, census, patience));
   }
   const Duration limit = std::max(kGoneForGood, cluster.continuation.after.value_or(kGoneForGood));

@@ -16,13 +16,29 @@ void ListeningClock::Advance(Time now, Ability ability) {
   if (ability == Ability::kDeaf || gap >= kWitnessedLimit) awake_since_ = now_;
   if (ability == Ability::kActs) {
     // A master that was held up has unread reports waiting, so little of that time counts.
-    now_ += gap <= 2 * kTick ? gap : kTick / 2;
-  } else if (ability == Ability::kAwaitsStore) {
+    const Duration counted = gap <= 2 * kTick ? gap : kTick / 2;
+    now_ += counted;
+    NoteDistraction(gap, counted);
+  } else if (ability == Ability::kDeaf) {
+    NoteDistraction(gap, {});
+  } else {
     if (rests_.empty() || rests_.back().at < now_) rests_.push_back({now_, {}});
     rests_.back().length += gap;
     rested_ += gap;
     while (Since(rests_.front().at) > 2 * kPromise) rests_.pop_front();
   }
+}
+
+// A stretch of listening counts if the master was awake throughout, and the clock ran at half speed
+// or more.
+void ListeningClock::NoteDistraction(Duration gap, Duration counted) {
+  distracted_for_ += std::min(gap, kTimeForVerdict);
+  lost_in_stretch_ += gap - counted;
+  const bool is_broken = awake_since_ > stretch_began_ || lost_in_stretch_ > kTimeForVerdict;
+  if (!is_broken && Since(stretch_began_) < kTimeForVerdict) return;
+  if (!is_broken) distracted_for_ = {};
+  stretch_began_ = now_;
+  lost_in_stretch_ = {};
 }
 
 Moment ListeningClock::running_since() const {

@@ -68,6 +68,9 @@ class ListeningClock {
   Moment now() const { return now_; }
   // When the master was last deaf or paused. What others timed before then cannot be checked.
   Moment awake_since() const { return awake_since_; }
+  // The real time since the master last listened for long enough to reach a verdict. One long
+  // pause counts for little, and a wait for the store for nothing.
+  Duration distracted_for() const { return distracted_for_; }
   // When the clock last stood still, for that cause or for the store.
   Moment running_since() const;
   // For how long it has rested in all.
@@ -91,6 +94,8 @@ class ListeningClock {
     Duration length;
   };
 
+  void NoteDistraction(Duration gap, Duration counted);
+
   Duration report_interval_;
   Time last_ = Time::min();
   Moment now_{};
@@ -98,6 +103,9 @@ class ListeningClock {
   std::deque<Rest> rests_;  // Those that are recent enough to matter to a limit.
   Duration rested_{};
   RecentMaximum lateness_;
+  Duration distracted_for_{};
+  Moment stretch_began_{};  // The stretch of listening that may yet end the distraction.
+  Duration lost_in_stretch_{};
 };
 
 }  // namespace nightjar

@@ -44,6 +44,8 @@ Observations::Observations(const pb::JobShape& job, const pb::MasterState& state
       shards(static_cast<size_t>(state.shards_size())) {
   for (int id = 0; id < state.machines_size(); ++id)
     machines[id].trained = state.machines(id).trained();
+  for (int id = 0; id < state.shards_size(); ++id)
+    shards[id].last_present = -1ms * static_cast<int64_t>(state.shards(id).waited_ms());
   for (ServerId id = 0; id < servers.size(); ++id) {
     slots.push_back(Slot::Server(id));
     const pb::AttemptState& attempt = state.servers(static_cast<int>(id)).attempt();

@@ -241,6 +241,7 @@ struct Observations {
   // The same for attempts that had not warmed up, and so may only have been compiling.
   std::map<uint32_t, uint32_t> scoring_cut_starts;
   Moment publishing_advanced{};
+  bool has_shown_doubt = false;       // The delegates have had time to give a second opinion.
   std::vector<Moment> task_advanced;  // When each was last seen to save a step, in any attempt.
   std::map<TaskIndex, std::pair<uint64_t, uint64_t>> task_places;  // Saved split and record.
   // When a worker last failed on a machine where none had trained.

@@ -123,6 +123,16 @@ void StateEditor::RefuseInput(const std::string& cause) {
   summary().set_input_refused(true);
 }
 
+void StateEditor::NoteShardPresent(ShardId id) {
+  observed_.shards[id].last_present = cluster_.clock.now();
+  NoteShardAwaited(id, {}, {});
+}
+
+void StateEditor::NoteShardAwaited(ShardId id, Duration waited, std::span<const MachineId> silent) {
+  shard(id).set_waited_ms(static_cast<uint64_t>(waited / 1ms));
+  shard(id).mutable_silent_machines()->Assign(silent.begin(), silent.end());
+}
+
 void StateEditor::FailOutdated(const std::string& evidence) {
   if (cluster_.ending() || draft_.publishing()) return;
   draft_.set_outdated(true);

@@ -138,7 +138,8 @@ class StateEditor {
   void SetYields(ShardId id, bool yields) { observed_.shards[id].yields = yields; }
   void SetRecovery(ShardId id, Recovery next) { observed_.shards[id].recovery = std::move(next); }
   void NoteShardHeard(ShardId id) { observed_.shards[id].heard = true; }
-  void NoteShardPresent(ShardId id) { observed_.shards[id].last_present = cluster_.clock.now(); }
+  void NoteShardPresent(ShardId id);
+  void NoteShardAwaited(ShardId id, Duration waited, std::span<const MachineId> silent);
 
   // Tasks.
 

@@ -132,6 +132,11 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
   // The time for which a job was stopped or suspended is no stall.
   if (setup.saved && state.summary().run() != setup.run && !was_resized)
     state.mutable_summary()->clear_advanced_seconds();
+  for (pb::ShardState& shard : *state.mutable_shards()) {
+    if (state.summary().run() == setup.run) break;
+    shard.clear_waited_ms();  // A job that is resumed gives its machines the whole wait again.
+    shard.clear_silent_machines();
+  }
   state.clear_pause();  // Its cut has ended with the last master.
   state.mutable_summary()->clear_resize();
   state.mutable_summary()->set_run(setup.run);

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "core/protocol/outdated.h"
+
 namespace nightjar {
 namespace {
 
@@ -20,6 +22,9 @@ std::vector<MachineId> StoreWitnesses::Machines() const {
 
 void StoreWitnesses::OnReport(MachineId id, const pb::StoreMark& kept) {
   heard_ = heard_ || Machines().empty() || std::ranges::count(Machines(), id) > 0;
+  if (kept.saves() == kSavesOfDiscardedJob) {
+    return state_.FailOutdated("an agent knows that this job was replaced, resized or discarded");
+  }
   if (kept.saves() <= saves_found_ || kept.master_since() == master_since_) return;
   state_.FailOutdated(absl::StrCat("it holds ", saves_found_,
                                    " of the master's saves, and an agent knows of ", kept.saves()));

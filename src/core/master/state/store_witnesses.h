@@ -14,7 +14,7 @@ class StoreWitnesses {
  public:
   StoreWitnesses(StateEditor& state, Outbox& outbox) : state_(state), outbox_(outbox) {}
 
-  // Ends the job if an earlier master saved more than this one found.
+  // Ends the job if an earlier master saved more than this one found, or the job was discarded.
   void OnReport(MachineId id, const pb::StoreMark& kept);
   // To one witness at a time, in turn.
   void SendMark();

@@ -64,6 +64,17 @@ constexpr Duration kGoneForGood = 10 * kPromise;          // Until the job fails
 // Until a continuation takes over, if that costs little. Machines may pause for 40 s.
 constexpr Duration kLongerThanAPause = 2 * kPromise;
 
+// A master that may itself be the fault.
+
+// It hears too few machines to go on. A handover restarts the timing of every verdict, so the
+// master first gets the time for two of its own.
+constexpr Duration kLongestStranding = 2 * kOneFault;
+// A step that it hears of this long after it last heard a shard shows that the shard serves.
+constexpr Duration kLatestReportOfStep = kOneFault / 5;
+// A verdict on a link needs the master to listen for this long without a break.
+constexpr Duration kTimeForVerdict = kOneFault * 3 / 10;
+constexpr Duration kLongestDistraction = kOneFault * 6 / 5;  // It has had no such stretch.
+
 // How long new attempts avoid a machine.
 
 constexpr Duration kFirstBackoff = kPromise / 2;  // After a failure there: see Health.
