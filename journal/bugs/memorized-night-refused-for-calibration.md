@@ -43,4 +43,4 @@ After 20 epochs every seed errs upwards. With 10,000 new rows those figures have
 
 `fm` is already wrong after two epochs, while the tests hold `lr` within a few percent after six to eight on larger thinned nights. So any count would both miss bad models and refuse sound ones, and we left the rule as it is. The cure is a level that is fitted on rows that the job did not train, which is a new design.
 
-**Tests.** `tests/cluster/test_gate_by_heart.py`. `memorized-night-refused-for-calibration.py` and `many-epochs-publish-a-wrong-level.py` in `tests/bugs/gate` are expected to fail.
+**Tests.** `tests/cluster/test_gate_by_heart.py`. `tests/bugs/gate/memorized-night-refused-for-calibration.py` is expected to fail. The wrong levels [have since been refused](many-epochs-publish-a-wrong-level.md).

@@ -1,5 +1,6 @@
 #include "cli/commands/model_comparison.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "job/outputs.h"
@@ -62,13 +63,25 @@ class OutputPair {
   }
   float LabelOf(size_t record) const { return first_.records.labels[first_output_][record]; }
 
-  // The loss that the model's own metrics count for the record.
-  static double LossIn(const ScoredData& data, int output, size_t record) {
+  // Both models are held to one amount, cut to the wider of their ranges. If each had its own cut,
+  // the model that cannot predict large amounts would be excused from them.
+  double AmountOf(size_t record) const {
+    const pb::Output& listed = OutputOf(own_.input, output_);
+    const pb::AmountScale& other = OutputOf(first_.input, first_output_).scale();
+    const auto& excesses = own_.records.excesses[output_];
+    const auto excess = excesses.find(record);
+    const double whole = AmountAt(listed, own_.records.labels[output_][record]) +
+                         (excess == excesses.end() ? 0 : excess->second);
+    return std::clamp(whole, std::min(listed.scale().lowest(), other.lowest()),
+                      std::max(listed.scale().highest(), other.highest()));
+  }
+
+  double LossIn(const ScoredData& data, int output, size_t record) const {
     const pb::Output& listed = OutputOf(data.input, output);
-    const float label = data.records.labels[output][record];
     const float score = data.records.scores[output][record];
-    if (!IsAmount(listed)) return LossOf(data.type, score, label);
-    return Deviance(listed, AmountAt(listed, label), PredictionAt(listed, score));
+    if (!IsAmount(listed)) return LossOf(data.type, score, data.records.labels[output][record]);
+    return Deviance(OutputOf(first_.input, first_output_), AmountOf(record),
+                    PredictionAt(listed, score));
   }
 
   const ScoredData& own_;

@@ -306,7 +306,9 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   if (IsAmount(OutputOf(spec, 0)) && !is_warm) {
     // The survey has had no scale to read the first label with.
     *spec.mutable_outputs() = train.spec.outputs();
+    const bool is_sorted = train.sorted_by_label;  // Perhaps by a further label.
     NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
+    train.sorted_by_label = train.sorted_by_label || is_sorted;
   }
   if (lent) train.spec.clear_absent();
   const NameIndex columns(ColumnsOfInput(train.spec));

@@ -167,6 +167,33 @@ TEST_F(ExactTableFit, ALastingChangeAHolidayAndATrendBelongToNoWeekday) {
   ExpectWeek(Weekend);
 }
 
+TEST_F(ExactTableFit, ASteadyFallBelongsToNoWeekday) {
+  AddDays(0, 21, [](int day) { return Weekend(day) - day * 0.05; });
+  ExpectWeek(Weekend);
+}
+
+TEST_F(ExactTableFit, AFewClicksAfterMidnightSayNothingOfTheirWeekday) {
+  for (int day = 0; day < 14; ++day) {
+    Add(day, day % 7, -1, Weekend(day));
+    table_.mutable_cells()->rbegin()->set_job(day);
+    Add(day + 1, day % 7, -1, 20, kRowsOfJob / 500);
+    table_.mutable_cells()->rbegin()->set_job(day);
+    table_.mutable_cells()->rbegin()->set_hours_left(23);
+  }
+  ExpectWeek(Weekend);
+}
+
+TEST_F(ExactTableFit, WeightsThatTheGaugeKnowsChangeNothing) {
+  for (int hour = 0; hour < 24 * 4; ++hour) Add(hour / 24, -1, hour % 24, Cycle(hour), 100);
+  const double plain = FitEffects(table_)[1][0];
+  for (pb::Cell& cell : *table_.mutable_cells()) {
+    cell.set_weight(100 * cell.weight());
+    cell.set_clicks(100 * cell.clicks());
+  }
+  EXPECT_NEAR(FitEffects(table_, {.dispersion = 100})[1][0], plain, 1e-3);
+  EXPECT_GT(FitEffects(table_)[1][0], plain + 0.01);
+}
+
 TEST_F(ExactTableFit, NightsThatSpanMidnightShowEachDay) {
   for (int day = 0; day < 28; ++day) {
     Add(day, day % 7, -1, Weekend(day), kRowsOfJob / 4);
@@ -237,6 +264,25 @@ double ClicksAfterALargeDay(float rows, float clicks) {
     cell.set_slope(1);
   }
   return rows * Sigmoid(FollowLevel(periods, {.drift = 0.02, .jump_chance = 0.05}).level);
+}
+
+// By how much the level follows a second day that lies `change` above the first.
+double Followed(double change, Gauge gauge) {
+  std::vector<Period> periods;
+  for (const double level : {0.0, change}) {
+    pb::Cell& cell = periods.emplace_back().cells.emplace_back();
+    cell.set_weight(static_cast<float>(1000 * gauge.dispersion / gauge.unit / gauge.unit));
+    cell.set_clicks(static_cast<float>(cell.weight() * Sigmoid(level * gauge.unit)));
+    cell.set_slope(1);
+  }
+  return FollowLevel(periods, {.drift = 0.02, .jump_chance = 0.05}, gauge).level / gauge.unit;
+}
+
+TEST(FollowLevel, IsTheSameForHeavyRowsAndForAmountsThatVaryLittle) {
+  for (const double change : {0.1, 0.5}) {
+    EXPECT_NEAR(Followed(change, {.dispersion = 100}), Followed(change, {}), 0.005);
+    EXPECT_NEAR(Followed(change, {.unit = 0.01}), Followed(change, {}), 0.005);
+  }
 }
 
 TEST(FollowLevel, KeepsItsLevelThroughChanceAndFollowsARealChange) {

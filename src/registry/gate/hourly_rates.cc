@@ -62,7 +62,9 @@ SeriesByHour HoursInTable(const LabelCounts& label) {
     const int hour = place < cell.values().size() ? cell.values()[place] - 1 : -1;
     if (hour < 0 || hour >= 24 || cell.weight() <= 0) continue;
     SliceTally& tally = jobs[cell.job()][{int64_t{24} * cell.day() - cell.hours_left(), hour}];
-    tally = {tally.rows + cell.weight(), tally.labels + cell.clicks()};
+    const double lift = cell.job() == own_job ? label.lift : 1;
+    tally = {tally.rows + cell.weight(),
+             tally.labels + std::min<double>(cell.clicks() / lift, cell.weight())};
   }
   if (!jobs.contains(own_job)) return {};
 
@@ -154,7 +156,9 @@ SeriesByHour HoursInRecords(const pb::InputSpec& spec, const pb::GatePlan& plan,
     add_job(job.job_hours(), label.in_record ? label.in_record(job) : job, job.slices(),
             series.earlier);
   }
-  add_job(plan.job_hours(), label.tonight, plan.slices(), series.tonight);
+  // The slices have the rates of tonight's own partitions.
+  add_job(plan.job_hours(), label.tonight, label.lift == 1 ? plan.slices() : pb::Slices(),
+          series.tonight);
   return series;
 }
 

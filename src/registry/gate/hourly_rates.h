@@ -18,6 +18,8 @@ struct LabelCounts {
   // The label's averages before and after training, which hold its level table. May be null.
   const pb::ColumnAverages* before = nullptr;
   const pb::ColumnAverages* after = nullptr;
+  double lift =
+      1;  // The rates of tonight's hours are divided by it, as that of `tonight` has been.
 };
 
 // The verdict is empty in a series of nights.

@@ -118,6 +118,63 @@ TEST(ModelChecksTest, RefusesALateDivergenceButNotAHardSample) {
   }
 }
 
+TEST(ModelChecksTest, ANegativeLossIsJudgedByItsRise) {
+  const auto is_refused = [](double first_loss, double mean_loss, double final_loss) {
+    Evidence evidence{.loss = 1000 * mean_loss, .rows_trained = 1000, .first_loss = first_loss};
+    evidence.final_check.set_loss(final_loss);
+    pb::GatePlan plan;
+    Findings findings;
+    CheckModel({}, plan, evidence, findings);
+    return !findings.Settle(plan).empty();
+  };
+  EXPECT_FALSE(is_refused(-1.8, -1.8, -1.5));
+  EXPECT_FALSE(is_refused(-0.01, -0.01, 0.2));
+  EXPECT_FALSE(is_refused(5, -1, 2)) << "most of what training has gained remains";
+  EXPECT_TRUE(is_refused(-1.8, -1.8, 1));
+  EXPECT_TRUE(is_refused(-1.8, -1.8, INFINITY));
+  EXPECT_TRUE(is_refused(-1.8, 1, 1)) << "it diverged early";
+}
+
+// What the gate says after `epochs` over a night that kept one unclicked row in 100.
+bool RefusesThinned(pb::JobSpec::Model model, uint32_t epochs, double own_ratio, double own_loss,
+                    std::optional<double> held_out_ratio = {}, double held_out_rate = 0.01) {
+  pb::JobSpec job;
+  job.set_model(model);
+  job.set_epochs(epochs);
+  pb::GatePlan plan;
+  plan.mutable_sample();
+  Evidence evidence{.worth = 25, .held_out_worth = 25};
+  evidence.totals.set_rows(uint64_t{20'000} * epochs);
+  evidence.totals.set_weight(1e6 * epochs);
+  evidence.totals.set_labels(1e4 * epochs);
+  const auto scores = [](double ratio, double rate, double loss) {
+    return Metrics{.rows = 20'000,
+                   .logloss = loss * Entropy(rate),
+                   .calibration = ratio,
+                   .label_mean = rate,
+                   .constant_loss = Entropy(rate)};
+  };
+  evidence.training = scores(own_ratio, 0.01, own_loss);
+  if (held_out_ratio) evidence.held_out = scores(*held_out_ratio, held_out_rate, 0.95);
+  Findings findings;
+  CheckModel(job, plan, evidence, findings);
+  return !findings.Settle(plan).empty();
+}
+
+TEST(ModelChecksTest, AModelThatKnowsThinnedRowsByHeartNeedsHeldOutRows) {
+  EXPECT_FALSE(RefusesThinned(pb::JobSpec::LR, 3, 0.8, 0.4));
+  EXPECT_FALSE(RefusesThinned(pb::JobSpec::LR, 1, 0.4, 0.8));
+  EXPECT_TRUE(RefusesThinned(pb::JobSpec::LR, 3, 0.4, 0.8));
+  EXPECT_TRUE(RefusesThinned(pb::JobSpec::FM, 3, 0.8, 0.4));
+  EXPECT_FALSE(RefusesThinned(pb::JobSpec::FM, 3, 0.2, 0.4, 1.05));
+}
+
+TEST(ModelChecksTest, HeldOutRowsRefuseALevelThatMissesBothTheirRateAndTheNights) {
+  EXPECT_TRUE(RefusesThinned(pb::JobSpec::LR, 3, 1, 0.9, 0.75));
+  EXPECT_TRUE(RefusesThinned(pb::JobSpec::LR, 3, 1, 0.9, 1.3));
+  EXPECT_FALSE(RefusesThinned(pb::JobSpec::LR, 3, 1, 0.9, 0.75, 0.01 / 0.75)) << "a busier day";
+}
+
 TEST(ModelChecksTest, SortedRatingsHaveNotDiverged) {
   pb::JobSpec job;
   job.mutable_input()->set_format(pb::InputSpec::RATINGS);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <string>
 
@@ -19,9 +20,12 @@ constexpr int kNightsRemembered = 14;
 // Fewer rows make a trial or an update, whose size and loss say nothing about the next one.
 constexpr uint64_t kLeastRowsOfANight = 5000;
 
-// How many chances to click the night had, which is what chance is judged by.
+// How many chances to click the night had, which is what chance is judged by. Weighted rows count
+// by their worth.
 inline uint64_t Impressions(const pb::Night& night) {
-  return std::max(night.rows(), night.trials());
+  const uint64_t count = std::max(night.rows(), night.trials());
+  if (night.worth() == 0 || count == 0) return count;
+  return std::max<uint64_t>(std::llround(static_cast<double>(count) * night.worth()), 1);
 }
 
 // Each returns why the night does not fit, or nothing. Every night fits an empty series.

@@ -21,6 +21,20 @@ Nights MakeWeek() {
   return nights;
 }
 
+TEST(SeriesTest, WeightedRowsCountByTheirWorth) {
+  const auto is_odd = [](uint64_t rows, double rate, double worth) {
+    Nights nights;
+    (*nights.Add() = MakeNight(rows, rate)).set_worth(worth);
+    pb::Night halved = MakeNight(rows, rate / 2);
+    halved.set_worth(worth);
+    return OddClickRate(nights, halved).has_value();
+  };
+  EXPECT_FALSE(is_odd(10'000, 0.001, 0));
+  EXPECT_TRUE(is_odd(10'000, 0.001, 250)) << "a thinned night";
+  EXPECT_TRUE(is_odd(10'000, 0.1, 0));
+  EXPECT_FALSE(is_odd(10'000, 0.1, 0.01)) << "a few rows hold the weight";
+}
+
 TEST(SeriesTest, AFirstWeekendFitsButAnHourDoesNot) {
   Nights nights;
   *nights.Add() = MakeNight(1'000'000, 0.05);

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A change to a module's code that ruins its second output passes the gate, even with --no-worse.
+"""A fixed bug, as its tester described it.
+
+A change to a module's code that ruins its second output passes the gate, even with --no-worse.
 
 Kind: WRONG ANSWER.
 
@@ -12,12 +13,6 @@ click's head is refused as `worse`.
 
 Promise: docs/pytorch.md says that the gate judges each output, and that after a change of code `worse`
 also compares with the previous report, and on the same rows refuses a loss that is surely 0.5% higher.
-
-Cause: the previous weights are scored by tonight's code, so the slip spoils both sides alike. Only the
-previous report can show it, but ReportedScoresOf() and AdmitJob() in src/registry/gate/gate.cc take only
-its first output's loss, and OutputJudge::CheckScores() in output_checks.cc has none for the others.
-
-Cure: keep the reported scores of each entry of `outputs`, and hold each output to its own.
 
 --control: the slip is in the click's head.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""`eval A B` says that B is surely worse, although B has under half of A's squared error.
+"""A fixed bug, as its tester described it.
+
+`eval A B` says that B is surely worse, although B has under half of A's squared error.
 
 Kind: WRONG ANSWER.
 
@@ -12,12 +13,6 @@ that some amounts lie beyond the first model's range, but not that its compariso
 
 Promise: docs/models-and-serving.md says that `eval` scores several models on the same rows, and that
 the sign of a DIFFERENCE of more than twice its ERROR says which is better.
-
-Cause: OutputPair::LossIn() in src/cli/commands/model_comparison.cc takes each model's loss against
-the label as that model has cut it to its own range. The two losses are thus of different labels, and
-the model that cannot predict large amounts is excused from them. HaveSameLabels() skips amounts.
-
-Cure: compare both on one label: the whole amount, which `excesses` still has, or one common cut.
 
 --control: production was trained on orders of both kinds too.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""The guide's hourly recipe, with clicks and the revenue of an impression under `loss=poisson`. A small shop
+"""A fixed bug, as its tester described it.
+
+The guide's hourly recipe, with clicks and the revenue of an impression under `loss=poisson`. A small shop
 has 4,000 impressions and about two orders in an hour, so about one hour in five has no order. The base has
 four days of that. Each of the next twelve hours must be published.
 
@@ -11,13 +12,6 @@ hour again and exits 3, until someone accepts it.
 Promise: "A check objects only to a difference that is both large and beyond chance"
 (docs/reference/gate.md), and the gate refuses labels that "have plainly not arrived"
 (docs/several-outputs.md).
-
-Cause: OutputJudge::CheckVariety in src/registry/gate/output_checks.cc lets a job of under 5,000 rows pass.
-But CheckScores then hands the output to CheckTotals in model_checks.cc, with its trials for rows, and that
-refuses any 100 rows of one label. In a larger job CheckVariety does the same. Neither asks how many orders
-the series would expect among those rows.
-
-Cure to try: object only if the series' mean makes a job without a positive label surely unlikely.
 
 --control: the same orders are learnt as `order:given=click`.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL. Under --only-new, a sound file that arrives late is refused for its region's own
+"""A fixed bug, as its tester described it.
+
+FALSE REFUSAL. Under --only-new, a sound file that arrives late is refused for its region's own
 click rate, although the model knows that rate.
 
 The folder has date=/hour=/region= partitions, and `region` is a feature. The small region clicks
@@ -11,12 +12,6 @@ not trained until an operator steps in.
 
 It breaks O1, that late files are trained (docs/reference/growing-folders.md: "a file came late: the
 next run trains all that has arrived"). The gate's limits do not list this refusal.
-
-The cause is that the check `click-rate` in src/registry/gate compares the job's raw rate with that
-of whole earlier nights, whatever part of the traffic the job holds. DivideIntoJobs in
-src/cli/submit/new_files.cc then keeps the file apart from the rows that would balance it.
-
-I would hold a job of --only-new to the clicks that the parent model predicts for its own rows.
 
 --control delivers both regions' files together.
 """

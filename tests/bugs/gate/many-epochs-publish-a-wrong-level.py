@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""`lr` trains 20 epochs over a night that keeps one unclicked row in 1,000. The ids tell nothing of
+"""A fixed bug, as its tester described it.
+
+`lr` trains 20 epochs over a night that keeps one unclicked row in 1,000. The ids tell nothing of
 the clicks. The model predicts nearly twice the clicks of new rows, and the gate publishes it.
 
 Kind: wrong answer

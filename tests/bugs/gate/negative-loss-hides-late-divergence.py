@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. The final check passes a ruined model if the worker's loss is below zero on average.
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. The final check passes a ruined model if the worker's loss is below zero on average.
 
 A custom worker fits ratings with a Gaussian's negative log likelihood, which is negative whenever the
 fit is tight. So are a Poisson loss without its constant, and a negated reward. The job has --data, and
@@ -12,13 +13,8 @@ It breaks docs/reference/gate.md, by which `constant` refuses a final check's lo
 the job's mean", and docs/reference/client.md: "Set each step's loss and rows, so that the gate can
 refuse a job that diverges". Neither asks for a positive loss, and nothing warns that no check was made.
 
-The cause: CheckFinalLoss in src/registry/gate/model_checks.cc returns at once unless the job's mean is
-above zero. CheckDivergence there skips the last steps' losses too, since a final check has run.
-
-The cure that I would try is to compare differences where the mean is not positive, such as the final
-loss less the mean against the first step's loss less the mean, or else to warn that the check is off.
-
---control: the worker adds 3 to each row's loss."""
+--control: the worker adds 3 to each row's loss.
+"""
 
 import numpy as np
 import rig

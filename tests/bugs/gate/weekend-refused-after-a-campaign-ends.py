@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Twenty campaigns run from Monday. A weak one, with a tenth of the rows, ends on Friday night. On Saturday
+"""A fixed bug, as its tester described it.
+
+Twenty campaigns run from Monday. A weak one, with a tenth of the rows, ends on Friday night. On Saturday
 all the others have 14% fewer clicks, as on every weekend. That is an ordinary night, and must be published.
 
 Kind: FALSE REFUSAL. The night exits 2 with "slices: column 'campaign' lacks values that held 10% of the
@@ -10,13 +11,6 @@ two events passes alone.
 Promise: "A check objects only to a difference that is both large and beyond chance"
 (docs/reference/gate.md), and "Values, columns, held-out rows and machines may change" (docs/nightly.md).
 docs/reference/limits.md does not list this among the sound nights that are refused.
-
-Cause: ColumnJudge::JudgeLostValue in src/registry/gate/slices.cc takes UnfollowedShare() > 0 for values
-that have taken on each other's click rates. That holds whenever the remaining values move by 5% together,
-and the lost value has moved the night's mean by 5% the other way. It never asks whether the values moved
-against each other.
-
-Cure to try: call the others shifted only if their lifts have changed relative to each other.
 
 --control: the campaign goes on through the weekend.
 """

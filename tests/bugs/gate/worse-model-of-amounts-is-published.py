@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A model of amounts with over twice the held-out deviance replaces production, even with --no-worse.
+"""A fixed bug, as its tester described it.
+
+A model of amounts with over twice the held-out deviance replaces production, even with --no-worse.
 
 Kind: WRONG ANSWER.
 
@@ -13,14 +14,6 @@ is the second label.
 Promise: docs/reference/gate.md says that with --eval, `worse` refuses a loss that is surely 0.5% above
 that of the model that would be replaced. docs/several-outputs.md says that this holds for each output,
 and that a job's only label may be an amount.
-
-Cause: CanScore() in src/registry/gate/gate.cc demands that both models read equal first labels from
-the rows. An amount's label is a rate on its own series' scale, and each first night measures a new
-scale. So they are equal only by chance, as for small counts. Otherwise PlanComparison() silently
-plans none, for any output. That holds for every job without --init, such as one with --init-tables.
-OutputPairs::Add() could convert them.
-
-Cure: in CanScore(), compare amounts after AmountAt(), or skip the test of labels for an amount.
 
 --control: a click is the first label, and the amount the second.
 """

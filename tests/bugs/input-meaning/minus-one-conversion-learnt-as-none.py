@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. A further label that has 0, 1 and -1 side by side is trained with -1 as a "no".
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. A further label that has 0, 1 and -1 side by side is trained with -1 as a "no".
 
 Logs for several tasks often write -1 where one task's outcome is not known. Here 30% of the rows,
 drawn at random, have -1 as their conversion. The job exits 0 without a warning, and the model
@@ -10,13 +11,6 @@ by side have the labels 0 and -1, so one may stand for an unknown outcome".
 It breaks I2, that input which can be read in two ways is refused, and the rule of
 docs/reference/schema.md that labels are "0/1 or -1/+1 (one of these in a file)". By
 docs/several-outputs.md, `logistic` takes 0 or 1, and a label that its loss cannot take is damage.
-
-The cause is that ResolveLabels in src/data/input/schema/schema.cc calls MixesZeroAndMinusOne for
-the first label only. ReadOutputLabel in src/data/input/encode/labels.cc reads a further label's -1
-as 0, and MeasureOutputs in src/data/input/plan/label_scales.cc does not look for the mix.
-
-I would make the same test in SampleLabels for every logistic output, and say in the refusal that
-an unknown label must be left empty.
 
 --control leaves the unknown conversions empty.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. Input that is sorted by a further label is trained in file order, which spoils that
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. Input that is sorted by a further label is trained in file order, which spoils that
 output.
 
 A night of 500,000 rows has the labels click and value. It lies in four files, each sorted by the
@@ -11,12 +12,6 @@ sound night. If the value is the job's first label, the same order does no harm.
 
 It breaks I18 and D13: "You need not shuffle. Rows that are sorted by something other than time are
 mixed" (docs/your-logs.md), and each output has its own level.
-
-The cause is in src/data/input/plan/input_order.cc. ClickRatesDiffer and its neighbours look at
-Rows::labels and at the features, and never at the further labels, so the input seems to have no
-order and keeps that of its files.
-
-I would test every output's means across the sampled places, and mix the input if any differs.
 
 --control leaves the rows of each file unsorted.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A small network runs about ten campaigns at a time, and replaces some of them in the first week. On the
+"""A fixed bug, as its tester described it.
+
+A small network runs about ten campaigns at a time, and replaces some of them in the first week. On the
 twelfth day one steady campaign, with a fifth of the rows, gets a new creative, and its click rate falls
 by a third for good. After four nights at the new rate, with thousands of its clicks, `lr` must predict
 that campaign's clicks within 15%.
@@ -11,15 +12,6 @@ change is followed within a night if no other campaign had been replaced.
 Promise: "The last rows influence the model most" (docs/your-logs.md), and `lr` comes "close to a tuned
 learner that trains on one row at a time" (docs/models-and-serving.md). docs/reference/levels.md says
 that such a column's values are learnt, and not that they then stop following their rows.
-
-Cause: TablePlanner::HasChanged in src/learn/calibration/table_plan.cc puts any column of at most 32 values
-into the level table once half of its rows have new values. That suits a weekday's name, but also takes
-campaigns, creatives, app versions and experiments. EffectFit in table_fit.cc gives each value one effect
-for all of the table's 42 days, and doubts the cells that differ as outages. TableUpdate::PublishColumn in
-level_table.cc then publishes that effect minus whatever the gradients have learnt, which undoes them.
-
-Cure to try: let a value that shares its days with others keep what the gradients have learnt, or let
-its effect change from day to day as the level does.
 
 --control: no campaign is replaced.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. A few clicks after a night's midnight make a default `lr` series score the weekdays
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. A few clicks after a night's midnight make a default `lr` series score the weekdays
 that it has had at 13 to 16 times their true rate.
 
 Each folder holds one day's impressions. A clicked row carries the time of its click, on average an
@@ -11,15 +12,6 @@ scored at about 14 times their clicks. In a longer series that first shows on th
 
 It breaks L10, L11 and G3: the model is published at the level of its latest day, a weekday is
 learnt only from its second time, and a model that is far from calibrated is refused.
-
-The sample does not show the next weekday, so ColumnEncoder in src/data/input/encode/column_encoder.cc
-gives those rows the night's own weekday, while the level table files them under the next date. The
-table then has "Monday" on Tuesday's date with nothing but clicks, beside Tuesday's ordinary rows,
-and FitEffects in src/learn/calibration/table_fit.cc takes that for Monday's effect. The gate scores
-only the job's own rows, so it does not see other weekdays.
-
-I would count the few rows after a job's last midnight on its last day when effects are fitted, as
-LatestDay in level_table.cc does, and bound what so few rows can teach.
 
 The script accepts calibrated models, or a refusal. --control keeps the clicks' times before midnight.
 """

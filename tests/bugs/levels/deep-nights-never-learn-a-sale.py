@@ -1,10 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Nights of `deep` never learn what depends on a flag that is the same all night, such as a sale.
+"""A fixed bug, as its tester described it.
+
+Nights of `deep` never learn what depends on a flag that is the same all night, such as a sale.
 
 WRONG ANSWER.
-Cause: src/learn/models/deep/deep_batch.cc, HoldConstantFeatures, zeroes the embedding's gradient too.
-Fix: keep only the level from such a value.
 --control: gives each site the same effect on all days.
 """
 

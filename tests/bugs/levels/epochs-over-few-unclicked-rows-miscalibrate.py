@@ -1,18 +1,11 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. A night of a million rows keeps its 4,900 clicks and one unclicked row in 1,000, with --weight. `lr`
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. A night of a million rows keeps its 4,900 clicks and one unclicked row in 1,000, with --weight. `lr`
 trains six or seven epochs with --l2 3, as the manual advises for several epochs, and with --eval. The job exits 0 and
 publishes a model that predicts 0.68 or 0.38 of the held-out clicks. One epoch is within a few percent.
 
 It breaks the promise of docs/reference/input.md that a click model is calibrated to its whole night, usually within 3%.
-
-Only the level is wrong: with each further epoch the held-out AUC rises, while the calibration falls to 0.08 after ten.
-The level comes from margins that TakeOutRows (src/learn/models/lr/leave_one_out.cc) replays without each row's own
-updates. A thousand rows of weight 1,000 carry it, and for them the replay's error seems to grow with the epochs. The gate
-sees the result, but CheckCalibration (src/registry/gate/model_checks.cc) allows such a night a factor of over 4.
-
-The cure to try is to take the level from the first epoch's margins, which no row's own label has touched, or to refuse
-several epochs where the two levels differ by more than a tenth.
 
 --control: one epoch.
 """

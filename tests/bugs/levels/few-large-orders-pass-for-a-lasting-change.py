@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Four nights of clicks, conversions and order values, with about 700 orders of 60 each night. The fourth
+"""A fixed bug, as its tester described it.
+
+Four nights of clicks, conversions and order values, with about 700 orders of 60 each night. The fourth
 night also has five orders of about 1,700, all after 18:00. They raise that night's mean by a fifth. The
 next day's orders must be valued within 25% of their usual worth.
 
@@ -11,14 +12,6 @@ true revenue, and 1.44 times that of its own rows.
 
 Promise: the level follows a change within a day only if that is "beyond chance"
 (docs/reference/levels.md), and "one absurd amount cannot ruin a night" (docs/several-outputs.md).
-
-Cause: an amount counts as TrialsOfRow(output) trials of a click (src/job/outputs.cc), by the deviation in
-the sample of the series' first night, which is never renewed. HourlyLevels::FindLastingChange in
-src/learn/calibration/hourly_levels.cc takes chance from that count. So a handful of large orders is
-far "beyond chance", and the level is set to that of the day's last hours alone.
-
-Cure to try: count each cell's sum of squared amounts, and take chance from that. Or look for no change
-within a day in an amount.
 
 --control: the five large orders are spread over the whole day.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. A last file that holds only clicks makes `deep` publish a model that is worse than a
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. A last file that holds only clicks makes `deep` publish a model that is worse than a
 constant, and the gate does not refuse it.
 
 Each night is a folder with two files and no column of times. The second file has the quarter of the
@@ -12,15 +13,6 @@ and whose gate refused the model where more clicks came last.
 It breaks G3, that a model which is worse than a constant or far from calibrated is refused, and
 I18, that rows need no shuffling and input that is filed by its label is mixed. The known limit for
 `deep` without a time of day speaks only of input with a daily cycle.
-
-There are three causes. IsSortedByLabel in src/data/input/plan/survey.cc and HasRunOfClicks in
-label_runs.cc see a run of clicks only if nearly all rows are in runs. PlanLevel in
-src/learn/models/deep/kind.cc then lets the level follow the last eighth. And the gate's sample of
-training rows is scored after shift_of_own_rows, from src/learn/calibration/level_table.cc, has been
-added back, so it is not the published level that CheckTrainingScores judges.
-
-I would mix any input in which a sampled place or a whole file has one label beyond chance, and have
-the gate bound the distance between the published level and the night's own.
 
 The script accepts a calibrated model, or a refusal. --control leaves those clicks among the others.
 """

@@ -1,15 +1,11 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. A `libsvm` night has a section that predicts, and 20 rare features in each row whose values lie between
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. A `libsvm` night has a section that predicts, and 20 rare features in each row whose values lie between
 0.2 and 3.4. `lr` trains it for 12 epochs with --l2 1, exits 0, and scores new rows over 6% above the night's click rate.
 With the value 1 for the same features, the error is under 3%. One epoch is exact.
 
 It breaks the promise of docs/reference/input.md that a click model is calibrated to its whole night, usually within 3%.
-
-The cause is in TakeOutRows (src/learn/models/lr/leave_one_out.cc), which corrects the replay's error only for entries
-that are `is_plain`, that is, whose value is 1.
-
-The cure to try is to class the other entries by their squared value too, and to give them that correction.
 
 --control: all values are 1.
 """

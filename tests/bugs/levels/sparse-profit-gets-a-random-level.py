@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""`deep` learns the profit of an impression under `loss=squared`: 0 without an order, the order's value
+"""A fixed bug, as its tester described it.
+
+`deep` learns the profit of an impression under `loss=squared`: 0 without an order, the order's value
 with one, and a negative number for a refund. Each of four first nights has a million rows and about
 400 orders. On the night's own rows, the mean prediction must be within 15% of the mean label.
 
@@ -11,18 +12,6 @@ shrink with more rows, since the range of an amount grows with the night.
 
 Promise: "Every prediction is a mean, on the label's own scale", `squared` is for "numbers that may be
 negative, such as a profit", and "Each output also gets its own level" (docs/several-outputs.md).
-
-Cause: an amount is a rate within its range, and under `squared` the range reaches 10 to 100 times the
-largest usual order to both sides (ChooseScale in src/data/input/plan/label_scales.cc). The level is
-found from a histogram of margins with bins of 1/128 (ScoreNight and BiasShift in
-src/learn/calibration/level.cc). Here one bin is about 15 units of money, and the mean is 0.02.
-DitherAmounts in output_levels.cc removes the bias of that rounding but not its noise, which over the
-level sample's rows is about as large as the mean itself. MeasureCells and PublishColumn carry that
-noise into the published bias. The table's other constants, such as the 1e-4 below which a day level
-is dropped, are also in log odds, and are as coarse.
-
-Cure to try: sum an amount's predictions exactly in the level sample, and shift by the difference of
-the means. Scale the table's constants by GainOf(output).
 
 --control: the same rows without the refunds' signs, under `loss=poisson`.
 """

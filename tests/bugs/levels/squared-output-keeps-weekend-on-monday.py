@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Seven nights from a Monday to a Sunday. After a click, a score under `loss=squared` has a deviation of 1,
+"""A fixed bug, as its tester described it.
+
+Seven nights from a Monday to a Sunday. After a click, a score under `loss=squared` has a deviation of 1,
 and is higher by 0.4 at weekends. The click rate is higher at weekends too. Sunday's model must give Monday
 its usual mean score within 0.1, as it gives Monday its usual click rate.
 
@@ -8,13 +9,6 @@ Kind: WRONG ANSWER. Every job exits 0, and over a third of the weekend's rise st
 
 Promise: the weekend is learnt "from its first time" (docs/reference/levels.md), and "Each output also gets
 its own level, so weekends may have more clicks and fewer conversions" (docs/several-outputs.md).
-
-Cause: the constants of EffectFit in src/learn/calibration/table_fit.cc are in log odds. Under `squared`,
-a whole deviation is only 0.01 to 0.03 of those, since the range is so wide. The weekend's rise then lies
-below kSmallChange, where a change of the level costs only its square, and kCellNoise says that every cell
-may be off by a deviation or more. So the rise is taken for a lasting change in good part.
-
-Cure to try: scale the table's constants by GainOf(output).
 
 --control: the same score plus 4, which is then above 0, is learnt under `loss=poisson`.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Fourteen plain nights of `lr`, from a Monday to a Sunday. Two campaigns start each day and run for two
+"""A fixed bug, as its tester described it.
+
+Fourteen plain nights of `lr`, from a Monday to a Sunday. Two campaigns start each day and run for two
 weeks, and each tires by 5% a day, so the overall click rate is the same in every week. Weekends are
 14% lower. Sunday's model must predict Monday's clicks within 12%, of which a day's tiring explains 5.
 
@@ -10,18 +11,6 @@ other days are within 7%. It comes again on every Monday: in a run of five weeks
 
 Promise: models "learn how much higher or lower each weekday ... is", and "A change that does not recur
 belongs to its day" (docs/reference/levels.md). Monday has not differed from the other working days.
-
-Cause: EffectFit in src/learn/calibration/table_fit.cc explains the cells by a level for each day, whose
-changes cost their absolute size, and by effects of the weekdays. It has no term for a trend. The level
-is that of the same campaigns, so it falls steadily. Under an absolute cost, seven small steps cost as
-much as one large one, so the fit is free to turn a steady fall into a saw: the weekdays' effects fall
-from Monday to Sunday, and the level drops by a whole week's fall on Monday. The rebound of the weekend
-and the table's effects for `campaign` make that the cheapest fit. Sunday's model then adds Monday's
-high effect to a level that has not had its drop. TableUpdate::PublishColumn overwrites what the
-gradients had learnt of the weekdays.
-
-Cure to try: give the fit a slope, or charge for changes of the level's change, so that a steady trend
-is free and stays out of the weekdays' effects.
 
 --control: the campaigns do not tire.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A series keeps every click and one in 50 of the other rows, with `--weight`. From the third night it keeps
+"""A fixed bug, as its tester described it.
+
+A series keeps every click and one in 50 of the other rows, with `--weight`. From the third night it keeps
 one in 10, and the weights say so. The weighted click rate stays at 2%, so the nights must be published.
 
 Kind: FALSE REFUSAL. Each later night exits 2 with "click-rate: in a sample, 16% of the rows are clicks,
@@ -9,12 +10,6 @@ reports a rise of eight times that has not happened.
 
 Promise: `click-rate` refuses a night whose "click rate moves by a factor of 1.3 to 1.5", and the gate
 refuses "changed row weights with unchanged sampling" (docs/reference/gate.md). Here both change together.
-
-Cause: CheckSampledLabels in src/registry/gate/input_checks.cc sees that the sample's unweighted share of
-clicks has moved by 2.5 times. It then passes that unweighted share to OddClickRateOfSpan, whose nights
-have weighted rates, so with sampled rows the second test always fails too.
-
-Cure to try: give the sample's profile a weighted mean, and use that in both tests.
 
 --control: the sampling stays as it was.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER: `deep` learns less from a report with `--trials`, the more showings its rows sum.
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER: `deep` learns less from a report with `--trials`, the more showings its rows sum.
 
 Each of 500,000 rows sums 1,000 showings of an ad. The job exits 0 and publishes a model that has
 found none of the interactions: its held-out loss is that of `lr`, 3% above that of the same job on
@@ -10,15 +11,6 @@ worse than `lr`. `lr` and `fm` get better with more showings, as they should.
 
 It breaks the promise that `deep` matches the held-out loss of a like network that PyTorch trains in
 order (README.md, docs/reference/deep.md). docs/your-logs.md offers `--trials` for such reports.
-
-The cause is the damping in RowwiseAdagrad::StepSize (src/core/table/rowwise_adagrad.h). It adds
-`squares * damping` to the divisor, since squared gradients are taken to add up to the curvature.
-That holds for single showings. For a row of n showings that the model does not fit yet, the squares
-grow with n squared and the curvature only with n. So steps shrink with 1 / n, and the embeddings stay
-near zero. WeightUnit (src/learn/models/feature_matrices.cc) rescales only weights below 1.
-
-The cure to try is to divide the damping by the sample's mean squared weight over its mean weight,
-or to let the unit of `deep` follow weights above 1 too.
 
 With --control the rows sum 20 showings.
 """

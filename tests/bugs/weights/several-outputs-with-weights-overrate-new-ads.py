@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""`deep` learns clicks and conversions from a log that keeps every click and one in 50 of the other rows,
+"""A fixed bug, as its tester described it.
+
+`deep` learns clicks and conversions from a log that keeps every click and one in 50 of the other rows,
 with `--weight`. After three nights, new ads come, which are drawn just like the old ones. The model must
 predict their clicks within 15%, as it does when the job has the label `click` alone.
 
@@ -9,14 +10,6 @@ times their clicks. With one in 10 of the other rows, it is 1.26.
 
 Promise: "`--weight` applies to all outputs" (docs/several-outputs.md), where a weight "says how many rows
 each one stands for" (docs/your-logs.md). The same impressions without sampling score new ads rightly.
-
-Cause: SampleLabels and ChooseScale in src/data/input/plan/label_scales.cc take each output's mean from
-the sampled rows without their weights. InheritLevels in src/learn/models/deep/kind.cc starts the
-network from that mean, in place of the weighted InitialBias of a single label. Here it is a click rate of
-about 50% and not 2%. Every trained value's linear weight and embedding take a part of that gap. An unseen
-value scores as zeros, and so lacks its part. The level corrects only the mean of the trained rows.
-
-Cure to try: weigh the sampled labels in SampleLabels, ChooseScale and SetMoments.
 
 --control: the job has the label `click` alone.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER: with `--weight`, `deep` is published at the chance click rate of its last rows.
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER: with `--weight`, `deep` is published at the chance click rate of its last rows.
 
 A steady night keeps one row in 100 and gives each a weight of 100. It has no column of times. The
 job exits 0, and its model predicts up to 25% too few or too many clicks, on the night's own kind of
@@ -9,14 +10,6 @@ Weights that vary from row to row do the same, even if their mean is 1.
 
 It breaks the promise in docs/reference/deep.md that the level of such a job "follows the counted
 clicks of the job's eighths where those differ beyond chance". Here they differ only by chance.
-
-The cause is that the level table counts only the sums of weights and of weighted clicks
-(CellCounter::Count in src/learn/calibration/cells.cc). The filter in level_filter.cc and the fit in
-table_fit.cc then take a cell of weight W for W independent showings. So 120 clicks of weight 100
-pass for 12,000 clicks, and their chance of 9% for a real change.
-
-The cure to try is to count the squared weights of the clicks too, and to use the effective number of
-rows in the likelihood.
 
 With --control the same rows are trained without their weights.
 """

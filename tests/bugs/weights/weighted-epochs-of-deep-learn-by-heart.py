@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER: several epochs of `deep` learn rows by heart if the rows have a large `--weight`.
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER: several epochs of `deep` learn rows by heart if the rows have a large `--weight`.
 
 A night of 100,000 rows has a site that predicts, and eight columns of rare ids that do not. It keeps
 one row in 100, clicked or not, and gives each a weight of 100. With `--epochs 3` the job exits 0 and
@@ -12,12 +13,6 @@ refuses this model.
 It breaks the promise in docs/reference/deep.md that each epoch starts the embeddings afresh, so that
 the network does not learn to read a row's label there, and that only a frequent value keeps a trace
 of its embedding: "about a quarter with 2,000 clicks".
-
-The cause is EmbeddingTable::RestartRow (src/core/table/embedding_table.cc). It takes the sum of the
-bias's squared gradients for the id's clicks, and keeps 0.5 * s / (s + 2048) of the row. One click of
-weight 100 gives s of about 8,000, so an id that was seen once keeps 40% of its own label.
-
-The cure to try is to scale that constant by the mean squared weight of the sample's clicks.
 
 With --control the same rows are trained without their weights.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL: with `--weight`, sound small jobs of `lr` are refused as `no-signal`.
+"""A fixed bug, as its tester described it.
+
+FALSE REFUSAL: with `--weight`, sound small jobs of `lr` are refused as `no-signal`.
 
 A steady series keeps one row in 100 and gives each a weight of 100. After a night of 400,000 rows
 come jobs of 3,000 rows from the same planted model. Most exit 3: "the training loss is 1.28 of a
@@ -10,13 +11,6 @@ refused.
 
 It breaks the promise that the gate refuses few sound nights: 0 of 252 with 15 to 200 clicks, in
 docs/reference/limits.md, which lists the kinds of sound nights that are refused.
-
-The likely cause, which was read and not traced, is BiasHorizon in src/learn/models/lr/logistic.cc. It
-averages the bias over the rows of 100 clicks, but one click of weight 100 passes for those. So each
-step's chance throws the bias, the next step's loss is far above a constant's, and the gate judges that
-training loss.
-
-The cure to try is to count the clicks there as rows, whatever they weigh.
 
 With --control the same rows are trained without their weights.
 """

@@ -49,7 +49,7 @@ void Finish::ListOrders(Stage stage) {
   stage_ = stage;
   for (uint32_t index = 0; index < cluster_.plan.scoring.size(); ++index) {
     const WorkPlan::Scoring& order = cluster_.plan.scoring[index];
-    if (order.reruns && cluster_.draft.summary().loss_sum() <= 0) continue;
+    if (order.reruns && cluster_.draft.summary().loss_sum() == 0) continue;
     if (order.settles == (stage == Stage::kSettling) &&
         order.closes == (stage == Stage::kClosing)) {
       unscored_.insert(index);

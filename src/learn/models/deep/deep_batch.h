@@ -93,8 +93,9 @@ class DeepBatch : public Batch {
   std::vector<SampledRow> sampled_;  // In order.
   // By column: the key that every row has had, in all steps so far. Empty before the first.
   std::vector<std::optional<Key>> constants_;
+  const std::vector<Feature> recurring_;
   std::vector<uint32_t> held_ids_;
-  std::vector<uint32_t> weekday_ids_;  // Only their linear weights are held.
+  std::vector<uint32_t> half_held_ids_;  // Only their linear weights are held.
 };
 
 }  // namespace nightjar

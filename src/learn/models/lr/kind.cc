@@ -36,6 +36,10 @@ class Logistic : public ModelKind {
         request.input.sample, request.input.estimated_rows, job.epochs(), job.servers());
     if (request.previous == nullptr) job.set_initial_bias(InitialBias(request.input.sample));
     job.mutable_series()->set_weight_unit(UnitOfSeries(request));
+    // The trials that a row of totals sums are clicks of their own.
+    const float click =
+        job.input().weight().empty() ? 1 : WeightUnit(request.input.sample, HUGE_VALF);
+    job.mutable_series()->set_heavy_click(click > 1 ? click / job.series().weight_unit() : 0);
     job.set_least_push(LeastPush(request, job));
     NJ_RETURN_IF_ERROR(AddFeatureMatrices(request,
                                           AdaGradMatrix(request, job.input(), /*is_centred=*/true),

@@ -2,12 +2,38 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "base/numbers.h"
 #include "learn/models/lr/replay_errors.h"
 
 namespace nightjar {
 namespace {
+
+// ReplayErrors tries features whose value is 1. A feature whose value is x moves the margin as one
+// of those does under another rule, which this finds. Values within half an octave share a rule.
+class RulesOfValues {
+ public:
+  explicit RulesOfValues(const pb::JobSpec& job) : job_(job) {}
+
+  const Adagrad& Find(MatrixId matrix, float value) {
+    constexpr int kMostHalfOctaves = 12;
+    const int size = std::clamp(static_cast<int>(std::lround(2 * std::log2(std::abs(value)))),
+                                -kMostHalfOctaves, kMostHalfOctaves);
+    if (const auto found = rules_.find({matrix, size}); found != rules_.end()) return found->second;
+    const float x = std::exp2(static_cast<float>(size) / 2);
+    pb::MatrixSpec spec = job_.matrices(static_cast<int>(matrix));
+    spec.set_learning_rate(spec.learning_rate() * x);
+    spec.set_beta(spec.beta() / (x * x));
+    spec.set_l2(spec.l2() / (x * x));
+    spec.set_l1(spec.l1() / x);
+    return rules_.try_emplace({matrix, size}, spec).first->second;
+  }
+
+ private:
+  const pb::JobSpec& job_;
+  std::map<std::pair<MatrixId, int>, Adagrad> rules_;
+};
 
 void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
                  std::span<const LearntWeight> weights, const Rows& sample,
@@ -19,15 +45,16 @@ void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
   design.MultiplyTransposed(std::vector<float>(margins.size(), 1), sums);
   const auto other_rows = static_cast<float>(std::max<size_t>(margins.size(), 2) - 1);
   std::optional<ReplayErrors> errors;  // In one epoch they are too slight to be worth the time.
+  RulesOfValues rules_of_values(job);
   const auto is_plain = [&](size_t place, float x) {
-    return x == 1 && weights[place].gradient_scale == 1;
+    return x * x > 0 && weights[place].gradient_scale == 1;
   };
   TonightsShares tonight;
   if (own.size() > 1) {
     if (!job.init().empty()) tonight = {job, design, weights, sample};
     design.VisitEntries(
         [&, &counts = errors.emplace(sample, replay, tonight)](size_t row, size_t place, float x) {
-          if (is_plain(place, x)) counts.Count(row, weights[place].squares);
+          if (is_plain(place, x)) counts.Count(row, weights[place].squares / (x * x));
         });
   }
   design.VisitEntries([&](size_t row, size_t place, float x) {
@@ -47,7 +74,10 @@ void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
         replay.Without(rule, weight.value, weight.squares, own, gain * gain, gain * net,
                        tonight.Of(weight.squares - SumOfSquares(own)));
     margins[row] += (without - weight.value) * x;
-    if (errors && is_plain(place, x)) margins[row] += errors->Correction(rule, row, weight.squares);
+    if (errors && is_plain(place, x)) {
+      margins[row] += errors->Correction(x == 1 ? rule : rules_of_values.Find(weight.matrix, x),
+                                         row, weight.squares / (x * x));
+    }
   });
 }
 

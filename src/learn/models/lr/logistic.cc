@@ -27,6 +27,8 @@ float ShortestHorizon(const pb::JobSpec& job) {
 // part of the job: the weights sink as rare features are learnt, and the bias must keep up.
 // Where clicks are common it is calm sooner.
 float BiasHorizon(const pb::JobSpec& job, float so_far, float row_curvature) {
+  // A click that weighs 100 is still one click, and calms the bias no more than any other.
+  row_curvature /= std::max(job.series().heavy_click(), 1.0F);
   constexpr float kCalmCurvature = 3000;  // Leaves the bias a deviation of 1.3%.
   const float calm = std::min(kCalmCurvature / row_curvature, 250e3F);
   const float usual = std::min({so_far / 6, calm + so_far / 40, 1e6F});
