@@ -93,6 +93,8 @@ The source sent second copies beside the first ones. Perfect priorities would on
 
 Three pairs of machines could do it in 11 s, but only if an attempt could go on serving while its successor copies. That changes the replicas' protocol, and was not built. [A script](../tests/bugs/handover/ring-outlasts-its-notice.py) that demands it is expected to fail.
 
+Such a ring now [pauses for a save point](notices.md#a-ring-whose-copy-cannot-finish), so it loses no row.
+
 A first rig filled the table in one step. Its two receivers were replaced as hung every 18 s, which looked like a new bug. But each shard's log was then one frame of 16 MB, and a link must carry a frame in 12 s.
 
 ## Wrong guesses

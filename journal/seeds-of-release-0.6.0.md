@@ -42,7 +42,7 @@ The partition was the worst of these, and the standard mix never showed it, sinc
 
 ### No room for a second replica
 
-In seeds 8030474 and 8702314, a job with a range of workers loses machines, and some shards are left with one replica. The only machine that could take a server runs tasks for which no other machine has memory. The search for room never takes memory from a task, so it finds nothing, although the job could run with fewer workers. In the first seed those tasks are already leaving, but they cannot finish their splits while the shards are down. The job waits, and its status asks for a machine. `simulation_8030474_open` is expected to fail.
+In seeds 8030474 and 8702314, a job with a range of workers loses machines, and some shards are left with one replica. The only machine that could take a server runs tasks for which no other machine has memory. The search for room never takes memory from a task, so it finds nothing, although the job could run with fewer workers. In the first seed those tasks are already leaving, but they cannot finish their splits while the shards are down. The job waits, and its status asks for a machine. It has [since been fixed](bugs/elastic-job-keeps-room-from-replica.md).
 
 The search could leave such tasks out of its count, but they would then overfill another machine. The right cure is the one that [the planner's entry](one-planner.md#what-remains) names for leaving tasks: the rest of a begun split goes to another task.
 

@@ -20,4 +20,6 @@ before = fleet.await_whole("night", 200)
 left = fleet.preempt([*fleet.servers_of(before), *([] if rig.CONTROL else [master])])
 successor.boot()
 took = fleet.advances("night", 35, beyond=sum(rig.steps_of(before)))
+# A new master's status may jump by the steps that were taken while there was none.
+took = took and fleet.advances("night", 30)
 rig.conclude(took is None, f"the agents left after {left} s; {fleet.describe('night')}")

@@ -138,6 +138,8 @@ class Preemption {
 
 void SetUpForNotices(Scenario& scenario, std::vector<Offer>& offers, Random& random) {
   const Needs planned(scenario.job);
+  // Snapshots come in tiny pieces, and each is a write. A slower disk would make every copy late.
+  scenario.world.work_delay = 200us;
   if (random.OneIn(3)) scenario.claimed_shard_bytes /= 10;
   if (scenario.continuation.allowed && random.OneIn(2)) scenario.continuation.save_every = 1min;
   const uint64_t memory =

@@ -119,6 +119,21 @@ const pb::Member* LessStrainedBackup(const Cluster& cluster, ShardId shard,
   return best != nullptr && WorkersAreHeldBack(cluster) ? best : nullptr;
 }
 
+// A shard's last two replicas both have notice, so one is about to leave. A lone replica can make a
+// part of the last save point only if it has committed as the primary. So the same server takes the
+// lead of all their common shards now, and the planner moves the other.
+const pb::Member* LeaderOfLastPair(const Cluster& cluster, const Members& in_sync) {
+  const auto has_notice = [&](const pb::Member& member) {
+    const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
+    return machine != nullptr && HasNotice(*machine) &&
+           cluster.Responsive(cluster.servers[member.server()]);
+  };
+  if (!cluster.continuation.save_every || in_sync.size() != 2 ||
+      !std::ranges::all_of(in_sync, has_notice))
+    return nullptr;
+  return &in_sync[in_sync[0].server() > in_sync[1].server() ? 0 : 1];
+}
+
 }  // namespace
 
 const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Members& in_sync) {
@@ -132,6 +147,8 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   // A primary that is still in sync hands over only when all is well.
   const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
   if (report == nullptr || !report->serving()) return config.primary();
+  if (const pb::Member* last = LeaderOfLastPair(cluster, in_sync))
+    return IsReadyBackup(cluster, shard, *last) ? *last : config.primary();
   const pb::Member* heir = LessStrainedBackup(cluster, shard, in_sync);
   if (heir != nullptr) return *heir;
   const bool ready =
