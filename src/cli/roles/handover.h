@@ -16,6 +16,7 @@
 #include "cluster/records/cluster.pb.h"
 #include "cluster/store/job_store.h"
 #include "cluster/store/state_folder.h"
+#include "io/os/descriptor.h"
 
 namespace nightjar {
 
