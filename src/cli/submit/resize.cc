@@ -87,14 +87,18 @@ absl::Status CheckRoomForResize(const ClusterView& view, const std::optional<Sta
   PresentAgents agents;
   for (const pb::AgentRecord& agent : roster.ours) agents.push_back(&agent);
   const std::string& id = OwnIdOf(job);
-  const pb::JobSpec resized = WithServers(job.spec(), servers);
+  std::vector<const pb::AgentReport*> machines;
+  for (const pb::AgentRecord* agent : agents) machines.push_back(&agent->machine());
+  pb::JobSpec resized = WithServers(job.spec(), servers);
+  resized.set_spread_replicas(
+      ShapeForResize(ShapeOf(job.spec()), servers, machines).spread_replicas());
   NJ_RETURN_IF_ERROR(CheckFits(resized, OfferToResizedJob(agents, id)));
   NJ_RETURN_IF_ERROR(CheckLogsFit(job, resized, OfferToResizedJob(agents, id)));
 
   NJ_ASSIGN_OR_RETURN(pb::CurrentJob current, view.Current());
   pb::CurrentJob* own = FindJobRecord(current, id);
   if (local || own == nullptr || !IsRunning(*own) || !IsShared(current)) return absl::OkStatus();
-  *own->mutable_demand() = DemandOf(ShapeOf(resized), Needs(ShapeOf(resized)));
+  own->mutable_demand()->set_machines_for_resize(MachinesForResize(ShapeOf(job.spec()), servers));
   const absl::Status fits =
       CheckFits(resized, OfferToResizedJob(Division(current, agents).AgentsOf(id), id));
   if (fits.ok()) return fits;

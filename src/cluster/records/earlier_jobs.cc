@@ -13,6 +13,7 @@ void TakeAgentsAway(pb::CurrentJob& job) {
   job.clear_page();
   job.clear_loans();
   job.clear_gathering();
+  if (job.has_demand()) job.mutable_demand()->clear_machines_for_resize();  // It resumes as it is.
 }
 
 }  // namespace

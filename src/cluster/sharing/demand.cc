@@ -3,6 +3,7 @@
 #include "cluster/records/job_records.h"
 #include "core/protocol/shard_map.h"
 #include "core/protocol/worker_range.h"
+#include "core/table/snapshot_chunk.h"
 
 namespace nightjar {
 namespace {
@@ -31,6 +32,11 @@ pb::Demand DemandOf(const pb::JobShape& job, const Needs& needs) {
   demand.set_server_disk(needs.server_disk);
   demand.set_worker_memory(needs.worker_memory);
   return demand;
+}
+
+uint32_t MachinesForResize(const pb::JobShape& job, uint32_t servers) {
+  const pb::JobShape resized = WithServers(job, servers);
+  return DemandOf(resized, Needs(resized)).server_machines();
 }
 
 Assets AssetsOf(const pb::CurrentJob& job, const pb::AgentRecord& agent) {
@@ -69,7 +75,7 @@ Assets AssetsOf(const pb::CurrentJob& job, const pb::AgentRecord& agent) {
 Assets LeastAssets(const pb::Demand& demand) {
   Assets least{};
   least[kMasterMachines] = 1;
-  least[kServerMachines] = demand.server_machines();
+  least[kServerMachines] = std::max(demand.server_machines(), demand.machines_for_resize());
   least[kServerPlaces] = demand.servers();
   least[kWorkerMachines] = 2;
   least[kWorkerPlaces] = demand.least_workers();

@@ -9,6 +9,8 @@
 namespace nightjar {
 
 pb::Demand DemandOf(const pb::JobShape& job, const Needs& needs);
+// For Demand.machines_for_resize.
+uint32_t MachinesForResize(const pb::JobShape& job, uint32_t servers);
 
 // In the order in which a job is given them.
 enum Asset : uint8_t {

@@ -3,6 +3,7 @@
 
 #include "core/master/fake_cluster.h"
 #include "core/master/state/timeouts.h"
+#include "core/table/snapshot_chunk.h"
 
 namespace nightjar {
 namespace {
@@ -48,6 +49,23 @@ TEST(Resizer, TriesThatFailSoonGiveTheNextNoMoreTime) {
   for (int i = 0; i < 3; ++i) ASSERT_LT(cluster.NextPause(), kOneFault);
   cluster.tasks_pause = false;
   EXPECT_NEAR(Seconds(cluster.NextPause()), 10, 1);
+}
+
+// A save point that an earlier release made for a resize has only the numbers of servers.
+TEST(Resizer, AResizedJobHasTheLayoutAndTheLogsThatItsSavePointNames) {
+  pb::JobShape pair;
+  pair.set_servers(2);
+  pair.set_replicas(2);
+  pair.set_snapshot_log_bytes(800);
+  pb::SavePoint base;
+  base.add_servers(2);
+  base.add_servers(4);
+  EXPECT_EQ(ShardMap(ShapedBy(pair, base)).servers(), 4);
+  EXPECT_EQ(ShapedBy(pair, base).snapshot_log_bytes(), 800);
+  base.set_spread_replicas(true);
+  base.set_snapshot_log_bytes(400);
+  EXPECT_EQ(ShardMap(ShapedBy(pair, base)).servers(), 8);
+  EXPECT_EQ(ShapedBy(pair, base).snapshot_log_bytes(), 400);
 }
 
 }  // namespace

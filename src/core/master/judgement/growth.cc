@@ -1,7 +1,6 @@
 #include "core/master/judgement/growth.h"
 
 #include "core/master/sizing.h"
-#include "core/table/snapshot_chunk.h"
 
 namespace nightjar {
 namespace {
@@ -22,7 +21,7 @@ Needs NeedsOfResized(const Cluster& cluster, const pb::JobShape& resized, double
 
 // Workers keep the memory that they have.
 bool HasRoomForGrownTables(const Cluster& cluster, uint32_t servers, double growth) {
-  const pb::JobShape job = WithServers(cluster.job, servers);
+  const pb::JobShape job = ShapeOnServers(cluster, servers);
   const Needs needs = NeedsOfResized(cluster, job, growth);
   uint64_t room = 0;
   for (const MachineView& machine : cluster.machines) {
@@ -40,12 +39,21 @@ bool HasRoomForGrownTables(const Cluster& cluster, uint32_t servers, double grow
 
 }  // namespace
 
+pb::JobShape ShapeOnServers(const Cluster& cluster, uint32_t servers) {
+  std::vector<const pb::AgentReport*> machines;
+  for (const MachineView& machine : cluster.machines) {
+    if (cluster.Responsive(machine) && !machine.report.draining())
+      machines.push_back(&machine.report);
+  }
+  return ShapeForResize(cluster.job, servers, machines);
+}
+
 bool HasRoomOnServers(const Cluster& cluster, uint32_t servers) {
   return HasRoomForGrownTables(cluster, servers, 1);
 }
 
 bool HasDiskForBoth(const Cluster& cluster, uint32_t servers) {
-  const pb::JobShape resized = WithServers(cluster.job, servers);
+  const pb::JobShape resized = ShapeOnServers(cluster, servers);
   const uint64_t old_bytes =
       Needs(cluster.job, cluster.draft).server_disk +
       2 * cluster.job.snapshot_log_bytes() * cluster.map.replicas_per_server();

@@ -6,6 +6,9 @@
 
 namespace nightjar {
 
+// ShapeForResize, on the machines that report and stay.
+pb::JobShape ShapeOnServers(const Cluster& cluster, uint32_t servers);
+
 // Whether the machines that report have room for the tables, as measured, on this many servers.
 bool HasRoomOnServers(const Cluster& cluster, uint32_t servers);
 

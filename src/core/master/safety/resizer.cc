@@ -5,7 +5,6 @@
 
 #include "core/master/judgement/growth.h"
 #include "core/master/safety/giving_up.h"
-#include "core/table/snapshot_chunk.h"
 
 namespace nightjar {
 namespace {
@@ -61,7 +60,7 @@ void Resizer::Shape(pb::SavePoint& save_point) const {
   save_point.mutable_servers()->Assign(earlier.begin(), earlier.end());
   save_point.add_servers(servers_);
   save_point.set_resizes(true);
-  save_point.set_spread_replicas(WithServers(cluster_.job, servers_).spread_replicas());
+  save_point.set_spread_replicas(ShapeOnServers(cluster_, servers_).spread_replicas());
   // The logs were planned to fit the disks with the most servers that the chain has had.
   const uint32_t planned = std::ranges::max(earlier);
   uint64_t log = cluster_.job.snapshot_log_bytes();
