@@ -412,9 +412,9 @@ class Submitter {
     return job;
   }
 
-  absl::Status CheckSaveEvery(const pb::JobSpec& job) const {
+  absl::Status CheckSaveEvery() const {
     if (request_.save_every_ms == 0 || request_.save_every_ms == kNeverSave ||
-        AllowsContinuations(request_.give_up_after_ms, job)) {
+        request_.give_up_after_ms != kNeverGiveUp) {
       return absl::OkStatus();
     }
     return absl::InvalidArgumentError(
@@ -424,7 +424,7 @@ class Submitter {
   absl::StatusOr<Submission> SubmitNew() {
     NJ_ASSIGN_OR_RETURN(const Offer offer, FindMachines());
     NJ_ASSIGN_OR_RETURN(pb::JobSpec job, MakeSpec(offer));
-    NJ_RETURN_IF_ERROR(CheckSaveEvery(job));
+    NJ_RETURN_IF_ERROR(CheckSaveEvery());
     pb::InputPlan plan;
     if (!request_.job.data.empty()) {
       RemoveRestartFiles(job);

@@ -196,8 +196,9 @@ std::string DescribeDelay(const Cluster& cluster) {
 
 std::string DescribeOutlook(const Cluster& cluster, ShardId shard) {
   if (!MayGiveUp(cluster)) {
-    return absl::StrFormat("Otherwise the job fails %.0f s after the loss, and needs --fresh",
-                           Seconds(kGoneForGood));
+    return absl::StrFormat(
+        "Otherwise the job fails %.0f s after the loss, and needs --give-up-after or --fresh",
+        Seconds(kGoneForGood));
   }
   const pb::SavePoint* newest = NewestSavePoint(cluster.draft.summary());
   return absl::StrFormat("Otherwise a continuation %s %.0f s after the loss%s",
