@@ -12,4 +12,4 @@ No limit, timing or workload of a script was loosened. These now demand more.
 | `bad-block-in-save-point-hangs-job` | The job goes on or ends. | It has not failed. | The save point before is whole. |
 | The simulator's `HasDamagedBase` | A damaged save point excuses giving up. | Only before the job has opened. | Replicas then have their own snapshots. |
 
-`--weather resizes` has two more faults, and `SaveStorage::Damage` draws its numbers in another order, with the same kinds of damage. So the seeds of `resizes` and `lost-rings` are other runs than before.
+`--weather resizes` has two more faults, keeps no old replicas in a third of its runs, and `SaveStorage::Damage` draws its numbers in another order, with the same kinds of damage. So the seeds of `resizes` and `lost-rings` are other runs than before.

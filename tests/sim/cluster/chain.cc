@@ -92,7 +92,9 @@ void Chain::CheckResize(const pb::Continuation& continuation, const Scenario& ne
   }
 }
 
-void Chain::Continue(const pb::Continuation& continuation) {
+void Chain::Continue(pb::Continuation continuation) {
+  // The simulated disks are large, so some runs act as if they had no room for the old replicas.
+  if (stage_.scenario.job.seed() % 3 == 0) continuation.clear_keeps_replicas();
   Audit& audit = stage_.audit;
   const StagedJob& before = last_job();
   const std::string& id = before.scenario.job.id();

@@ -20,7 +20,7 @@ class Chain {
   void DemandSuccess();
 
  private:
-  void Continue(const pb::Continuation& continuation);
+  void Continue(pb::Continuation continuation);
   void GoBack(const pb::Continuation& continuation);
   void ForwardViolations();
   bool HasLostShard() const;
