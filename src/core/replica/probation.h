@@ -22,17 +22,20 @@ class SlowBackupWatch {
   // For every poll, with the wait for one backup alone if that is long.
   void Observe(Time now, std::optional<StallWatch::SoleWait> wait) {
     if (now - last_held_ > kLongestHold || (wait && wait->backup != backup_)) held_ = {};
+    is_held_ = wait.has_value();
     if (!wait) return;
     held_ += now - std::max(last_held_, wait->since);
     backup_ = wait->backup;
     last_held_ = now;
   }
+  // Only during such a wait, so that a backup is not named after it has recovered or been replaced.
   std::optional<ServerId> TooSlow() const {
-    return held_ >= kLongestHold ? std::optional(backup_) : std::nullopt;
+    return is_held_ && held_ >= kLongestHold ? std::optional(backup_) : std::nullopt;
   }
 
  private:
   ServerId backup_ = 0;
+  bool is_held_ = false;
   Duration held_{};
   Time last_held_;
 };

@@ -99,6 +99,14 @@ TEST(Probation, ANewReplicaOnAThinLinkIsLeftOutUntilThatHeals) {
   }
 }
 
+TEST(Probation, DoesNotDelayTheSuccessorOfAServerThatHung) {
+  JobWithSlowLinks job({});
+  job.Server(1).work_stalls = true;
+  ASSERT_LT(job.TimeUntil([&] { return job.status().attempts_replaced() > 0; }), kPromise);
+  job.Run(3s);
+  EXPECT_EQ(job.status().degraded_shards(), 0);
+}
+
 TEST(Probation, AServerThatStaysSlowMovesOnceThereIsRoom) {
   JobWithSlowLinks job({.spare_server_machines = 1});
   const MachineId slow = job.Server(1).machine();

@@ -25,6 +25,12 @@ bool HasYetToPass(const Cluster& cluster, ServerId server) {
   });
 }
 
+// The server still reports, and has got somewhere within this time.
+bool MakesProgress(const Cluster& cluster, ServerId server, Duration within) {
+  const std::optional<Stall> stall = StallOf(cluster, Slot::Server(server));
+  return cluster.Responsive(cluster.servers[server]) && (!stall || stall->lasted < within);
+}
+
 // A new attempt on the same machine has the same link and disk.
 bool SucceedsSlowServer(const Cluster& cluster, ServerId server) {
   const MachineView* machine = cluster.MachineOf(Slot::Server(server));
@@ -81,6 +87,14 @@ bool IsOnProbation(const Cluster& cluster, ServerId server) {
   });
 }
 
+// The job also waits for a server that has hung, but that says nothing about its successor.
+bool IsNearProbation(const Cluster& cluster, const Laggard& laggard) {
+  const Slot slot = laggard.who.slot;
+  return laggard.crippling() && laggard.lagged_seconds >= Seconds(kSlowLimit / 2) &&
+         !cluster.MachineOf(slot)->report.whole_cluster() &&
+         MakesProgress(cluster, slot.id, kSlowLimit / 3);
+}
+
 bool MayGoOnProbation(const Cluster& cluster, ServerId server) {
   const auto can_spare_it = [&](ShardId shard) {
     return cluster.ReplicasWithout(server, shard) >= 2;
@@ -113,13 +127,12 @@ std::optional<MachineId> MoveAfterProbation(const Cluster& cluster, ServerId ser
            cluster.clock.Since(cluster.shards[shard].changed) >= kLongestProbation;
   };
   if (std::ranges::none_of(cluster.map.ShardsOf(server), has_lasted) ||
-      cluster.ReplicasWithout(server) < 2 || !cluster.Responsive(cluster.servers[server])) {
+      cluster.ReplicasWithout(server) < 2) {
     return std::nullopt;
   }
   // A server that has stopped altogether is for Progress to judge.
+  if (!MakesProgress(cluster, server, kStallLimit)) return std::nullopt;
   const Slot slot = Slot::Server(server);
-  if (const auto stall = StallOf(cluster, slot); stall && stall->lasted >= kStallLimit)
-    return std::nullopt;
   for (const MachineId spare : SpareMachines(cluster, slot)) {
     if (TakesHealthyWork(cluster, spare, slot)) return spare;
   }

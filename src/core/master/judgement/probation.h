@@ -4,12 +4,15 @@
 // put on probation in all its shards, and stays there until it carries the job in all of them.
 #pragma once
 
+#include "core/master/judgement/pace.h"
 #include "core/master/state/cluster.h"
 
 namespace nightjar {
 
 // In any of its shards.
 bool IsOnProbation(const Cluster& cluster, ServerId server);
+// The laggard is a server that would soon be put on probation, so its successor starts there.
+bool IsNearProbation(const Cluster& cluster, const Laggard& laggard);
 // Each of the server's shards would keep two replicas in sync without it, and not too many of the
 // job's shards would then have only two.
 bool MayGoOnProbation(const Cluster& cluster, ServerId server);

@@ -176,9 +176,8 @@ void Attempts::WatchProbation(ServerId id) {
   const Slot slot = Slot::Server(id);
   if (cluster_.MachineOf(slot) == nullptr) return;
   const std::optional<Laggard>& laggard = pace_.laggard();
-  const bool is_about_to_be = laggard && laggard->who.slot == slot && laggard->crippling() &&
-                              laggard->lagged_seconds >= Seconds(kSlowLimit / 2);
-  if (is_about_to_be || IsOnProbation(cluster_, id)) state_.NoteSlowServer(id);
+  const bool is_near = laggard && laggard->who.slot == slot && IsNearProbation(cluster_, *laggard);
+  if (is_near || IsOnProbation(cluster_, id)) state_.NoteSlowServer(id);
   const std::optional<MachineId> spare = MoveAfterProbation(cluster_, id);
   if (!spare) return;
   state_.NoteSlowMachine(cluster_.attempt(slot).machine(), 1);
