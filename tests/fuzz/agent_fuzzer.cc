@@ -120,7 +120,7 @@ class AgentRun {
         session_->Attach(now_, master_.Connect(""));
         break;
       case 3:
-        session_->Drain();
+        session_->Drain(now_ + 20s);
         break;
       case 4:
       case 5:
