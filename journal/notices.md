@@ -65,6 +65,17 @@ If the quick machines that stay could hold two replicas of every shard, none may
 
 It found that a late copy needs the search for room too, the case of seed 81, and that a shard with two replicas could make no last save point once its primary had left (seed 82000399).
 
+One sweep of new seeds, from 82000000, ran before the last of those fixes:
+
+| Job | Seeds | Failed | Why |
+| --- | --: | --: | --- |
+| Fixed size | 3,000 | 7 | One was seed 82000399. In six, the oracle had counted two servers of a ring of five as two replicas of every shard. They pass now that it counts four. |
+| Elastic | 1,500 | 4 | One passes with that count too. In three, copies were late on quick machines as well. We traced one to slow simulated disks, which wrote each piece of 200 bytes by itself, so the oracle's disks are now always quick. |
+| Spread | 1,000 | 0 | |
+| Beside a second job | 500 | 0 | |
+
+Since then only CI's 850 seeds have run, and they pass.
+
 The simulator's agents hand over no files, and each is a host of its own. So only scripts and unit tests cover jobs without a master, and hosts.
 
 ## What remains
