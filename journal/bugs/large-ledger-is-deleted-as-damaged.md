@@ -9,7 +9,7 @@
 **Fix.** Two changes.
 
 - **Chunks no longer grow with the input.** The submitter groups consecutive splits by their bytes, into at most eight groups for each part, and a group's splits share their chunks (`src/learn/calibration/chunks.h`). Grouping by count was rejected: many tiny splits would put all the large ones into one chunk. Putting the group into the row's id was rejected too, since ids seed the level sample, and a resumed job must keep them. A job without groups, as earlier releases stored it, counts as before.
-- **The ledger has a bound.** A primary refuses a step whose counters could take it past 248 MiB, which leaves room for the 120 MiB of kept bytes and for the tasks' lines. The job then fails with that cause, and its checkpoints stay readable. What still grows is the tallies of each file, at a few counters a file, so by calculation this needs over a million files.
+- **The ledger has a bound.** A primary refuses a step that could take its counters and kept bytes past 368 MiB, which leaves room for the tasks' lines. The first bound always left room for 120 MiB of kept bytes too, and a tester showed that it failed a job that had trained before. The job then fails with that cause, and its checkpoints stay readable. That job also showed a second growth: rows of over 62 days ago, which the table drops, kept a counter for each mix of values. They now share one (`ledger-bound-fails-job-that-trained.py`). What still grows is the tallies of each file, so by calculation the bound needs over a million files.
 
 The other limits on reading were compared with their writers, by reading the code. Steps, reads and kept bytes are bounded where they are written, and rows are saved in small pieces. A ledger that release 2f8793e8 already wrote at over 384 MiB still cannot be read; such a job could never have finished.
 

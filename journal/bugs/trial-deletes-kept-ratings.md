@@ -9,3 +9,5 @@
 **Fix.** It also spares the nights of the current version and of those that await promotion, and the jobs that are under way. A job that is to publish and keeps no ratings still deletes all at once, since the user may have asked for that to be rid of personal data.
 
 **Test.** `tests/bugs/versions/trial-deletes-kept-ratings.py`.
+
+**A second tester** showed that this kept a rolled-back night's ratings if a refused version listed them. Those now go (`undone-ratings-stay.py`). A night that is to publish with `--expire-after`, and is refused, still deletes all (`refused-night-deletes-kept-ratings.py`, open). The cure is to delete after publishing, and not at submission.

@@ -7,12 +7,12 @@ namespace nightjar::python {
 
 namespace {
 
-// Of a column that is not read, and so may hold anything. A single value counts as one row.
+// Of a column that is not read, and so may hold anything. A single value, or none, is one row.
 size_t LengthOfColumn(const py::object& values) {
   const bool is_single = py::isinstance<py::str>(values) || py::isinstance<py::bytes>(values) ||
                          py::isinstance<py::dict>(values) || !TypeHas(values, "__len__") ||
                          !py::isinstance<py::iterable>(values);
-  return is_single ? 1 : py::len(values);
+  return is_single ? 1 : std::max<size_t>(py::len(values), 1);
 }
 
 }  // namespace

@@ -51,7 +51,7 @@ for value in object(), enum.Enum("Ad", "A").A, fractions.Fraction(1, 2), 3j, len
 
 one = {"ad": ads[:1], "price": prices[:1], "history": histories[:1]}
 assert score(**one, slot=np.arange(4)) == expected[:1] * 4
-assert score(**one, note="a text", number=5) == expected[:1]
+assert score(**one, note="a text", number=5, tags=[]) == expected[:1]
 """
 
 

@@ -36,6 +36,12 @@ bool Reads(const ModelColumn& column, const std::string& source) {
   return column.encoding.type() != ColumnEncoding::CROSS && column.encoding.source() == source;
 }
 
+absl::Status UnclearName(const std::string& name, const Names& columns) {
+  return absl::InvalidArgumentError(absl::StrCat("'", name, "' could be the column '",
+                                                 absl::StrJoin(columns, "' or '"),
+                                                 "'. Give its exact name"));
+}
+
 // What each version's input calls the column that the user named. It is empty for a version without
 // that column. A series may have respelt the column, so the versions need not agree to the letter.
 absl::StatusOr<Names> FindSources(std::span<const Manifest* const> versions,
@@ -43,6 +49,11 @@ absl::StatusOr<Names> FindSources(std::span<const Manifest* const> versions,
   Names found;
   for (const Manifest* version : versions) {
     found.push_back(FindInputColumn(version->job().input(), name).value_or(""));
+    if (!found.back().empty()) continue;
+    // A name that fits several columns finds none, but this version must not be passed over.
+    Names fitting = LearntColumns(version->job().input());
+    std::erase_if(fitting, [&](const std::string& one) { return !NameIndex({one}).Find(name); });
+    if (!fitting.empty()) return UnclearName(name, fitting);
   }
   // If one version had both user.id and id, then a version with only id has no user.id.
   const auto is_other_column = [&](const std::string& source) {
@@ -60,8 +71,7 @@ absl::StatusOr<Names> FindSources(std::span<const Manifest* const> versions,
   for (const std::string& one : spellings) {
     for (const std::string& other : spellings) {
       if (FoldName(one) != FoldName(other) || NameIndex({one}).Find(other)) continue;
-      return absl::InvalidArgumentError(absl::StrCat("'", name, "' could be the column '", one,
-                                                     "' or '", other, "'. Give its exact name"));
+      return UnclearName(name, {one, other});
     }
   }
   return sources;

@@ -54,6 +54,10 @@ absl::StatusOr<std::set<std::string>> JobsInUse(const std::string& model) {
     if (!history.ok()) continue;  // No job can start from a version without its list.
     for (const pb::TrainedNight& night : history->nights()) jobs.insert(night.job());
   }
+  // A version that was refused before a rollback still lists the nights that were undone.
+  for (const auto& [number, version] : folder.versions()) {
+    if (folder.StateOf(version) == VersionState::kRolledBack) jobs.erase(version.job().id());
+  }
   for (const auto& [name, file] : folder.job_files()) {
     if (file.generation > folder.history().generation && folder.FindJob(file.job) == nullptr) {
       jobs.insert(file.job);

@@ -119,11 +119,10 @@ std::optional<Ledger::Objection> Ledger::Judge(const StepHeader& header,
 // A checkpoint holds the ledger as one record, which must fit a frame, or no replica could read it.
 std::optional<Ledger::Objection> Ledger::JudgeSize(const Step& step) const {
   constexpr size_t kMostBytesOfLines = size_t{16} << 20;
-  constexpr size_t kRoom = kMaxFrameBytes - kMaxKeptBytes - kMostBytesOfLines;
-  const size_t added = step.trailer.keyed_counters.size();
-  if (added == 0 || Holds(step.header) || totals_.keyed_counters.bytes() + added <= kRoom) {
-    return std::nullopt;
-  }
+  constexpr size_t kRoom = kMaxFrameBytes - kMostBytesOfLines;
+  const size_t kept = totals_.kept.size() + step.trailer.kept.value_or("").size();
+  const size_t counters = totals_.keyed_counters.bytes() + step.trailer.keyed_counters.size();
+  if (Holds(step.header) || counters + std::min(kept, kMaxKeptBytes) <= kRoom) return std::nullopt;
   return Objection{pb::Refusal::INVALID,
                    absl::StrCat("the job's counts for each file and date have outgrown ",
                                 kRoom >> 20, " MiB. Train fewer files or dates in one job")};

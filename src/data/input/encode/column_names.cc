@@ -218,7 +218,7 @@ std::optional<std::string> FindInputColumn(const pb::InputSpec& spec, const std:
 
 Names DistinctNames(Names names) {
   std::ranges::sort(names);
-  names.erase(std::ranges::unique(names).begin(), names.end());
+  names.erase(std::unique(names.begin(), names.end()), names.end());
   std::erase(names, "");
   return names;
 }
