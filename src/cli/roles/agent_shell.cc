@@ -118,7 +118,7 @@ class AgentShell : public Node, public AgentHost {
   }
 
   Time Poll(Time now) override {
-    const Time wake = std::min(agent_.Poll(now), LeaveStoreAgainIfDue(now));
+    const Time wake = std::min({agent_.Poll(now), LeaveStoreAgainIfDue(now), PollDisk(now)});
     return children_ ? std::min({wake, children_->StartSpares(now), MeasureRoomIfDue(now)}) : wake;
   }
 
@@ -131,6 +131,7 @@ class AgentShell : public Node, public AgentHost {
     if (!machine_.whole_cluster() || !job.continues().empty()) {
       setup.earlier_cpu_seconds = OwnCpuSeconds();
     }
+    setup.disk = &disk_;
     setup.on_master_listens = [this] { agent_.OnMasterListens(); };
     setup.before_work = [this] { warmer_ = {}; };
     if (!job.code_sha256().empty()) {
@@ -157,12 +158,11 @@ class AgentShell : public Node, public AgentHost {
     handover_.OnJoin("");
   }
 
-  bool HoldsServers(const std::string& job) override {
-    return !setup_.folder.ServersOf(job).empty();
-  }
+  bool HoldsServers(const std::string& job) override { return !disk_.ServersOf(job).empty(); }
+  bool HasBadDisk() const override { return disk_.is_bad(); }
 
   pb::StoreMark RecallStoreMark(const std::string& job) override {
-    return nightjar::RecallStoreMark(setup_.folder, job);
+    return nightjar::RecallStoreMark(setup_.folder, job, joined_.run());
   }
   void KeepStoreMark(const std::string& job, const pb::StoreMark& mark) override {
     nightjar::KeepStoreMark(setup_.folder, job, mark);
@@ -177,6 +177,7 @@ class AgentShell : public Node, public AgentHost {
     LogChange(current_error_, current.status());
     if (!current.ok()) return current.status();
     UpholdCancellations(setup_.folder, store_, current->record).IgnoreError();  // Or the next will.
+    if (!machine_.whole_cluster()) NoteFailedRuns(setup_.folder, current->record);
     return CurrentRecord{current->record, current->version};
   }
 
@@ -312,6 +313,11 @@ class AgentShell : public Node, public AgentHost {
     return next_leave_ = Time::max();
   }
 
+  // A local cluster has no other machine.
+  Time PollDisk(Time now) {
+    return machine_.whole_cluster() ? Time::max() : disk_.Poll(now, *loop_, kDiskLane);
+  }
+
   Time MeasureRoomIfDue(Time now) {
     static constexpr Duration kInterval = 10s;
     if (!machine_.runs_servers() || machine_.whole_cluster()) return Time::max();
@@ -378,6 +384,7 @@ class AgentShell : public Node, public AgentHost {
 
   Handover handover_{setup_.folder, store_, machine_.name()};
   CodeSupply code_{setup_.folder, store_, *loop_};
+  DiskWatch disk_{setup_.folder};
   std::jthread warmer_;
   std::map<std::string, Descriptor> notes_;  // By job. One that is resumed needs them again.
   std::optional<Children> children_;

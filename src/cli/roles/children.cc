@@ -86,7 +86,8 @@ Children::Children(EventLoop& loop, ChildSetup setup, const pb::CurrentJob& job)
       job_(job.job()),
       custom_worker_(job.custom_worker()),
       disk_bytes_(MeasureRoom(setup_.folder, job)),
-      server_disks_(setup_.folder.ServersOf(job_)) {
+      server_disks_(setup_.disk->ServersOf(job_)),
+      job_can_spare_disk_(setup_.disk->is_bad()) {
   if (custom_worker_ && setup_.program.empty() && setup_.code == nullptr) setup_.worker_spares = 0;
 }
 
@@ -115,8 +116,10 @@ void Children::Continue(Pid pid) { kill(static_cast<pid_t>(pid), SIGCONT); }
 
 void Children::RemoveServer(uint32_t id) {
   const absl::StatusOr<fs::path> aside = setup_.folder.SetServerAside(job_, id);
-  server_disks_ = setup_.folder.ServersOf(job_);
-  if (!aside.ok()) return;
+  if (!aside.ok() && setup_.disk->is_bad()) setup_.disk->Forget(job_, id);
+  server_disks_ = setup_.disk->ServersOf(job_);
+  job_can_spare_disk_ = true;
+  if (!aside.ok()) return setup_.disk->Suspect();
   if (server_disks_.empty()) RemoveStoreMark(setup_.folder, job_);
   spdlog::info("removing the files of server {}, which has moved", id);
   remover_.Run(0, [folder = *aside] {
@@ -139,6 +142,7 @@ absl::StatusOr<pb::ProcessReport> Children::Start(const pb::Launch& launch, size
     spdlog::info("started {} as process {}", NameOf(launch.process()), started->pid());
   } else {
     spdlog::error("{}: {}", NameOf(launch.process()), started.status().ToString());
+    if (launch.process().role() == pb::ProcessId::SERVER) setup_.disk->Suspect();
   }
   return started;
 }
@@ -149,7 +153,8 @@ absl::StatusOr<pb::ProcessReport> Children::TryStart(const pb::Launch& launch, s
   if (process.role() != pb::ProcessId::MASTER) setup_.before_work();
   if (process.role() == pb::ProcessId::SERVER) {
     NJ_RETURN_IF_ERROR(setup_.folder.PrepareServer(job_, process.id()));
-    server_disks_ = setup_.folder.ServersOf(job_);
+    setup_.disk->Recall(job_, process.id());
+    server_disks_ = setup_.disk->ServersOf(job_);
     report.set_state_dir(setup_.folder.server(job_, process.id()));
     Descriptor& notes = *setup_.notes;
     if (!notes) notes = Descriptor(memfd_create("sync-notes", MFD_CLOEXEC));
@@ -297,6 +302,10 @@ void Children::Describe(pb::AgentReport& report) {
   oom_watch_.KilledLately(Time::clock::now());  // So that old kills are not blamed later.
   report.set_disk_bytes(disk_bytes_);
   report.mutable_server_disks()->Add(server_disks_.begin(), server_disks_.end());
+  // A shard may yet need a folder that is here.
+  if (setup_.disk->is_bad() && job_can_spare_disk_ && server_disks_.empty()) {
+    report.set_runs_servers(false);
+  }
   double seconds = OwnCpuSeconds() - setup_.earlier_cpu_seconds;
   const Time now = Time::clock::now();
   if (now >= next_look_at_quota_) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cli/roles/code_supply.h"
+#include "cli/roles/disk_watch.h"
 #include "cli/roles/filtered_log.h"
 #include "cli/roles/oom_watch.h"
 #include "cli/roles/spawn.h"
@@ -20,6 +21,7 @@ struct ChildSetup {
   std::vector<std::string> program;  // The custom worker, if any.
   CodeSupply* code = nullptr;        // Takes its place, if the job brings its own.
   Descriptor* notes = nullptr;       // For core/replica/sync_note.h, once a server starts.
+  DiskWatch* disk = nullptr;
   int folder_lock = -1;  // Servers hold it too, so the next agent waits until they are gone.
   uint32_t cores = 1;
   uint32_t worker_spares = 0;
@@ -91,6 +93,8 @@ class Children : public Launcher {
   double cpu_quota_ = 0;
   uint32_t spares_made_ = 0;
   std::vector<uint32_t> server_disks_;
+  // Otherwise the master must go on trying a bad disk, so that it can fail the job with the cause.
+  bool job_can_spare_disk_;
   Lanes remover_;
 };
 

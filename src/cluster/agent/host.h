@@ -62,6 +62,8 @@ class AgentHost {
   virtual Launcher& JoinJob(const pb::CurrentJob& job) = 0;
   virtual void LeaveJob() = 0;
   virtual bool HoldsServers(const std::string& job) = 0;
+  // The disk takes no writes, so the machine should offer no servers.
+  virtual bool HasBadDisk() const { return false; }
   // What KeepStoreMark was last given for this job, also before the agent's last start.
   virtual pb::StoreMark RecallStoreMark(const std::string& job) = 0;
   virtual void OnNotice(const pb::Notice& notice) = 0;

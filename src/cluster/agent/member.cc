@@ -169,6 +169,12 @@ bool Member::SetWork(const std::string& job, const std::set<std::string>& holds)
   return true;
 }
 
+void Member::OfferServers(bool offers) {
+  if (greeting_.offer().machine().runs_servers() == offers) return;
+  greeting_.mutable_offer()->mutable_machine()->set_runs_servers(offers);
+  uplinks_.GreetAgain();
+}
+
 bool Member::KnowsAgents(Time now) const {
   return seated() && hub_.followers() > 0 &&
          now - seating_.seated_since() >= kDialledWithin + uplinks_.Spread();

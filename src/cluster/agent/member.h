@@ -51,6 +51,7 @@ class Member {
   // As in AgentRecord. Returns whether that is news.
   bool SetWork(const std::string& job, const std::set<std::string>& holds);
   void Drain();
+  void OfferServers(bool offers);
   // Leaves its seat to another agent, or wants one again.
   void SetAside(bool aside) { stale_ |= std::exchange(aside_, aside) != aside; }
   // Some other delegate or reserve of this job has not yet had its masters crash.

@@ -5,7 +5,7 @@
 //   logs/JOB/ROLE-N.ATTEMPT.log
 //   job-code/JOB/                the job's program, while the job runs here
 //   cluster-of/JOB               whose job that is
-//   discarded/JOB                see store_mark.h
+//   discarded/JOB[.runN]         see store_mark.h
 //   store/, secret, train.lock, logs/agent.log    local clusters only
 //
 // The folder may also hold a user's files, or another cluster's jobs. So a job's files are removed

@@ -32,24 +32,32 @@ void ForgetOldDiscardedJobs(const StateFolder& folder) {
   std::set<std::filesystem::path> notes;
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator(folder.discarded(), ignored)) {
-    if (IsJobId(entry.path().filename().native())) notes.insert(entry.path());
+    if (IsJobId(entry.path().stem().native())) notes.insert(entry.path());
   }
   while (notes.size() > kMostDiscardedJobs) remove(notes.extract(notes.begin()).value(), ignored);
 }
 
-void NoteDiscardedJob(const StateFolder& folder, const std::string& job) {
+std::string NameOfRun(const std::string& job, uint32_t run) {
+  return absl::StrFormat("%s.run%d", job, run);
+}
+
+bool IsNotedAsDiscarded(const StateFolder& folder, const std::string& job_or_run) {
   std::error_code ignored;
-  if (exists(folder.discarded() / job, ignored)) return;
+  return exists(folder.discarded() / job_or_run, ignored);
+}
+
+void NoteAsDiscarded(const StateFolder& folder, const std::string& job_or_run) {
+  if (IsNotedAsDiscarded(folder, job_or_run)) return;
   ForgetOldDiscardedJobs(folder);
-  ReadOrCreateWord(folder.discarded() / job, "1").IgnoreError();
+  ReadOrCreateWord(folder.discarded() / job_or_run, "1").IgnoreError();
 }
 
 }  // namespace
 
 // One mark can end a job, so it is believed only with its checksum, which comes first in the file.
-pb::StoreMark RecallStoreMark(const StateFolder& folder, const std::string& job) {
+pb::StoreMark RecallStoreMark(const StateFolder& folder, const std::string& job, uint32_t run) {
   pb::StoreMark mark;
-  if (std::error_code ignored; exists(folder.discarded() / job, ignored)) {
+  if (IsNotedAsDiscarded(folder, job) || IsNotedAsDiscarded(folder, NameOfRun(job, run))) {
     mark.set_saves(kSavesOfDiscardedJob);
     return mark;
   }
@@ -77,9 +85,18 @@ void RemoveStoreMark(const StateFolder& folder, const std::string& job) {
 void NoteDiscardedJobs(const StateFolder& folder, const pb::CurrentJob& current) {
   for (const pb::CurrentJob& job : JobRecords(current)) {
     const bool may_go_on = !job.discarded() || IsFallback(current, job.job());
-    if (!may_go_on && !job.succeeded()) NoteDiscardedJob(folder, job.job());
+    if (!may_go_on && !job.succeeded()) NoteAsDiscarded(folder, job.job());
   }
-  for (const std::string& job : folder.ForgottenJobs(current)) NoteDiscardedJob(folder, job);
+  for (const std::string& job : folder.ForgottenJobs(current)) NoteAsDiscarded(folder, job);
+}
+
+// A run that was ended without its master may have no save that a backup lacks, and can be resumed.
+void NoteFailedRuns(const StateFolder& folder, const pb::CurrentJob& current) {
+  for (const pb::CurrentJob& job : JobRecords(current)) {
+    if (job.ended() && !job.succeeded() && job.abandoned().empty()) {
+      NoteAsDiscarded(folder, NameOfRun(job.job(), job.run()));
+    }
+  }
 }
 
 }  // namespace nightjar

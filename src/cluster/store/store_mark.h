@@ -10,8 +10,9 @@
 
 namespace nightjar {
 
-// Empty if there is none, or it is damaged. A discarded job's has kSavesOfDiscardedJob.
-pb::StoreMark RecallStoreMark(const StateFolder& folder, const std::string& job);
+// Empty if there is none, or it is damaged. It has kSavesOfDiscardedJob if the job was discarded,
+// or a master has ended this run of it.
+pb::StoreMark RecallStoreMark(const StateFolder& folder, const std::string& job, uint32_t run = 0);
 // A failure is ignored: a mark that lags never blames a sound store.
 void KeepStoreMark(const StateFolder& folder, const std::string& job, const pb::StoreMark& mark);
 // For a machine whose last server of the job has moved.
@@ -19,5 +20,8 @@ void RemoveStoreMark(const StateFolder& folder, const std::string& job);
 // Notes the jobs that have not succeeded and can never go on. Call it before their replicas are
 // removed. A failure is ignored.
 void NoteDiscardedJobs(const StateFolder& folder, const pb::CurrentJob& current);
+// Notes the runs that their masters have ended without success, for the agents that read the store.
+// By the time of a restore, the machines with the marks may all be gone. A failure is ignored.
+void NoteFailedRuns(const StateFolder& folder, const pb::CurrentJob& current);
 
 }  // namespace nightjar

@@ -113,6 +113,14 @@ TEST_F(AgentDiskTest, NorIsOneOnWhichAResizedJobMayFallBack) {
   EXPECT_EQ(RecallStoreMark(folder_, first_).saves(), kSavesOfDiscardedJob);
 }
 
+TEST_F(AgentDiskTest, AFailedRunIsRememberedButNotHeldAgainstTheNext) {
+  pb::CurrentJob job = JobFor(first_, "out");
+  job.set_ended(true);
+  NoteFailedRuns(folder_, job);
+  EXPECT_EQ(RecallStoreMark(folder_, first_, job.run()).saves(), kSavesOfDiscardedJob);
+  EXPECT_FALSE(RecallStoreMark(folder_, first_, NextRun(job).run()).has_saves());
+}
+
 TEST_F(AgentDiskTest, AFolderWithoutReplicasKeepsItsNameOnlyInItsPlace) {
   const std::string name = ChooseAgentName(folder_, "host").value();
   EXPECT_EQ(ChooseAgentName(folder_, "host").value(), name);

@@ -8,7 +8,7 @@
 
 namespace nightjar {
 
-// In an agent's StoreMark: it has seen the store give this job up for good.
+// In an agent's StoreMark: it has seen the store give up this job, or this run of it, for good.
 inline constexpr uint64_t kSavesOfDiscardedJob = UINT64_MAX;
 
 inline std::string OutdatedBecause(const std::string& evidence) {

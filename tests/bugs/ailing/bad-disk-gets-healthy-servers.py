@@ -1,15 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""UNTRUE STATEMENT. One of six machines has a read-only disk. Its server goes to a machine that has one already. The
-master then ends a healthy server to move it to the bad machine, where it cannot start, and does so again after each
-rest. Every new master does it at once.
-
-docs/reference/liveness.md says that a machine that could not start the program is the last choice until a launch works
-there, and that one whose disk failed gets no healthy server.
-
-The cause is in TakesHealthyWork (src/core/master/judgement/placement.cc), which asks HasBadDisk but not CannotLaunch,
-while Health keeps only one cause and is never saved. A cure is to save a flag for each cause in MachineState, and to let
-the agent try its disk before a healthy server is ended for it.
+"""One of six machines has a read-only disk, and its server goes to a machine that has one already. The master is then
+killed three times. At most one healthy server may be ended to move it to the bad machine. Every new master used to
+do that at once.
 
 --control: the server is killed on a sound disk. Needs root and etcd.
 """

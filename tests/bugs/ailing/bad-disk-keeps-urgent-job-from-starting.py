@@ -1,18 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""HANG. The disk of one of six machines turns read-only. The job that runs there moves that server, and is whole
-again. An urgent job that comes later never starts: "its machines have yet to leave other jobs". Nobody is suspended,
-and the job of the lower priority trains on.
-
-The scheduler knows nothing of the bad disk, and lends that machine to the urgent job. Its agent leaves a job only when
-it holds none of that job's replicas, and it cannot delete the spent folder.
-
-It breaks "a job without room suspends jobs of a lower priority" (docs/reference/jobs.md), and the fifth promise.
-
-The cause is in Agent::LeaveJobIfDone (src/cluster/agent/agent.cc), which waits for HoldsReplicas, and in
-Division::HasEndlessDrain (src/cluster/sharing/division.cc), which knows a drain for endless only by counting
-machines. A cure is to let an agent forget a discarded folder that it cannot delete, to report bad disks to the
-scheduler, and to suspend the donor when a drain makes no progress.
+"""The disk of one of six machines turns read-only, and the job that runs there moves that server. An urgent job that
+comes later must start. It used to wait for ever for that machine, whose agent could not delete the spent folder.
 
 --control: the server is killed on a sound disk. Needs root and etcd.
 """

@@ -1,15 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""HANG. A job with --max-cores is lent three of eight machines. The disk of one turns read-only, and the job stays at
-two replicas, beside five idle machines. When a second disk follows, the job stands still for good.
-
-The scheduler counts a machine whose servers cannot start as a place for a server, so it never exchanges it. The same
-holds for any job that shares a cluster and has only its least.
-
-It breaks the fifth promise, and "a machine on which a role has failed is avoided" (docs/reference/liveness.md).
-
-The cause is in AssetsOf (src/cluster/sharing/demand.cc): the master's health records never reach the scheduler. A cure
-is to put the machines that a master has found bad into its beat, and to count them as no asset of that job.
+"""A job with --max-cores is lent three of eight machines, and the disks of two turn read-only, one after the other. The
+job must get all its replicas back each time. The scheduler used to leave it those machines, beside five idle ones.
 
 --control: the same faults without --max-cores. Needs root and etcd.
 """

@@ -23,7 +23,7 @@ std::vector<MachineId> StoreWitnesses::Machines() const {
 void StoreWitnesses::OnReport(MachineId id, const pb::StoreMark& kept) {
   heard_ = heard_ || Machines().empty() || std::ranges::count(Machines(), id) > 0;
   if (kept.saves() == kSavesOfDiscardedJob) {
-    return state_.FailOutdated("an agent knows that this job was replaced, resized or discarded");
+    return state_.FailOutdated("an agent knows that this job has since ended or been resized");
   }
   if (kept.saves() <= saves_found_ || kept.master_since() == master_since_) return;
   state_.FailOutdated(absl::StrCat("it holds ", saves_found_,
