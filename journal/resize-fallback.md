@@ -12,7 +12,7 @@ Three things, each of which covers a gap in the others.
 | --- | --- |
 | A backup reads each part back before the job ends. | Damage on the way to storage, also where the disks have no room for the old replicas. A failed try costs only its pause. |
 | The old replicas stay, as the new job's *fallback*. | Later damage, and servers or workers that keep crashing before the new job opens. |
-| The new job opens only when its replicas have snapshots. | Damage after the first acknowledged step, when no fallback is allowed any more. |
+| The new job opens only when two replicas of each shard have snapshots. | Damage after the first acknowledged step, when no fallback is allowed any more. |
 
 The last gives one moment, the save of `opened`, before which the old job may go on and after which nothing needs it.
 

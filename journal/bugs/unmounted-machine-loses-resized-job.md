@@ -6,7 +6,9 @@
 
 **Fix.** Before a part, a manifest or an export is written to a path, the machine must find the job's list of inputs there. A server that does not, or is refused, says so for five minutes, and its machine's leads go to backups. An export is tried regardless once no other replica could do better, so a folder that is gone for everybody fails the job as before. A master that does not find the list has its agent stand aside, if another may run the master. The master also finds every part before it writes a manifest.
 
-Servers are not moved for this. If all machines of one shard lack the mount, the job makes no save point and fails at its export, with its replicas kept.
+The first fix failed a running job once several masters had missed the list. Another model showed that a share which came 30 s late after a power cut then ended the job: see `late-share-after-power-cut-fails-job.py`. Now only a job that has not opened fails so.
+
+**Still open.** Servers are not moved for this. If all machines of one shard lack the mount, the job makes no save point and fails at its export, with its replicas kept, as `unmounted-ring-fails-export.py` shows. Moving them needs a way to tell that case from a folder that is gone for everybody, or every server would be moved in turn.
 
 **Test.** `tests/bugs/saving/unmounted-server-loses-resized-job.py`, `tests/bugs/saving/resize-beside-unmounted-machine-loses-all.py`, `tests/bugs/saving/unmounted-server-fails-export.py`, `tests/bugs/saving/unmounted-master-fails-job.py`.
 

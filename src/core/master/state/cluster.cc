@@ -205,11 +205,13 @@ bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
   });
 }
 
+// Two are as many as a commit needs. A third may have a slow disk, and can get its state from them.
 bool NeedsBase(const Cluster& cluster, ShardId shard) {
-  return std::ranges::any_of(cluster.config(shard).in_sync(), [&](const pb::Member& member) {
+  const auto has_snapshot = [&](const pb::Member& member) {
     const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, member.server());
-    return replica == nullptr || !replica->has_last() || replica->needs_base();
-  });
+    return replica != nullptr && replica->has_last() && !replica->needs_base();
+  };
+  return std::ranges::count_if(cluster.config(shard).in_sync(), has_snapshot) < 2;
 }
 
 bool LacksOut(const Cluster& cluster, ServerId server) {

@@ -173,7 +173,7 @@ bool IsLeftOut(const Cluster& cluster, ServerId server);
 // Whether any in-sync replica of the shard reports on time, and has not failed.
 bool AnyMemberReports(const Cluster& cluster, ShardId shard);
 
-// Some in-sync replica is not known to have a snapshot of its own, in place of JobShape.base.
+// Too few in-sync replicas are known to have a snapshot of their own, in place of JobShape.base.
 bool NeedsBase(const Cluster& cluster, ShardId shard);
 // Some server on the same machine has lately been unable to use --out.
 bool LacksOut(const Cluster& cluster, ServerId server);
