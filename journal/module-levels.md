@@ -83,3 +83,19 @@ The same tester saw `deep`'s conversions at 0.955 of the truth on one first nigh
 | 12 seeds of `generate funnel`: 200,000 rows, about 1,600 conversions | 0.960 to 1.066, mean 1.010 | Mean 1.003, deviation 0.019 |
 
 So there is no bias, to within 0.3% and 1.1% at two standard errors. 2,500 conversions deviate by 1.8% by chance, and 0.955 is 2.5 deviations. That was the worst of the tester's 21 ratios. Its rows were not kept, so their luck could not be counted. A first night needs about 5,000 conversions to stay within 4% at three deviations. Nothing was changed.
+
+## Raw numbers were taken out
+
+The design above says that a module which reads the time needs nothing special. That is wrong for raw numbers. A cell keeps what the module predicted on its own night, and later jobs change what the network makes of that day. The probe follows that only for features that it can swap. A tester's module worked the weekday out from a Unix time, and was [34% off](bugs/weekday-from-a-number-gets-stale-levels.md). Our own test had a weekend's flag as a number, and passed.
+
+Only the chosen option was built. The others were judged on paper.
+
+| Option | Verdict |
+| --- | --- |
+| Swap in the numbers of probe rows that have the weekday. | Each weekday has about 73 such rows, so their prices and the like would add their chance to its level. Unseen weekdays have none. |
+| Follow an anchor for each weekday. | It may work, but it changes the fit of all models, and has the same few rows. |
+| Refuse a number once it is seen to differ between days. | That is a guess, and it would stop a series on its first Saturday. |
+| Take the table away from all modules. | Modules of embeddings and lists read the same features as `deep`, and would lose levels that are right. |
+| **Refuse `--event-time` beside `Numbers` or a `Vector`.** | Chosen. It is known before the first night, and no release has had the option for modules. |
+
+The level sample, the survey and the probe no longer carry raw numbers, so the rows on raw numbers and long rows in the table above no longer hold. A module whose lists leave room for under 64 rows in the probe is refused too.

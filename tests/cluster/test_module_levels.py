@@ -14,6 +14,7 @@ from test_torch import PYTHON, log_losses, pytestmark, python, python_path
 
 __all__ = ["python_path", "pytestmark"]
 MODULES = ROOT / "tests/cluster/timed_modules.py"
+JOB = "label = 'click'\nlist = 'tags:|'\nnumeric = 'price'"
 FRIDAY, SATURDAY = 11, 12  # Of the second week.
 
 
@@ -38,7 +39,7 @@ def write_days(lab, name, days, rows_of_day=20_000):
     return columns, chances
 
 
-def start(lab, data, module="Timed", action="train", job="label='click'\nlist='tags:|'", **options):
+def start(lab, data, module="Timed", action="train", job=JOB, **options):
     (lab.folder / "job.toml").write_text(f"format = 'csv'\n{job}\n")
     options = {"workers": 1, "servers": 2, "init": "model", "accept": "volume"} | options
     program = "--", PYTHON, MODULES, module, action
@@ -57,8 +58,8 @@ def check_levels(lab):
 
 @pytest.mark.parametrize(
     "param",
-    ["embeds=site", "embeds=site+time+time.weekday", "numbers=price+weekend"],
-    ids=["blind", "embeds the time", "reads a number"],
+    ["embeds=site", "embeds=site+time+time.weekday", "embeds=site+weekend"],
+    ids=["blind", "embeds the time", "embeds a flag"],
 )
 def test_sundays_module_knows_weekdays_and_hours_and_counts_them_once(lab, param):
     for days in [0, 1, 2, 3, 4], [5], [6]:
@@ -83,7 +84,7 @@ def test_a_series_takes_up_the_table_and_remembers_it_and_all_scorers_agree(lab)
     assert compared["previous_loss"] == pytest.approx(before["logloss"], rel=1e-5)
 
     service = Service(lab.start(PYTHON, MODULES, "Timed", "serve"))
-    names = "time", "site", "tags", "price", "taste"
+    names = "time", "site", "tags", "price"
     inputs = [tensor(name, columns[name].astype(str).tolist()) for name in names]
     status, reply = service.call(f"{service.path}/infer", {"inputs": inputs})
     assert status == 200, reply
@@ -127,13 +128,21 @@ def test_a_clicks_own_step_does_not_lower_the_level_of_conversions(lab):
     ("options", "cause"),
     [
         ({"event_time": "time", "action": "own-loss"}, "neither labels= nor loss="),
-        ({"event_time": "price"}, "which Numbers reads"),
+        ({"event_time": "time", "param": "numbers=weekend"}, "Numbers or a Vector"),
+        ({"event_time": "time", "param": "vector=taste"}, "Numbers or a Vector"),
         ({"event_time": "when"}, "no column 'when'"),
         ({"day": "2024-09-09"}, "only beside --event-time"),
     ],
-    ids=["own loss", "number", "unknown", "day"],
+    ids=["own loss", "number", "vector", "unknown", "day"],
 )
 def test_what_the_table_cannot_take_is_refused_with_its_cause(lab, options, cause):
     write_days(lab, "night", [0], 2000)
     job = start(lab, "night", **options)
     assert job.process.wait() != 0 and cause in job.process.output, job.process.output
+
+
+def test_lists_too_long_for_the_table_are_refused(lab):
+    columns, _ = write_days(lab, "short", [0], 2000)
+    write(lab.folder / "long", columns | {"tags": np.full(2000, "|".join(map(str, range(600))))})
+    job = start(lab, "long", event_time="time")
+    assert job.process.wait() == 2 and "Shorten the lists" in job.process.output, job.process.output

@@ -15,24 +15,23 @@ import nightjar.torch as nt
 
 
 class Timed(nn.Module):
-    """It fails unless it gets whole rows, and stands still while the file `hold` exists."""
+    """It stands still while the file `hold` exists."""
 
     calls = 0
 
-    def __init__(self, embeds: str = "site", numbers: str = "price"):
+    def __init__(self, embeds: str = "site", numbers: str = "", vector: str = ""):
         super().__init__()
-        self.ids = nt.Embedding(embeds.split("+"), 8)
+        self.ids = nt.Embedding([*embeds.split("+"), "price"], 8)
         self.tags = nt.EmbeddingBag("tags", 8)
-        self.numbers = nt.Numbers(numbers.split("+"))
-        self.taste = nt.Vector("taste", 2)
-        inputs = 8 * len(self.ids.columns) + 8 + len(self.numbers.columns) + 2
+        self.raw = nt.Numbers(numbers) if numbers else nt.Vector(vector, 2) if vector else None
+        inputs = 8 * len(self.ids.columns) + 8
         self.network = nn.Sequential(nn.Linear(inputs, 16), nn.ReLU(), nn.Linear(16, 1))
 
     def forward(self, batch):
         self.calls += 1
         while self.calls > 20 and Path("hold").exists():
             time.sleep(0.05)
-        parts = self.ids(batch), self.tags(batch), self.numbers(batch), self.taste(batch)
+        parts = self.ids(batch), self.tags(batch)
         return self.network(torch.cat([part.flatten(1) for part in parts], 1)) + batch.base_odds
 
 

@@ -210,11 +210,11 @@ class Replay {
       added += some.size();
     });
     if (rows == 0) return std::nullopt;
-    VisitDrawn(job_, sample.view(), std::bind_front(&Batch::NoteSampled, batch));
+    VisitDrawn(job_.input(), sample.view(), std::bind_front(&Batch::NoteSampled, batch));
     std::vector<KeyedValues> parts = batch->Seal();
     Frame(job_, parts, false).Pull(*weights_);
     batch->Learn({static_cast<TaskId>(step % job_.workers()), step / job_.workers(), rows_pushed_});
-    KeepDrawn(job_, batch->residuals(), {}, sample.view(),
+    KeepDrawn(job_.input(), batch->residuals(), {}, sample.view(),
               std::bind_front(&Batch::AddOwnGradients, batch, rows_pushed_),
               [this](uint64_t, ByteView row) {
                 const std::lock_guard lock(mutex_);

@@ -103,7 +103,7 @@ class ReportEditor {
   }
 
   // A row's other columns may tell whose it is, so all of it goes. A copy of another row takes its
-  // place, since a probe never grows.
+  // place, so that the probe keeps its size.
   void EditProbe(pb::ProbeRows& probe) const {
     const pb::ProbeRows old = probe;
     const int rows = old.row_ends_size();
@@ -132,6 +132,11 @@ class ReportEditor {
         probe.add_values(old.values(static_cast<int>(at)));
       }
       probe.set_row_ends(row, probe.entries_size());
+      for (pb::ProbeRows::Vectors& vectors : *probe.mutable_vectors()) {
+        const size_t width = vectors.numbers().size() / rows;
+        vectors.mutable_numbers()->replace(row * width, width,
+                                           vectors.numbers().substr(from * width, width));
+      }
     }
   }
 

@@ -365,16 +365,6 @@ void LeaveSpareMachines(const Capacity& capacity, pb::JobSpec& job) {
   job.set_servers(std::min(job.servers(), std::max(rings, 1U) * job.replicas()));
 }
 
-absl::Status PlanTables(const InputSurvey& input, pb::JobSpec& job) {
-  if (job.module().numbers().empty()) {
-    PlanLevelTables(input.sample, input.estimated_rows, job);
-    return absl::OkStatus();
-  }
-  NJ_ASSIGN_OR_RETURN(const Rows sample, SampleWithNumbers(input, job));
-  PlanLevelTables(sample, input.estimated_rows, job);
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
@@ -404,7 +394,9 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   }
   job.clear_matrices();
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));
-  if (HasLevelTable(job.model(), job.input())) NJ_RETURN_IF_ERROR(PlanTables(input, job));
+  if (HasLevelTable(job.model(), job.input())) {
+    PlanLevelTables(input.sample, input.estimated_rows, job);
+  }
   if (kind.traits().hashes_features) RenewTable(request, job);
   SettleAges(request, job);
   DealBands(job.servers(), *job.mutable_matrices());

@@ -1,106 +1,49 @@
 #include "learn/calibration/probe.h"
 
-#include <bit>
 #include <numbers>
 #include <numeric>
 
 #include "data/input/encode/column_encoder.h"
-#include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/sampler.h"
 #include "learn/calibration/cell_times.h"
 #include "learn/calibration/cells.h"
 #include "learn/calibration/log_odds.h"
+#include "learn/calibration/probe_rows.h"
 
 namespace nightjar {
 namespace {
 
-// The probe travels with the job's settings, and is part of the model's report.
-constexpr size_t kProbeBytes = 48 << 10;
+// The probe travels with the job's settings, and is part of the model's report, so it is small. But
+// what a job learns about the probe's own rows passes for a change of the level. So if the usual
+// room holds too few rows, the probe takes what the store can spare.
+constexpr size_t kUsualProbeBytes = 48 << 10;
+constexpr size_t kEnoughProbeRows = 128;
+constexpr size_t kRowsOfWideProbe = 256;
 constexpr size_t kMostProbeRows = 512;
-constexpr size_t kMostEntriesOfRow = 2048;  // Any others are cut off.
-// A module may insist on whole vectors and lists, so its probe passes over longer rows instead.
-constexpr size_t kMostEntriesOfWholeRow = 2 * kMostMeanEntriesOfModule;
 
-size_t FirstEntry(const Rows& rows, size_t row) { return row == 0 ? 0 : rows.row_ends[row - 1]; }
+// The store takes 1.4 MB for a job. That holds the settings of its columns, and each output's cells
+// and probe. A job that replaces all of a probe's rows holds both the old and the new ones.
+size_t MostProbeBytes(const pb::InputSpec& input, size_t outputs) {
+  constexpr size_t kBytesOfJob = 1 << 20;
+  constexpr size_t kBytesOfCells = 128 << 10;
+  const size_t of_output =
+      (kBytesOfJob - std::min(3 * input.ByteSizeLong(), kBytesOfJob)) / outputs;
+  return std::max(kUsualProbeBytes, (of_output - std::min(kBytesOfCells, of_output)) / 2);
+}
 
-// The probe stores a module's raw numbers as further columns, under these names.
-uint64_t SeedOfNumbers(const std::string& column) { return HashText(ColumnSeed(column), "\n raw"); }
-
-void CopyRow(const Rows& from, size_t row, Rows& to, size_t most_entries = SIZE_MAX) {
-  to.labels.push_back(0);
-  to.columns.resize(from.columns.size());
-  for (size_t column = 0; column < from.columns.size(); ++column) {
-    to.columns[column].push_back(from.columns[column][row]);
-  }
-  to.numbers.resize(from.numbers.size());
-  for (size_t column = 0; column < from.numbers.size(); ++column) {
-    to.numbers[column].push_back(from.numbers[column][row]);
-  }
-  if (from.row_ends.empty()) return;
-  const size_t first = FirstEntry(from, row);
-  for (size_t at = first; at < from.row_ends[row] && at - first < most_entries; ++at) {
-    to.features.push_back(from.features[at]);
-    to.values.push_back(from.values[at]);
-  }
-  to.row_ends.push_back(to.features.size());
+// A probe keeps its size, unless its rows have become too wide for that, or it is far too small.
+size_t NextProbeSize(const pb::InputSpec& input, const Rows& sample, size_t outputs, size_t size) {
+  const size_t of_new = RowsOfNewProbe(input, sample, outputs);
+  const bool is_too_small = 2 * size <= std::min(of_new, kEnoughProbeRows);
+  const bool is_too_large =
+      4 * size * BytesOfProbeRow(input, sample) > 5 * MostProbeBytes(input, outputs);
+  return is_too_small || is_too_large ? of_new : size;
 }
 
 Rows RowsFrom(const Rows& rows, size_t first, size_t end) {
   Rows some;
-  for (size_t row = first; row < end; ++row) CopyRow(rows, row, some);
+  for (size_t row = first; row < end; ++row) CopyProbeRow(rows, row, some);
   return some;
-}
-
-// A column that is new to the probe is empty in its rows. Items do not say which list they are of,
-// so all go when a column does.
-Rows UnpackProbe(const pb::ProbeRows& probe, const pb::JobSpec& job) {
-  const pb::InputSpec& input = job.input();
-  Rows rows;
-  rows.labels.resize(probe.row_ends_size());
-  const auto size = std::ssize(rows.labels);
-  int kept_columns = 0;
-  const auto take = [&](uint64_t seed) -> std::span<const Feature> {
-    const auto place = std::ranges::find(probe.columns(), seed) - probe.columns().begin();
-    if ((place + 1) * size > probe.features_size()) return {};
-    ++kept_columns;
-    return {probe.features().data() + place * size, rows.size()};
-  };
-  for (int column = 0; column < input.columns_size(); ++column) {
-    auto& features = rows.columns.emplace_back(size, EmptyFeatureOf(input, column));
-    const std::span<const Feature> kept = take(ColumnSeed(input.columns(column)));
-    if (!input.encodings(column).passing()) std::ranges::copy(kept, features.begin());
-  }
-  for (const std::string& name : NumbersForModule(job)) {
-    std::ranges::transform(take(SeedOfNumbers(name)), rows.numbers.emplace_back(size, NAN).begin(),
-                           [](Feature bits) { return std::bit_cast<double>(bits); });
-  }
-  if (!HasEntries(input)) return rows;
-  rows.row_ends.resize(size);
-  if (kept_columns < probe.columns_size()) return rows;
-  rows.row_ends.assign(probe.row_ends().begin(), probe.row_ends().end());
-  rows.features.assign(probe.entries().begin(), probe.entries().end());
-  rows.values.assign(probe.values().begin(), probe.values().end());
-  return rows;
-}
-
-void PackProbe(const Rows& rows, const pb::JobSpec& job, pb::ProbeRows& probe) {
-  const pb::InputSpec& input = job.input();
-  probe.clear_columns();
-  probe.clear_features();
-  for (int column = 0; column < input.columns_size(); ++column) {
-    probe.add_columns(ColumnSeed(input.columns(column)));
-    probe.mutable_features()->Add(rows.columns[column].begin(), rows.columns[column].end());
-  }
-  for (size_t column = 0; const std::string& name : NumbersForModule(job)) {
-    probe.add_columns(SeedOfNumbers(name));
-    for (const double number : rows.numbers.at(column++)) {
-      probe.add_features(std::bit_cast<Feature>(number));
-    }
-  }
-  probe.mutable_row_ends()->Assign(rows.row_ends.begin(), rows.row_ends.end());
-  probe.mutable_row_ends()->Resize(static_cast<int>(rows.size()), 0);
-  probe.mutable_entries()->Assign(rows.features.begin(), rows.features.end());
-  probe.mutable_values()->Assign(rows.values.begin(), rows.values.end());
 }
 
 // The numbers of this sequence are spread evenly from 0 to 1, however many are taken.
@@ -108,7 +51,7 @@ double GoldenDraw(size_t number) {
   return std::fmod(static_cast<double>(number + 1) * std::numbers::phi, 1);
 }
 
-// Scores sets of rows of the probe's size, and returns the level of each.
+// Scores sets of rows, and returns the level of each.
 class ProbeScorer {
  public:
   using Score = absl::FunctionRef<std::span<const float>(const Rows&)>;
@@ -182,34 +125,39 @@ void SumByHour(const pb::TableColumn& column, std::span<const Feature> hours,
 
 }  // namespace
 
-void RenewProbe(const pb::JobSpec& job, const Rows& sample, double share, uint32_t number,
-                pb::ProbeRows& probe) {
+size_t RowsOfNewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs) {
+  const size_t row_bytes = BytesOfProbeRow(input, sample);
+  const size_t usual = kUsualProbeBytes / row_bytes;
+  if (usual >= kEnoughProbeRows) return std::min(usual, kMostProbeRows);
+  return std::clamp<size_t>(MostProbeBytes(input, outputs) / row_bytes, 1, kRowsOfWideProbe);
+}
+
+void RenewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs, double share,
+                uint32_t job, pb::ProbeRows& probe) {
   std::vector<double> weights(sample.weights.begin(), sample.weights.end());
   weights.resize(sample.size(), 1);
-  for (size_t row = 0; job.has_module() && row < sample.row_ends.size(); ++row) {
-    if (sample.row_ends[row] - FirstEntry(sample, row) > kMostEntriesOfWholeRow) weights[row] = 0;
-  }
-  const size_t most_entries = job.has_module() ? kMostEntriesOfWholeRow : kMostEntriesOfRow;
   const double clicks =
       std::transform_reduce(weights.begin(), weights.end(), sample.labels.begin(), 0.0);
   std::partial_sum(weights.begin(), weights.end(), weights.begin());
-  const Rows known = UnpackProbe(probe, job);
+  const Rows known = UnpackProbe(probe, input);
   Rows rows = RowsFrom(known, probe.leaving(), known.size());
-  auto drawn = static_cast<size_t>(share * static_cast<double>(rows.size()) + GoldenDraw(number));
-  probe.set_leaving(drawn);
-  if (rows.size() == 0) {
-    const size_t entries = std::min(sample.features.size() / sample.size(), most_entries);
-    const size_t row_bytes =
-        (1 + sample.columns.size() + sample.numbers.size() + 2 * entries) * sizeof(Feature);
-    drawn = std::clamp<size_t>(kProbeBytes / row_bytes, 1, kMostProbeRows);
+  const size_t old_size = rows.size();
+  const size_t size =
+      old_size > 0 && share == 0 ? old_size : NextProbeSize(input, sample, outputs, old_size);
+  const auto replaced =
+      static_cast<size_t>(share * static_cast<double>(old_size) + GoldenDraw(job));
+  const size_t staying = std::min(old_size - replaced, size);
+  probe.set_leaving(old_size - staying);
+  probe.set_growth(old_size == 0 ? 0 : static_cast<int>(size) - static_cast<int>(old_size));
+  if (old_size == 0) {
     const double of_row = weights.back() / static_cast<double>(sample.size());
     probe.set_rate(of_row > 0 ? (clicks + of_row / 2) / (weights.back() + of_row) : 0.5);
   }
-  for (size_t i = 0; i < drawn; ++i) {
-    const double draw = GoldenDraw(number * kMostProbeRows + i) * weights.back();
-    CopyRow(sample, std::ranges::lower_bound(weights, draw) - weights.begin(), rows, most_entries);
+  for (size_t i = 0; i < size - staying; ++i) {
+    const double draw = GoldenDraw(job * kMostProbeRows + i) * weights.back();
+    CopyProbeRow(sample, std::ranges::lower_bound(weights, draw) - weights.begin(), rows);
   }
-  PackProbe(rows, job, probe);
+  PackProbe(rows, input, probe);
 }
 
 pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
@@ -217,17 +165,26 @@ pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
   const pb::LevelTable table = TableOf(job);
   const pb::TablePlan& plan = table.plan();
   if (!table.has_plan() || job.latest_level()) return {};
-  const Rows all = UnpackProbe(table.probe(), job);
+  const Rows all = UnpackProbe(table.probe(), job.input());
   const size_t leaving = table.probe().leaving();
   const Rows renewed = RowsFrom(all, leaving, all.size());
   // The effects of the table's columns are measured apart, so they must be no part of the renewal.
-  Rows before = RowsFrom(all, 0, renewed.size());
+  // The rows before and after it therefore get the same values, or a single one if their numbers
+  // differ.
+  Rows before = RowsFrom(all, 0, std::ssize(renewed.labels) - table.probe().growth());
+  Rows after = renewed;
   for (const uint32_t place : plan.places()) {
-    std::ranges::copy(std::span(all.columns[place]).last(leaving), before.columns[place].begin());
+    if (before.size() == after.size()) {
+      std::ranges::copy(std::span(all.columns[place]).last(leaving), before.columns[place].begin());
+    } else {
+      std::ranges::fill(before.columns[place], all.columns[place].back());
+      std::ranges::fill(after.columns[place], all.columns[place].back());
+    }
   }
   ProbeScorer scorer(job.input(), table.probe().rate(), most_rows, score);
   scorer.Add(renewed);
-  scorer.Add(before);
+  scorer.Add(std::move(before));
+  scorer.Add(std::move(after));
   const PlannedTimes times = CellTimes(table, plan).planned();
   size_t of_sunday = 0;
   for (int column = 0; column < plan.columns_size(); ++column) {
@@ -245,8 +202,8 @@ pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
   const std::vector<double> levels = scorer.Levels();
   pb::LevelSums sums;
   sums.set_probe_level(levels[0]);
-  sums.set_renewal(levels[0] - levels[1]);
-  for (auto level = levels.begin() + 2; const uint32_t column : plan.columns()) {
+  sums.set_renewal(levels[2] - levels[1]);
+  for (auto level = levels.begin() + 3; const uint32_t column : plan.columns()) {
     pb::LevelSums::Effects& learnt = *sums.add_learnt();
     learnt.set_of_unseen(*level++ - levels[0]);
     while (learnt.of_values_size() < table.columns(static_cast<int>(column)).values_size()) {

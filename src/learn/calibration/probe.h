@@ -15,13 +15,14 @@
 
 namespace nightjar {
 
-// The probe of a PyTorch module holds whole rows, which may have so many entries on average.
-constexpr size_t kMostMeanEntriesOfModule = 4096;
+// How many rows like those of `sample` a new probe gets, in a job with so many `outputs`.
+size_t RowsOfNewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs);
 
-// Gives the probe the job's columns, and replaces `share` of its rows with rows of `sample`. An
-// empty probe gets all its rows. `number` is the job's in its table.
-void RenewProbe(const pb::JobSpec& job, const Rows& sample, double share, uint32_t number,
-                pb::ProbeRows& probe);
+// Gives the probe the input's columns, and replaces `share` of its rows with rows of `sample`. An
+// empty probe gets all its rows. Unless `share` is 0, a probe whose size does not suit the rows is
+// resized. `job` is the job's number in its table.
+void RenewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs, double share,
+                uint32_t job, pb::ProbeRows& probe);
 
 // `score` gives rows their margins, and gets about `most_rows` at a time.
 pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,

@@ -1,22 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""With a wide vector, `deep` publishes wrong levels for weekdays.
+"""With a wide vector, `deep` published wrong levels for weekdays.
 
-Kind: WRONG ANSWER.
-
-Each ad has a vector of 1,536 numbers, the usual size of a text embedding. Only its first eight matter.
-Weekends are 0.5 higher in log odds, and nothing else changes. Every job exits
-0, but the days of the next week are scored 20% or more off.
-
-Promise: docs/reference/levels.md: the bias is set to the level of the latest day, and Saturday and Sunday
-are learnt from the first weekend. docs/your-logs.md takes vectors of up to 4,096 numbers.
-
-Cause: RenewProbe() in src/learn/calibration/probe.cc gives the probe 48 KiB, at 16 bytes a number. That is
-one row here, and three for 768 numbers. The probe's mean score is the anchor by which TableUpdate compares
-the days of different jobs. So whatever a job learns about that one row's ad is taken for a difference
-between its day and the earlier ones, and becomes part of the weekend's level.
-
-Cure: keep at least a few hundred rows, outside the report if need be, or refuse such rows.
+Each ad has a vector of 1,536 numbers, the usual size of a text embedding. Weekends are 0.5 higher
+in log odds, and nothing else changes. The level table had room for a single row, so what a job
+learnt about that row's ad passed for a change of the level. Weekends were scored at 0.70.
 
 --control: the vectors have only the eight numbers that matter.
 """

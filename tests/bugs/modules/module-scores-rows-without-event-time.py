@@ -1,19 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""If a module's --event-time is a folder, rows that lack it are scored wrongly, without a word.
+"""If a module's --event-time was a folder, rows that lacked it were scored wrongly, without a word.
 
-Kind: WRONG ANSWER.
+The logs lie in `dt=2024-09-09/` folders, and the job has `--event-time dt`. A caller scores
+Saturday's rows as a dict without `dt`, and must be refused. It got 29% too few clicks.
 
-The logs lie in `dt=2024-09-09/` folders, and the job has `--event-time dt`. Weekends are 0.7 higher in log
-odds. A caller scores Saturday's rows as a dict without `dt`. It gets no error and no warning, and 29%
-too few clicks.
-
-Promise: docs/pytorch.md: "Every row that is scored must have the column." A caller that lacks a field of
-that name is refused. Where a folder may be left out, docs/reference/schema.md promises a warning.
-
-Cause: a folder of dates is optional for a module's scorers, even where it is the --event-time.
-
---control: `dt` is a field of the files, so the call is refused.
+--control: `dt` is a field of the files.
 """
 
 import subprocess

@@ -1,23 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A module that embeds the weekday takes up --event-time, and its first Sunday throws every level.
+"""A module that embeds the weekday took up --event-time, and its first Sunday threw every level.
 
-Kind: WRONG ANSWER.
-
-A series of nightly jobs embeds `site`, `ad` and `ts.weekday`. On Thursday it takes up --event-time, as
-the manual advises for just such a module. Weekends are 0.5 higher in log odds, and nothing else
-changes. After Sunday's job, which exits 0, all days of the next week are scored far off.
-
-Promise: docs/pytorch.md: a series can take up the option on any night, each output is then calibrated to
-the latest day and gets a level for each weekday, and a module that reads the column is not corrected twice.
-
-Cause: without the option, a module's nightly jobs have `one_day`, under which every row gets Sunday's
-feature. So Sunday's embedding has served as a second bias. NoteWeekdays() clears `one_day`, and
-TablePlanner::Join() sets `takes_prior` for all weekdays, so TakePriors() records that bias as what Sunday
-differs by from the six untrained weekdays. Sunday's rows contradict it, but a weekday has no effect of
-its own until it recurs, so EffectFit books the difference as a lasting change of the level.
-
-Cure: give no priors to the weekdays of a column whose parent had `one_day`.
+A series of nightly jobs embeds `ts.weekday`, and takes up --event-time on Thursday. Until then all
+rows had Sunday's feature, whose embedding served as a second bias. After Sunday's job, Monday must
+be scored at its own rate. It was scored at twice that.
 
 --control: the series has the option from its first night.
 """

@@ -1,16 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A module that embeds the weekday is refused on a night that relies on the remembered --event-time.
+"""A module that embeds the weekday was refused on a night that relied on the remembered --event-time.
 
-Kind: FALSE REFUSAL.
-
-The first night has `--event-time ts`, and the module embeds `ts.weekday`. The second night leaves the
-option out, and exits 2: "the header has no column 'ts.weekday'".
-
-Promise: docs/pytorch.md: warm starts remember the option.
-
-Cause: AddModuleInput() in src/learn/models/torch/kind.cc maps `ts.weekday` to `ts` by the command's own
---event-time. It runs before AddEventTime() has taken the column from the previous model.
+The first night has `--event-time ts`, and the module embeds `ts.weekday`. The second night leaves
+the option out, and must pass.
 
 --control: the second night repeats the option.
 """

@@ -1,25 +1,11 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Under --event-time, a module that works out the weekday from a number gets wrong levels for weekdays.
+"""Under --event-time, a module that worked out the weekday from a number got wrong levels.
 
-Kind: WRONG ANSWER.
+The module reads `unix`, a copy of `ts`, and looks the weekday up in an nn.Embedding of its own.
+After a week of nightly jobs, some days were scored 34% too high. The levels must be right, or the
+first job must be refused with its cause.
 
---event-time may not name a column that Numbers reads, and the refusal says to name a copy of it. So this
-module reads `unix`, a copy of `ts`, and looks the weekday up in an nn.Embedding(7, 8) of its own. Weekends
-are 0.5 higher in log odds, and nothing else changes. After a week of nightly jobs, which all exit 0, some
-days of the next week are scored over 20% off.
-
-Promise: docs/pytorch.md: each output gets a level for each weekday and hour. "The module need not read the
-column itself, and is not corrected twice if it does."
-
-Cause: a cell keeps what the module predicted for its day when that day's job ended. Later jobs change what
-the network makes of that weekday. ScoreProbe() measures that anew in each job, but only by swapping the
-weekday's hashed feature, which leaves Rows::numbers alone. So the published level of Tuesday corrects a
-module that no longer exists, and no later Tuesday can mend it, since the next six jobs move it again.
-
-Cure: keep some probe rows for each weekday, and follow each weekday's own anchor.
-
---control: the module takes the weekday from nt.Embedding, as `ts.weekday`.
+--control: the module reads no number, and embeds `ts.weekday`.
 """
 
 import subprocess
@@ -30,7 +16,8 @@ from rig.timed_logs import as_times
 
 rig.begin(280)
 PYTHON = f"{rig.ROOT}/.tools/torch/bin/python"
-WEEKDAY = "self.days(batch, 'ts.weekday')" if rig.CONTROL else "self.own(weekday.long())"
+WEEKDAY = "self.days(batch, 'ts.weekday')" if rig.CONTROL else "self.own(self.weekday(batch))"
+TIME = "None" if rig.CONTROL else "nt.Numbers('unix')"
 MODULE = f"""
 import sys, torch
 import nightjar.torch as nt
@@ -40,11 +27,13 @@ class Clicks(nn.Module):
     def __init__(self):
         super().__init__()
         self.ids, self.days = nt.Embedding(["site", "ad"], 8), nt.Embedding("ts.weekday", 8)
-        self.time, self.own = nt.Numbers("unix"), nn.Embedding(7, 8)
+        self.time, self.own = {TIME}, nn.Embedding(7, 8)
         self.network = nn.Sequential(nn.Linear(24, 32), nn.ReLU(), nn.Linear(32, 1))
 
+    def weekday(self, batch):
+        return (self.time(batch, "unix", torch.float64) // 86400 % 7).long()
+
     def forward(self, batch):
-        weekday = self.time(batch, "unix", torch.float64) // 86400 % 7
         return self.network(torch.cat([self.ids(batch).flatten(1), {WEEKDAY}], 1)) + batch.base_odds
 
 if sys.argv[1:]:
@@ -71,7 +60,11 @@ rig.write("job.toml", 'format = "csv"\nlabel = "click"\nevent-time = "ts"\nworke
 for day in range(7):  # Day 0 is a Monday.
     write(f"{day}.csv", [day], 40_000)
     words = f"run job.toml --data {day}.csv --init m --out m --accept click-rate".split()
-    rig.must(*words, "--", PYTHON, "clicks.py")
+    done = rig.run(*words, "--", PYTHON, "clicks.py")
+    if day == 0 and not rig.CONTROL and done.code == 2 and "Numbers or a Vector" in done.err:
+        rig.conclude(False, f"the first job was refused: {done.last}")
+    if done.code:
+        rig.give_up(rig.said(done))
 days, chances = write("week.csv", range(7, 14), 3000)
 scores = np.array(subprocess.check_output([PYTHON, "clicks.py", "week.csv"]).split(), float)
 ratios = np.bincount(days, scores) / np.bincount(days, chances)

@@ -1,22 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Under --event-time, a module that reads a wide vector publishes wrong levels for weekdays.
+"""Under --event-time, a module that read a wide vector published wrong levels for weekdays.
 
-Kind: WRONG ANSWER.
-
-Each ad has a vector of 1,536 numbers, the usual size of a text embedding. Only its first eight matter, and
-the module uses only those. Weekends are 0.5 higher in log odds, and nothing else changes. Every job exits
-0, but the days of the next week are scored 20% or more off.
-
-Promise: docs/pytorch.md: with --event-time each output is calibrated to the latest day, and gets a level
-for each weekday. The option is refused only above 4,096 numbers a row.
-
-Cause: RenewProbe() in src/learn/calibration/probe.cc gives the probe 48 KiB, at 16 bytes a number. That is
-one row here, and three for 768 numbers. The probe's mean score is the anchor by which TableUpdate compares
-the days of different jobs. So whatever a job learns about that one row's ad is taken for a difference
-between its day and the earlier ones, and becomes part of the weekend's level.
-
-Cure: keep at least a few hundred rows, outside the report if need be, or refuse such rows.
+Each ad has a vector of 1,536 numbers, of which the module uses eight. After Sunday's job, Monday
+was scored at 1.56. The levels must be right, or the first job must be refused with its cause.
 
 --control: the vectors have only the eight numbers that matter.
 """
@@ -73,7 +59,11 @@ seen = {}
 for day in range(4, 8):  # Day 0 is a Monday.
     write(f"{day}.csv", [day], 20_000)
     words = f"run job.toml --data {day}.csv --init m --out m --accept click-rate".split()
-    rig.must(*words, "--", PYTHON, "clicks.py")
+    done = rig.run(*words, "--", PYTHON, "clicks.py")
+    if day == 4 and done.code == 2 and "Numbers or a Vector" in done.err:
+        rig.conclude(False, f"the first job was refused: {done.last}")
+    if done.code:
+        rig.give_up(rig.said(done))
     if day >= 6:
         scores = np.array(subprocess.check_output([PYTHON, "clicks.py", "week.csv"]).split(), float)
         seen[day] = np.bincount(days, scores) / np.bincount(days, chances)

@@ -65,10 +65,6 @@ std::vector<std::string> NumericColumns(const pb::InputSpec& spec) {
   return names;
 }
 
-std::vector<std::string> NumbersForModule(const pb::JobSpec& job) {
-  return job.module().numbers().empty() ? std::vector<std::string>() : NumericColumns(job.input());
-}
-
 pb::InputSpec WithRawNumbers(pb::InputSpec spec) {
   for (int column = 0, plain = PlainColumns(spec); column < plain; ++column) {
     if (!HasRawNumber(spec, column)) continue;

@@ -9,10 +9,7 @@ namespace nightjar {
 // In the order of Rows::numbers.
 std::vector<std::string> NumericColumns(const pb::InputSpec& spec);
 
-// Those whose values a job's rows carry for its PyTorch module: all, unless that reads none.
-std::vector<std::string> NumbersForModule(const pb::JobSpec& job);
-
-// A spec whose rows have one more column for each numeric one.
+// A spec whose rows have one more column for each of those.
 pb::InputSpec WithRawNumbers(pb::InputSpec spec);
 
 // Likewise, but only if a PyTorch module reads any, since that slows parsing.

@@ -51,7 +51,4 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         Labels labels = Labels::kRequired,
                                         const SchemaHints& hints = {});
 
-// The survey's sample once more, with the raw numbers that the job's PyTorch module reads.
-absl::StatusOr<Rows> SampleWithNumbers(InputSurvey survey, const pb::JobSpec& job);
-
 }  // namespace nightjar

@@ -9,7 +9,6 @@
 #include "base/numbers.h"
 #include "base/vectorize.h"
 #include "data/input/encode/column_encoder.h"
-#include "data/input/encode/raw_numbers.h"
 #include "job/outputs.h"
 
 namespace nightjar {
@@ -19,8 +18,8 @@ namespace {
 // predicts.
 constexpr double kExtraClicksPerRow = 1.0 / 8;
 
-// It is followed by a word for each column's feature, each further label and each raw number, and
-// then by the entries' features, their values, and gradients.
+// It is followed by a word for each column's feature and each further label, and then by the
+// entries' features, their values, and gradients.
 struct StoredRow {
   size_t bytes(size_t columns) const {
     if (empty_column > 0) return sizeof *this;
@@ -39,8 +38,8 @@ struct StoredRow {
   uint32_t empty_column = 0;  // From 1. If set, this is no row, but the report of an empty value.
 };
 
-size_t WordsOfRow(const pb::JobSpec& job) {
-  return job.input().columns_size() + OutputCount(job.input()) - 1 + NumbersForModule(job).size();
+size_t WordsOfRow(const pb::InputSpec& input) {
+  return input.columns_size() + OutputCount(input) - 1;
 }
 
 std::pair<uint32_t, Feature> WithEmptyValue(const pb::InputSpec& input, uint32_t column) {
@@ -90,15 +89,13 @@ NJ_VECTORIZED void MarkDrawn(const Rows& rows, std::span<const float> appeals, R
   mark([weights = rows.weights.data() + run.first_row](size_t i) { return weights[i]; });
 }
 
-void Store(const Rows& rows, size_t row, size_t numbers, uint64_t id, size_t place, float chance,
-           Bytes& sample) {
+void Store(const Rows& rows, size_t row, uint64_t id, size_t place, float chance, Bytes& sample) {
   const size_t begin = rows.row_ends.empty() || row == 0 ? 0 : rows.row_ends[row - 1];
   const size_t entries = rows.row_ends.empty() ? 0 : rows.row_ends[row] - begin;
   sample.Put(StoredRow{id, rows.labels[row], WeightOf(rows, row), chance,
                        static_cast<uint32_t>(entries), static_cast<uint32_t>(place)});
   for (const std::vector<Feature>& column : rows.columns) sample.Put(column[row]);
   for (const std::vector<float>& labels : rows.further_labels) sample.Put(double{labels[row]});
-  for (size_t column = 0; column < numbers; ++column) sample.Put(rows.numbers[column][row]);
   sample.Append(AsBytes(std::span(rows.features).subspan(begin, entries)));
   sample.AppendPadded(AsBytes(std::span(rows.values).subspan(begin, entries)));
 }
@@ -137,10 +134,7 @@ pb::LevelSample PlanLevelSample(const Rows& typical, uint64_t rows, uint32_t epo
 }
 
 LevelSampler::LevelSampler(const pb::JobSpec& job)
-    : plan_(job.level_sample()),
-      numbers_(NumbersForModule(job).size()),
-      tasks_(job.workers()),
-      seed_(Mix64(job.seed() + 1)) {
+    : plan_(job.level_sample()), tasks_(job.workers()), seed_(Mix64(job.seed() + 1)) {
   for (int output = 1; output < job.input().outputs_size(); ++output) {
     const double taught = plan_.weight() * job.input().outputs(output).known_share();
     further_appeals_.push_back(taught > 0 ? static_cast<float>(plan_.clicks() / taught) : 0);
@@ -188,26 +182,23 @@ void LevelSampler::Draw(const Rows& rows, size_t before, Bytes& sample) {
     for (size_t i = drawn.find(1); i != drawn.npos; i = drawn.find(1, i + 1)) {
       const size_t row = run.first_row + i;
       const double chance = std::min(chances.Of(WeightOf(rows, row), appeals[row]), 1.0);
-      Store(rows, row, numbers_, run.first_id + i, before + row, static_cast<float>(chance),
-            sample);
+      Store(rows, row, run.first_id + i, before + row, static_cast<float>(chance), sample);
     }
   }
 }
 
-void VisitDrawn(const pb::JobSpec& job, ByteView sample,
+void VisitDrawn(const pb::InputSpec& spec, ByteView sample,
                 absl::FunctionRef<void(size_t row)> visit) {
-  const size_t words = WordsOfRow(job);
   while (const std::optional<StoredRow> row = ByteReader(sample).Take<StoredRow>()) {
     if (row->empty_column == 0) visit(row->place_or_day);
-    sample.remove_prefix(row->bytes(words));
+    sample.remove_prefix(row->bytes(WordsOfRow(spec)));
   }
 }
 
-void KeepDrawn(const pb::JobSpec& job, std::span<const float> residuals,
+void KeepDrawn(const pb::InputSpec& spec, std::span<const float> residuals,
                std::span<const uint32_t> days, ByteView sample,
                absl::FunctionRef<void(size_t row, std::vector<float>&)> add_gradients,
                absl::FunctionRef<void(uint64_t id, ByteView row)> keep) {
-  const size_t words = WordsOfRow(job);
   std::vector<float> gradients;
   Bytes whole;
   for (ByteReader reader(sample); std::optional<StoredRow> row = reader.Take<StoredRow>();) {
@@ -215,7 +206,8 @@ void KeepDrawn(const pb::JobSpec& job, std::span<const float> residuals,
       keep(row->id, AsBytes(std::span<const StoredRow>(&*row, 1)));
       continue;
     }
-    const ByteView features = reader.TakePadded(row->bytes(words) - sizeof *row).value_or("");
+    const ByteView features =
+        reader.TakePadded(row->bytes(WordsOfRow(spec)) - sizeof *row).value_or("");
     gradients.clear();
     const uint32_t place = row->place_or_day;
     add_gradients(place, gradients);
@@ -234,15 +226,13 @@ absl::StatusOr<SampledRows> SampledRows::Join(const pb::JobSpec& job, ByteView s
   SampledRows joined;
   joined.columns_ = job.input().columns_size();
   joined.further_labels_ = OutputCount(job.input()) - 1;
-  joined.numbers_ = NumbersForModule(job).size();
   joined.has_residuals_ = !job.level_sample().reread();
   // `deep` draws in its last epoch only, but a job that release 0.5.0 began draws in each.
   const bool last_epoch_only = job.model() == pb::JobSpec::DEEP;
-  const size_t words = WordsOfRow(job);
   absl::flat_hash_map<uint64_t, size_t> places;
   while (!sample.empty()) {
     const std::optional<StoredRow> stored = ByteReader(sample).Take<StoredRow>();
-    const size_t bytes = stored ? stored->bytes(words) : 0;
+    const size_t bytes = stored ? stored->bytes(WordsOfRow(job.input())) : 0;
     if (!stored || bytes > sample.size()) {
       return absl::DataLossError("a row of the level sample is cut short");
     }
@@ -274,7 +264,6 @@ bool SampledRows::Take(size_t most, Rows& rows) {
   rows.clear();
   rows.columns.resize(columns_);
   rows.further_labels.resize(further_labels_);
-  rows.numbers.resize(numbers_);
   for (; rows.size() < most && taken_ < rows_.size(); ++taken_) {
     const Joined& row = rows_[taken_];
     ByteReader reader(row.stored.front());
@@ -283,7 +272,6 @@ bool SampledRows::Take(size_t most, Rows& rows) {
     for (std::vector<float>& labels : rows.further_labels) {
       labels.push_back(static_cast<float>(reader.Take<double>().value_or(NAN)));
     }
-    for (std::vector<double>& numbers : rows.numbers) TakeArray(reader, 1, numbers);
     TakeArray(reader, stored.entries, rows.features);
     TakeArray(reader, stored.entries, rows.values);
     rows.row_ends.push_back(rows.features.size());

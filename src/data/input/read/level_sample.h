@@ -35,7 +35,6 @@ class LevelSampler {
   std::span<const float> FindAppeals(const Rows& rows);
 
   const pb::LevelSample plan_;
-  const size_t numbers_;  // A row keeps so many of Rows::numbers.
   double tasks_;
   const uint64_t seed_;
   double weight_seen_ = 0;
@@ -46,11 +45,12 @@ class LevelSampler {
 };
 
 // Names the rows of a step that are in its `sample`.
-void VisitDrawn(const pb::JobSpec& job, ByteView sample, absl::FunctionRef<void(size_t row)> visit);
+void VisitDrawn(const pb::InputSpec& spec, ByteView sample,
+                absl::FunctionRef<void(size_t row)> visit);
 
 // Gives `keep` each row of a step's `sample`, with the residual that the step has found for it and
 // the gradients that `add_gradients` appends. `days` has the Rows::days of the step.
-void KeepDrawn(const pb::JobSpec& job, std::span<const float> residuals,
+void KeepDrawn(const pb::InputSpec& spec, std::span<const float> residuals,
                std::span<const uint32_t> days, ByteView sample,
                absl::FunctionRef<void(size_t row, std::vector<float>&)> add_gradients,
                absl::FunctionRef<void(uint64_t id, ByteView row)> keep);
@@ -75,7 +75,6 @@ class SampledRows {
 
   size_t columns_ = 0;
   size_t further_labels_ = 0;
-  size_t numbers_ = 0;
   bool has_residuals_ = true;
   std::vector<Joined> rows_;
   size_t taken_ = 0;

@@ -24,7 +24,7 @@ Rows DrawnFrom(Rows rows, int times, const pb::LevelSample& plan, uint32_t epoch
     }
     const auto first = static_cast<float>(10 * epoch);
     KeepDrawn(
-        job, std::array{first, first + 1, first + 2, first + 3}, {}, sample.view(),
+        job.input(), std::array{first, first + 1, first + 2, first + 3}, {}, sample.view(),
         [&](size_t row, std::vector<float>& gradients) { gradients.assign(row - 1, first); },
         [&](uint64_t, ByteView row) { kept.Append(row); });
   }

@@ -372,8 +372,10 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
       const bool is_time =
           AreTimes(folders[name]) || IsTimeName(name) || WasFolderOfTimes(name, hints.previous);
       dropout = is_time && hints.infers_types;
-      // A custom model has no average to give a row without its hour. A scored date is new anyway.
-      optional |= dropout || (is_time && std::ranges::all_of(folders[name], NamesDate));
+      // A custom model has no average to give a row without its hour. A scored date is new anyway,
+      // so it may be left out, unless its weekday has a level.
+      optional |= dropout || (is_time && !hints.has_day_levels &&
+                              std::ranges::all_of(folders[name], NamesDate));
     }
     const bool is_vector = vectors.contains(place);
     NJ_RETURN_IF_ERROR(FollowStoredType(name, presence[place].types,

@@ -7,6 +7,7 @@
 #include "data/input/encode/values.h"
 #include "data/input/read/level_sample.h"
 #include "job/module.h"
+#include "job/outputs.h"
 #include "learn/calibration/output_levels.h"
 #include "learn/calibration/probe.h"
 #include "learn/models/column_averages.h"
@@ -167,18 +168,19 @@ size_t EmbeddedValues(const ModelRequest& request) {
     values += size_t{table.width()} * table.columns_size();
     widest = std::max<size_t>(widest, table.width());
   }
-  const size_t entries = request.input.sample.features.size() / (request.input.sample.size() + 1);
-  return values +
-         widest * (entries - std::min<size_t>(entries, WidthOfVectors(request.input.spec)));
+  const size_t items = request.input.sample.features.size() / (request.input.sample.size() + 1);
+  return values + widest * items;
 }
 
 // The module has base_odds for a start, so its bias begins at 0.
 absl::Status PlanModuleLevel(const ModelRequest& request, pb::JobSpec& job) {
   const Rows& sample = request.input.sample;
-  if (sample.features.size() > kMostMeanEntriesOfModule * sample.size()) {
+  constexpr size_t kFewestProbeRows = 64;
+  const size_t fit = RowsOfNewProbe(job.input(), sample, OutputCount(job.input()));
+  if (fit < kFewestProbeRows) {
     return absl::InvalidArgumentError(absl::StrCat(
-        "the level table of --event-time keeps some rows, and a module's may have at most ",
-        kMostMeanEntriesOfModule, " items and numbers of vectors on average"));
+        "the level table of --event-time must keep ", kFewestProbeRows, " rows, and only ", fit,
+        " as long as these fit. Shorten the lists, or train a series without --event-time"));
   }
   InheritAveragesOfOutputs(request.previous, job);
   // As in `deep`, what rows teach their own ids cancels in one pass over unweighted clicks.
@@ -292,15 +294,23 @@ absl::Status AddEventTime(const pb::ModuleSpec& module, const pb::InputSpec& pre
                           pb::InputSpec& input) {
   if (input.event_time().empty()) input.set_event_time(previous.event_time());
   const std::string& time = input.event_time();
-  if (time.empty() || input.format() != pb::InputSpec::CSV) return absl::OkStatus();
+  if (time.empty()) return absl::OkStatus();
+  // The probe finds what a model makes of a weekday by swapping that feature. A module could work
+  // the weekday out from a raw number, and that would go unmeasured.
+  if (!module.numbers().empty() || !module.vectors().empty()) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "--event-time is not for a module with Numbers or a Vector, because its levels would be "
+        "wrong if those told the day. Give ",
+        Excerpt(module.numbers().empty() ? module.vectors(0).column() : module.numbers(0)),
+        module.numbers().empty() ? " to --model deep" : " to an Embedding, with --numeric",
+        ", or train a series without --event-time"));
+  }
+  if (input.format() != pb::InputSpec::CSV) return absl::OkStatus();
+  // AddModuleInput has not known an inherited time, and has taken its weekday for an input column.
+  std::ranges::replace(*input.mutable_features(), time + ".weekday", time);
   const auto is_among = [&](const auto& names) {
     return NameIndex({names.begin(), names.end()}).Find(time).has_value();
   };
-  if (is_among(module.numbers())) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("--event-time names ", Excerpt(time),
-                     ", which Numbers reads. Embed it for its hour, or name a copy of the column"));
-  }
   if (!is_among(input.timestamps())) input.add_timestamps(time);
   if (!input.features().empty() && !is_among(input.features())) input.add_features(time);
   return absl::OkStatus();
