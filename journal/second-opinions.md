@@ -20,7 +20,7 @@ A prototype (87e81c0e) set the flag `isolated` if the master had lost a job that
 
 `SelfCheck` says whether the master is in doubt, and its beats carry that. A delegate that is not in the record's `opinions` then claims the master, and adds itself and the doubter. With three in the list, nobody claims. The list is cleared once every task has advanced.
 
-The claimer adds itself, and not its master, because a master that cannot load never says anything. It would otherwise take the seat again and again. A master that stays stuck in loading clears the list every 12 s, since storage may have come back for the others.
+The claimer adds itself, and not its master, because a master that cannot load never says anything. It would otherwise take the seat again and again. A master that stays stuck in loading clears the list every 12 s in which a call has failed, since storage may have come back for the others. At first it did so [even if its read was only slow](bugs/slow-manifest-read-unseats-every-master.md).
 
 ## When to doubt
 
