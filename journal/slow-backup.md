@@ -33,7 +33,7 @@ A backup that was to forward a large entry takes 0.3 s more. The price is that t
 
 ## Rules that it needed
 
-- **Only among spread replicas.** In a ring the stalled server also leads a shard, so the job waits for it anyway, and a replica would be given up for nothing.
+- **Only among spread replicas.** In a ring the stalled server also leads a shard, so the job waits for it anyway, and a replica would be given up for nothing. A ring's server that is slow, and has not stopped, goes on [probation](probation.md).
 - **Twice as long as the others took.** An entry of 100 MB takes every replica seconds, and one of them is always last.
 - **Once in 30 s.** The master measures slowness only while nobody is joining. A backup that was dropped again and again would never be found slow, and never moved.
 - **A joiner is near only if it has just made progress.** With small entries a stalled backup is always near in bytes, and commits would have waited for it again at once.

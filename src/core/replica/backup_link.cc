@@ -78,7 +78,9 @@ void BackupLink::WatchBacklog() {
                             context_.now - kept_up_at_ >= (Crawls() ? kLogKeptFor : kLongestOutrun);
   most_behind_ = behind == 0 ? 0 : std::max(most_behind_, behind);
   // A checkpoint may be slow for the primary's own reasons. The log is not, if others keep up.
-  is_outrun_ = behind > 0 && (is_outrun_ || (loses_ground && phase_ == Phase::kStreaming));
+  // A joiner on a quicker link gains ground once its other shards have caught up.
+  is_outrun_ =
+      behind > 0 && (is_outrun_ || (loses_ground && phase_ == Phase::kStreaming && Crawls()));
   // It is further behind than an empty replica, and the disk has no room for more of its log.
   is_given_up_ |= loses_ground &&
                   (phase_ == Phase::kStreaming || phase_ == Phase::kSendingSnapshot) &&

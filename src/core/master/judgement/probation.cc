@@ -47,6 +47,19 @@ bool PeerIsAsSlow(const Cluster& cluster, ServerId server) {
          std::ranges::any_of(cluster.map.PeersOf(server), has_slow_disk);
 }
 
+// A server that is catching up on another shard has only part of its link for this one, and will
+// soon have all. Unless the link is slow, it may hold a commit up for as long as one fault may.
+bool IsExcusedByCopy(const Cluster& cluster, ServerId server, const pb::ReplicaReport& report) {
+  const auto joins = [&](ShardId shard) {
+    return shard != report.shard() &&
+           Contains(cluster.config(shard).joining(), cluster.Newest(server));
+  };
+  return Contains(report.lagging(), cluster.Newest(server)) &&
+         Millis(report.commit_wait_ms()) < kOneFault &&
+         !cluster.servers[server].report.link_is_slow() &&
+         std::ranges::any_of(cluster.map.ShardsOf(server), joins);
+}
+
 bool WasFoundTooSlow(const Cluster& cluster, ServerId server) {
   if (SucceedsSlowServer(cluster, server)) return true;
   const std::optional<Moment>& set_pace = cluster.servers[server].found_too_slow;
@@ -54,7 +67,8 @@ bool WasFoundTooSlow(const Cluster& cluster, ServerId server) {
   return std::ranges::any_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
     const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
     return report != nullptr && report->has_too_slow() &&
-           report->too_slow() == cluster.Newest(server) && !PeerIsAsSlow(cluster, server);
+           report->too_slow() == cluster.Newest(server) && !PeerIsAsSlow(cluster, server) &&
+           !IsExcusedByCopy(cluster, server, *report);
   });
 }
 

@@ -155,7 +155,10 @@ std::optional<Relief> ChooseRelief(const Cluster& cluster, const Laggard& laggar
   if (unmoved < worthwhile) return Relief{};
   // Probation costs a replica, and ends once the job would keep half its speed. So it must gain
   // more.
-  if (spare || !laggard.crippling() || !MayGoOnProbation(cluster, slot.id)) return std::nullopt;
+  // While the server is catching up, the job is slow because it yields, which will end.
+  if (spare || !laggard.crippling() || !cluster.servers[slot.id].whole_since ||
+      !MayGoOnProbation(cluster, slot.id))
+    return std::nullopt;
   return Relief{.probation = true};
 }
 
