@@ -80,6 +80,14 @@ The simulator's agents hand over no files, and each is a host of its own. So onl
 
 ## What remains
 
+- A tester, which is a model, showed three more losses with the last save point. Their scripts are open, and no cure has been tried.
+
+  | Script | Cause | The cure to try |
+  | --- | --- | --- |
+  | `last-pair-is-led-by-the-first-to-go` | `LeaderOfLastPair` goes by the servers' numbers. | Go by the later end of notice. |
+  | `master-leaves-before-the-last-pause` | The pause is timed by the shard's notice alone. | Also count the notice of the last machine that can run a master. |
+  | `new-master-lifts-pause-under-notice` | A new master clears the pause. | Keep it until that master has heard the shards' machines. |
+
 - A copy is judged at its receiver. If the sender's link is the slow one, the lead does not move to a quicker peer, and only the save point helps.
 - A lone replica makes a part only if it led the shard when that could last commit, since it cannot tell which of its last entries are committed. So of a shard's last two replicas under notice, the backup leaves first. But after two crashes that include the primary, the survivor's notice gets no last save point.
 - A job without save points, or without a master, has no last resort.
