@@ -6,8 +6,8 @@
 
 **Cause.** The check `parent` applied only if `--init` lay in `--out`.
 
-**Fix.** A job that started from another folder's current version reads that folder as it publishes, and is refused if the parent is now rolled back. Demanding that `--out` has not changed was rejected, since hourly jobs change it all the time, and this job is meant to replace them. If the other folder cannot be read, the job publishes with a warning, because a job needs that folder only to load, and it may have moved.
+**Fix.** A job records which version of `--out` was current when it began. If it has a parent, it is refused if that version is now rolled back. Demanding that `--out` has not changed was rejected, since hourly jobs change it all the time, and this job is meant to replace them.
+
+**A wrong first cure** looked for the rollback in the `--init` folder. A second tester showed that it missed a rollback of `--out` alone (`rebuild-undoes-rollback-of-out.py`). It also broke `test_a_warm_job_keeps_its_parent_when_that_folder_moves_on`: another folder's rollback is not this folder's business. So that check was deleted.
 
 **Test.** `tests/bugs/versions/rebuild-undoes-rollback.py`.
-
-**A second tester** showed that a rollback of `--out` alone was still undone. The version that was current there at the job's start is now checked in the same way (`rebuild-undoes-rollback-of-out.py`).
