@@ -20,7 +20,7 @@ def case():
     command += ["--out", "model", "--store", store, "--workers", 2, "--step-rows", 100]
     command += ["--servers", 3, "--replicas", 2, "--epochs", EPOCHS]
     job = rig.start(*command)
-    cancelled = rig.await_rows(store)["job"]
+    rig.await_rows(store)
     rig.must("cancel", "--store", store)
     if job.wait() == 0:
         raise CannotJudge("the job ended before it was cancelled")
@@ -31,8 +31,7 @@ def case():
         if agent.wait() != 0:
             raise CannotJudge("a drain failed: " + agent.last)
         shutil.rmtree(rig.path(f"agent{i}"))
-    again = rig.start(*command)
-    rig.advances_to_its_end(again, store, cancelled, 25)
+    again = rig.run(*command, "--deadline", "40s")
     rows = again.code == 0 and rig.ask("status", store)["rows_trained"]
     return (
         rows != ROWS * EPOCHS or "Resuming" not in again.err,

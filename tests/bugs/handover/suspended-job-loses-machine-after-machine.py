@@ -22,7 +22,7 @@ def case():
     count += ["--store", store, "--workers", 2, "--step-rows", 100, "--servers", 3]
     replicas = 2 if "--two" in sys.argv else 3
     job = rig.start(*count, "--out", "model", "--epochs", EPOCHS, "--replicas", replicas)
-    suspended = rig.await_rows(store)["job"]
+    rig.await_rows(store)
     urgent = rig.start(*count, "--out", "urgent", "--epochs", 50000, "--priority", 5)
     until(lambda: "suspended" in job.err or job.code is not None, 40, "the suspension", every=0.1)
     if job.code is not None:
@@ -35,7 +35,9 @@ def case():
         shutil.rmtree(rig.path(f"agent{i}"))
     rig.must("cancel", "--store", store)
     urgent.wait()
-    rig.advances_to_its_end(job, store, suspended, 25)
+    end = time.monotonic() + 50
+    while job.code is None and time.monotonic() < end:
+        time.sleep(0.5)
     rows = job.code == 0 and rig.report("model")["rows_trained"]
     return rows != ROWS * EPOCHS, f"exit {job.code} with {rows} rows: {job.last}"
 

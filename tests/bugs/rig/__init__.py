@@ -3,7 +3,6 @@
 # ruff: noqa: F401
 
 from .answers import (
-    advances_to_its_end,
     ask,
     ask_status,
     await_rows,

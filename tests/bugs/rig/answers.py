@@ -41,19 +41,6 @@ def await_rows(store, rows=1):
     return until(enough, 40, "training", every=0.1)
 
 
-def advances_to_its_end(command, store, job, seconds):
-    """Waits for the command while the job trains more rows at least that often. False if it stalls.
-    A limit on the whole time would measure this machine's load instead."""
-    rows, advanced = None, time.monotonic()
-    while command.code is None and time.monotonic() - advanced < seconds:
-        now = (ask("status", store, job) or {}).get("rows_trained")
-        if now is not None and rows is not None and now > rows:
-            advanced = time.monotonic()
-        rows = max(rows or 0, now) if now is not None else rows
-        time.sleep(1)
-    return command.code is not None
-
-
 def await_successor(store, job):
     """Until another job trains. It is listed as running while this job's master may still save, and
     a snapshot that lacks that save would rightly be refused as older than the servers."""
