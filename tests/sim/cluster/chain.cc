@@ -103,12 +103,12 @@ void Chain::Continue(pb::Continuation continuation) {
                 " is continued twice");
   audit.Require(!before.audit.published() || !audit.history_holds(), "a chain publishes once", id,
                 " has published, and is continued");
-  if (continuation.falls_back()) return GoBack(continuation);
   // No fault but the loss of a machine lasts as long as the default patience.
   const bool was_asked = continuation.resizes() && stage_.scenario.weather == Weather::kResizes;
   audit.Require(was_asked || HasLostShard() || HasDamagedBase() ||
                     stage_.scenario.continuation.after || !audit.history_holds(),
                 "only a lost shard is given up", continuation.cause());
+  if (continuation.falls_back()) return GoBack(continuation);
   CheckBase(continuation);
   audit.probes.Hit(Probe::kContinued);
   audit.probes.Hit(Probe::kContinuedAgain, !masters_.empty());

@@ -89,7 +89,9 @@ void DamageBase(Stage& stage, const std::deque<Machine>& machines, const Chain& 
   const StagedJob* resized = &chain.last_job();
   if (!resized->origin.resizes()) return;
   stage.saves.Damage(NewestSavePoint(resized->origin)->number());
-  for (const Machine& machine : machines) stage.audit.Struck(machine.id());
+  for (const Machine& machine : machines) {
+    if (!chain.last_masters().SavedState().opened()) stage.audit.Struck(machine.id());
+  }
   stage.world.RunUntil([&] { return chain.HasStopped() || &chain.last_job() != resized; },
                        kOneFault);
 }
