@@ -302,7 +302,11 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   const bool accepts_placeholders = std::ranges::any_of(
       options.accept,
       [](const std::string& check) { return check == "calibration" || check == "all"; });
+  const bool is_sorted_by_first = train.sorted_by_label;
   if (train.estimated_rows > 0) NJ_RETURN_IF_ERROR(MeasureOutputs(train, accepts_placeholders));
+  // --level latest says that the rows are in the order of time, so a further label's runs are
+  // those of sessions, and no reason to mix the input.
+  if (options.latest_level.value_or(false)) train.sorted_by_label = is_sorted_by_first;
   if (IsAmount(OutputOf(spec, 0)) && !is_warm) {
     // The survey has had no scale to read the first label with.
     *spec.mutable_outputs() = train.spec.outputs();
