@@ -1,6 +1,6 @@
 # Tests that changed with probation
 
-No second reader has checked these yet.
+[A second reader](second-reading-of-the-first-cures.md) has checked these.
 
 | Test | Old form | New form | Why |
 | --- | --- | --- | --- |

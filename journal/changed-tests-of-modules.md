@@ -1,6 +1,6 @@
 # Changed tests of modules' levels
 
-`--event-time` is now refused for a module with `Numbers` or a `Vector` ([why](module-levels.md#raw-numbers-were-taken-out)). These changes await a second reader.
+`--event-time` is now refused for a module with `Numbers` or a `Vector` ([why](module-levels.md#raw-numbers-were-taken-out)). [A second reader](second-reading-of-the-first-cures.md) has checked these changes.
 
 | Test | Before | Now |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Changed tests of marks, releases and the master's seat
 
-A second reader has yet to check these.
+[A second reader](second-reading-of-the-first-cures.md) has checked these.
 
 | Test | Before | Now | Why |
 | --- | --- | --- | --- |
