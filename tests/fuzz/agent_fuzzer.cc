@@ -88,7 +88,7 @@ class FakeMaster : public EventLoop {
 
 class AgentRun {
  public:
-  AgentRun(const std::filesystem::path& folder, uint8_t shape) {
+  AgentRun(const std::filesystem::path& folder, uint8_t shape) : disk_(StateFolder(folder)) {
     pb::AgentReport machine;
     machine.set_runs_workers(shape % 8 != 1);
     machine.set_runs_servers(shape % 8 != 2);
@@ -96,6 +96,7 @@ class AgentRun {
     current_.set_custom_worker((shape & 8) != 0);
     ChildSetup setup{.folder = StateFolder(folder), .worker_spares = shape / 32U % 4};
     setup.notes = &notes_;
+    setup.disk = &disk_;
     setup.server_spares = shape / 128;
     if ((shape & 16) != 0) setup.program = {"/proc/self/exe"};
     machine.set_incarnation(shape);
@@ -177,6 +178,7 @@ class AgentRun {
   FakeMaster master_;
   pb::CurrentJob current_;
   Descriptor notes_;
+  DiskWatch disk_;
   std::optional<Children> children_;
   std::optional<JobSession> session_;
   Time now_ = Time::clock::now();
