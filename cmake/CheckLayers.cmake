@@ -5,7 +5,7 @@ cmake_minimum_required(VERSION 3.25)
 # The arguments are layers, from the lowest. Each is a list of folders.
 function(check_layers)
   # The public headers hold only vocabulary, and unit tests may use the simulator's world.
-  set(allowed nightjar sim hwy)
+  set(allowed nightjar sim hwy google)
   file(GLOB_RECURSE unplaced RELATIVE ${SOURCES} ${SOURCES}/*.cc ${SOURCES}/*.h ${SOURCES}/*.proto)
   foreach(layer IN LISTS ARGN)
     separate_arguments(layer)

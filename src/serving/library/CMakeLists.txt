@@ -32,7 +32,8 @@ set_source_files_properties(${PROJECT_SOURCE_DIR}/src/learn/models/deep/network.
                             PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-ffp-contract=fast")
 
 # Protobuf ends a process in which two libraries register the same name. This one may share a
-# process with the client library or the Python module, so its messages get another namespace.
+# process with the client library or the Python module, so its messages get another namespace. They
+# lose the marks of holds.proto, since an option cannot be registered twice either.
 set(here ${CMAKE_CURRENT_BINARY_DIR})
 foreach(name IN ITEMS core/protocol/shape job/gate job/job job/module job/schema)
   set(proto ${PROJECT_SOURCE_DIR}/src/${name}.proto)
@@ -41,7 +42,8 @@ foreach(name IN ITEMS core/protocol/shape job/gate job/job job/module job/schema
   file(MAKE_DIRECTORY ${here}/${folder})
   add_custom_command(
     OUTPUT ${copy}.proto
-    COMMAND sed -e "s|^package nightjar|&_served|" -e "s|^import \"|&served/|" ${proto} > ${copy}.proto
+    COMMAND sed -e "s|^package nightjar|&_served|" -e "s|^import \"|&served/|"
+                -e "/^import.*holds.proto/d" -e "s| .(holds) = [A-Z]*.||" ${proto} > ${copy}.proto
     DEPENDS ${proto} VERBATIM)
   list(APPEND copies ${copy}.proto)
   list(APPEND messages ${copy}.pb.cc ${copy}.pb.h)
