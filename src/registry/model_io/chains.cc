@@ -35,11 +35,11 @@ bool AreOfOneChain(const Manifest& a, const Manifest& b) {
 
 absl::StatusOr<const Manifest*> FindSpareVersion(const ModelFolder& folder,
                                                  std::span<const uint32_t> numbers,
-                                                 const Manifest& version) {
+                                                 const Manifest& version, VersionCheck check) {
   for (const uint32_t number : numbers) {
     const Manifest* other = folder.Find(number);
     if (other == nullptr || AreOfOneChain(*other, version)) continue;
-    const absl::Status status = CheckWhole(folder.url(), *other);
+    const absl::Status status = check(*other);
     if (status.ok()) return other;
     if (!absl::IsDataLoss(status)) return status;
   }
@@ -60,7 +60,9 @@ absl::StatusOr<bool> MayExtendChain(const ModelFolder& folder, const pb::JobSpec
   if (folder.history().keep == 0 && job.keep() == 0) return true;
   std::vector<uint32_t> line = folder.history().earlier;
   line.insert(line.begin(), folder.current()->number);
-  NJ_ASSIGN_OR_RETURN(const Manifest* const spare, FindSpareVersion(folder, line, *parent));
+  const auto is_whole = [&](const Manifest& other) { return CheckWhole(folder.url(), other); };
+  NJ_ASSIGN_OR_RETURN(const Manifest* const spare,
+                      FindSpareVersion(folder, line, *parent, is_whole));
   return spare != nullptr;
 }
 

@@ -2,17 +2,22 @@
 // them, so a folder also keeps a spare: an earlier version from outside the chain.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "registry/model_io/model_folder.h"
 
 namespace nightjar {
 
 bool AreOfOneChain(const Manifest& a, const Manifest& b);
 
-// The first of `numbers` that has all of its files, and shares none with `version`. Null if there
-// is none.
+// DataLoss if the version is damaged.
+using VersionCheck = absl::FunctionRef<absl::Status(const Manifest&)>;
+
+// The first of `numbers` that passes `check`, and shares no file with `version`. Null if there is
+// none.
 absl::StatusOr<const Manifest*> FindSpareVersion(const ModelFolder& folder,
                                                  std::span<const uint32_t> numbers,
-                                                 const Manifest& version);
+                                                 const Manifest& version, VersionCheck check);
 
 // Whether the job may write a delta. Its parent must be in the folder, under no lifecycle rule, and
 // have a spare, unless --keep is 0.

@@ -293,6 +293,20 @@ TEST_F(VersionsTest, ADamagedModelDoesNotPushOutTheLastGoodOne) {
   EXPECT_EQ(RollBack(out_, {})->to, 1);
 }
 
+TEST_F(VersionsTest, AFlippedBitInAnyKeptVersionPushesOutNoSoundOne) {
+  for (const PartKind kind : kPartKinds) {
+    for (const uint32_t number : {2, 3}) {
+      UseNewFolder();
+      Publish(3, 2);
+      FlipBit(FileOf(out_, ModelFolder::Read(out_)->Find(number)->index.parts(0), kind).url);
+      Publish(1, 2);
+      EXPECT_EQ(Kept(), "1e 2e 3e 4c");
+      Publish(2, 2);
+      EXPECT_EQ(Kept(), "4e 5e 6c");
+    }
+  }
+}
+
 TEST_F(VersionsTest, PublishingMayDieAtAnyPoint) {
   Night night;
   for (const auto& [before, after] : {std::pair(0, "1c"), std::pair(2, "2e 3c")}) {

@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. Pruning deletes the last sound earlier version, and keeps a damaged one in its place.
+"""Pruning must not delete the last sound earlier version, and keep a damaged one in its place.
 
 Each night trains from nothing, with --keep 1. One bit of the current version's weights flips on disk.
-The next night publishes, and deletes the sound version before. `rollback` then has nothing to return to.
---control: the same file loses its last byte instead, and the sound version is kept.
-
-It breaks docs/reference/versions.md: "`train --keep N` keeps N undamaged earlier versions".
-
-The cause: DropOldVersions (src/registry/model_io/versions.cc) and FindSpareVersion (chains.cc) call a
-version undamaged after CheckWhole, which compares only the files' sizes. `rollback` reads checksums.
-Only a warm start happens to read the version that it replaces."""
+After the next night, `rollback` must find the sound version before.
+--control: the same file loses its last byte instead."""
 
 import rig
 
