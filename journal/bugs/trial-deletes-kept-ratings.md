@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/versions/trial-deletes-kept-ratings.py`.
 
-**A second tester** showed that this kept a rolled-back night's ratings if a refused version listed them. Those now go (`undone-ratings-stay.py`). A night that is to publish with `--expire-after`, and is refused, still deletes all (`refused-night-deletes-kept-ratings.py`, open). The cure is to delete after publishing, and not at submission.
+**A second tester** showed that this kept a rolled-back night's ratings if a refused version listed them. Those now go (`undone-ratings-stay.py`). That tester also found [a refused night that deleted all](refused-night-deletes-kept-ratings.md).

@@ -7,6 +7,7 @@
 #include "cli/commands/progress.h"
 #include "cli/submit/job_result.h"
 #include "cli/submit/trained_once.h"
+#include "cli/submit/young_series.h"
 #include "core/protocol/already_held.h"
 #include "registry/gate/refusal.h"
 #include "registry/gate/repeats.h"
@@ -40,6 +41,7 @@ absl::Status ConcludeSuccess(const JobRequest& request, const pb::JobSpec& job,
         "the job made version ", result.version.number, " in ", job.out(),
         ", but that has been rolled back or replaced; the same command trains it again"));
   }
+  if (job.model() == pb::JobSpec::MF) RemoveRatingsOfOldSeries(job.out());
   if (job.no_publish() && result.is_in_model())
     NJ_RETURN_IF_ERROR(LeaveModelUnchanged(request.job));
   if (request.json) {

@@ -6,6 +6,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/model_metrics.h"
+#include "cli/submit/young_series.h"
 #include "io/blob/blob.h"
 #include "registry/model_io/version_list.h"
 #include "registry/model_io/versions.h"
@@ -90,7 +91,9 @@ void AddVersionCommands(CLI::App& app) {
   })->add_option("VERSION", options->number, "This version instead");
   add("promote", "Publish the latest candidate, or version that the gate refused",
       [](const VersionOptions& given) {
-        return AnnounceChange(Promote(given.model, given.number));
+        const absl::StatusOr<VersionChange> change = Promote(given.model, given.number);
+        if (change.ok()) RemoveRatingsOfOldSeries(given.model);
+        return AnnounceChange(change);
       })
       ->add_option("VERSION", options->number, "This version instead");
   AddMetricsCommand(app);

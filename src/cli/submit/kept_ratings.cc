@@ -89,17 +89,17 @@ absl::Status KeepRatings(const pb::InputHistory& history, std::span<const BlobIn
     wanted.insert(night.job());
     if (std::ranges::count(present, night.job()) > 0) continue;
     const absl::StatusOr<KeptRatings> rows = ReadRatingsOfNight(night, job);
-    if (absl::IsNotFound(rows.status())) return RemoveKeptRatings(spared, job);
+    if (absl::IsNotFound(rows.status())) return RemoveKeptRatings(spared, job.out());
     NJ_RETURN_IF_ERROR(rows.status());
     NJ_RETURN_IF_ERROR(WriteCopy(*rows, JoinUrl(folder, night.job())));
   }
   NJ_ASSIGN_OR_RETURN(const KeptRatings rows, ReadRatings(tonight, job));
   NJ_RETURN_IF_ERROR(WriteCopy(rows, JoinUrl(folder, job.id())));
-  return RemoveKeptRatings(wanted, job);
+  return RemoveKeptRatings(wanted, job.out());
 }
 
-absl::Status RemoveKeptRatings(const std::set<std::string>& spared, const pb::JobSpec& job) {
-  const std::string folder = FolderOfCopies(job.out());
+absl::Status RemoveKeptRatings(const std::set<std::string>& spared, const std::string& model) {
+  const std::string folder = FolderOfCopies(model);
   NJ_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(folder));
   for (const std::string& name : names) {
     if (!spared.contains(name)) NJ_RETURN_IF_ERROR(RemoveBlob(JoinUrl(folder, name)));

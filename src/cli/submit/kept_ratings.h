@@ -38,7 +38,7 @@ absl::StatusOr<KeptRatings> ReadRatingsOfNight(const pb::TrainedNight& night,
 absl::Status KeepRatings(const pb::InputHistory& history, std::span<const BlobInfo> tonight,
                          const std::set<std::string>& spared, const pb::JobSpec& job);
 
-absl::Status RemoveKeptRatings(const std::set<std::string>& spared, const pb::JobSpec& job);
+absl::Status RemoveKeptRatings(const std::set<std::string>& spared, const std::string& model);
 
 // Erases from the copies in `model` the ratings of these users or items.
 absl::Status ForgetKeptRatings(const std::string& model,

@@ -27,6 +27,10 @@ bool IsYoung(const pb::JobSpec& job, uint64_t rows) {
          rows <= kMostRefittedRatings;
 }
 
+bool WantsRatings(const pb::JobSpec& version) {
+  return !version.series().keeps_no_ratings() && IsYoung(version, version.series().rows());
+}
+
 // A refit is due when the last night took the series past a power of kGrowthBetweenRefits. That
 // follows from the parent alone, and so holds after a rollback too.
 bool IsRefitDue(const pb::InputHistory& history, const pb::JobSpec& job) {
@@ -45,10 +49,8 @@ absl::StatusOr<std::set<std::string>> JobsInUse(const std::string& model) {
   NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(model));
   std::set<std::string> jobs;
   for (const auto& [number, version] : folder.versions()) {
-    const pb::JobSpec& job = version.job();
     const bool may_go_on = &version == folder.current() || AwaitsPromotion(folder.StateOf(version));
-    if (!may_go_on || job.series().keeps_no_ratings() || !IsYoung(job, job.series().rows()))
-      continue;
+    if (!may_go_on || !WantsRatings(version.job())) continue;
     const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(model, version);
     if (IsTransient(history.status())) return history.status();
     if (!history.ok()) continue;  // No job can start from a version without its list.
@@ -68,9 +70,14 @@ absl::StatusOr<std::set<std::string>> JobsInUse(const std::string& model) {
 
 absl::Status UpdateKeptRatings(bool keeps, const pb::InputHistory& history,
                                const InputSurvey& tonight, const pb::JobSpec& job) {
-  if (!keeps && !job.no_publish()) return RemoveKeptRatings({}, job);
   NJ_ASSIGN_OR_RETURN(const std::set<std::string> spared, JobsInUse(job.out()));
-  return keeps ? KeepRatings(history, tonight.files, spared, job) : RemoveKeptRatings(spared, job);
+  return keeps ? KeepRatings(history, tonight.files, spared, job)
+               : RemoveKeptRatings(spared, job.out());
+}
+
+void ReportStaleCopies(const absl::Status& status) {
+  if (status.ok()) return;
+  std::cerr << "The copies of the ratings are not up to date: " << status.message() << ".\n";
 }
 
 // A refit replaces every row of the parent, so it needs every rating of the series.
@@ -131,9 +138,16 @@ void KeepRatingsOfYoungSeries(const pb::InputHistory& history, const InputSurvey
     std::cerr << "A copy of the ratings stays in the model's folder until the series has 4 million."
                  " To keep none, give --keep-ratings no.\n";
   }
-  const absl::Status done = UpdateKeptRatings(keeps, history, tonight, job);
-  if (!done.ok())
-    std::cerr << "The copies of the ratings are not up to date: " << done.message() << ".\n";
+  ReportStaleCopies(UpdateKeptRatings(keeps, history, tonight, job));
+}
+
+void RemoveRatingsOfOldSeries(const std::string& model) {
+  const absl::StatusOr<Manifest> current = ReadManifest(model);
+  if (!current.ok() || current->job().model() != pb::JobSpec::MF || WantsRatings(current->job())) {
+    return;
+  }
+  const absl::StatusOr<std::set<std::string>> spared = JobsInUse(model);
+  ReportStaleCopies(spared.ok() ? RemoveKeptRatings(*spared, model) : spared.status());
 }
 
 }  // namespace nightjar

@@ -14,10 +14,14 @@ namespace nightjar {
 absl::Status RefitYoungSeries(const pb::InputHistory& history, const InputSurvey& tonight,
                               pb::JobSpec& job);
 
-// For a job of a series, after RefitYoungSeries. It adds tonight's ratings to the copies, or
-// removes all copies once no refit is to come. The job can do without them, so a failure is only
-// reported.
+// For a job of a series, after RefitYoungSeries. It adds tonight's ratings to the copies if a refit
+// is to come, and removes the copies that no version needs. The job can do without them, so a
+// failure is only reported.
 void KeepRatingsOfYoungSeries(const pb::InputHistory& history, const InputSurvey& tonight,
                               const pb::JobSpec& job);
+
+// For a folder in which a version has just become current. If no refit of that version is to come,
+// it removes the copies, but for those of candidates and of jobs under way.
+void RemoveRatingsOfOldSeries(const std::string& model);
 
 }  // namespace nightjar

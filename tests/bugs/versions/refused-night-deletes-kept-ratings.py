@@ -1,16 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""LOSS. A night that the gate refuses deletes all ratings that the current `mf` model keeps.
+"""A night that the gate refuses must leave the ratings that the current `mf` model keeps.
 
 A young series trains a small night each day, and each night's file is removed once it is trained.
 After night 4, a night tries --expire-after, and the gate refuses it (exit 3).
-The current version stays, but _ratings/ is empty, and the series is never refitted again.
---control: the same job has --no-publish.
-
-It breaks docs/reference/learning.md, by which the folder holds the copy until the series passes 4
-million ratings, and only a rollback or --keep-ratings no deletes any.
-Cause: UpdateKeptRatings spares nothing if `!keeps && !job.no_publish()`, before the job has trained.
-A refused or cancelled night that would have passed 4 million ratings takes the same path."""
+--control: the same job has --no-publish."""
 
 import os
 
