@@ -6,6 +6,7 @@
 #include "job/outputs.h"
 #include "learn/calibration/day_levels.h"
 #include "learn/client/throwing.h"
+#include "serving/predict/live_model.h"
 
 namespace nightjar::python {
 namespace {
@@ -25,6 +26,7 @@ bool CallPython(auto call) {
     --calls_under_way;
   };
   if (is_exiting) return false;
+  const LiveModel::ForksMayPass forks;  // A thread may fork while it holds the GIL.
   const py::gil_scoped_acquire gil;
   call();
   return true;

@@ -64,15 +64,9 @@ class Forking(Ranker):
 
 
 class ForkingByPreexec(Ranker):
-    """It says when its fork begins and ends, even if the fork is refused."""
-
     def __init__(self):
         super().__init__()
-        print("fork begins", file=sys.stderr, flush=True)
-        try:
-            self.fork()
-        finally:
-            print("fork ends", file=sys.stderr, flush=True)
+        self.fork()
 
     def fork(self):
         subprocess.run(["true"], preexec_fn=int, check=True)

@@ -2,7 +2,6 @@
 
 import csv
 import signal
-import time
 
 import numpy as np
 import pytest
@@ -80,29 +79,13 @@ def test_a_module_with_a_global_layer_keeps_its_version(lab):
     assert "'out.0.bias' is the same object for each version" in followed["error"]
 
 
-def test_a_module_whose_constructor_forks_keeps_its_version(lab):
+@pytest.mark.parametrize("module", ["Forking", "ForkingByPreexec", "ForkingInC"])
+def test_a_module_whose_constructor_forks_takes_up_a_version(lab, module):
     write_test(lab)
     train(lab, "Ranker", 1)
     train(lab, "Ranker", 2)
-    followed = python(lab, MODULES, "Forking", "follow", NIGHTJAR)
-    assert followed["version"] == 2 and "must not fork" in followed["error"]
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Open: see docs/known-issues.md.")
-@pytest.mark.parametrize("module", ["ForkingByPreexec", "ForkingInC"])
-def test_a_fork_without_os_fork_does_not_hang_the_load(lab, module):
-    """The first fork is in `nt.load` itself, and the second is in the background load."""
-    write_test(lab)
-    train(lab, "Ranker", 1)
-    train(lab, "Ranker", 2)
-    follower = lab.start(PYTHON, MODULES, module, "follow", NIGHTJAR)
-    wait_until(lambda: follower.output.count("fork begins") >= 2, "the background load")
-    deadline = time.monotonic() + 2
-    while follower.output.count("fork ends") < 2:
-        assert follower.running() or follower.output.count("fork ends") >= 2, follower.output
-        if time.monotonic() > deadline:
-            raise TimeoutError("the fork waits for the load that called it")
-        time.sleep(0.02)
+    followed = python(lab, MODULES, module, "follow", NIGHTJAR)
+    assert followed["version"] == 1 and "without poll_seconds" in followed["error"]
 
 
 def test_a_module_is_evaluated_by_slice_and_takes_a_shared_row(lab):

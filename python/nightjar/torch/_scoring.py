@@ -1,6 +1,5 @@
 """Scores rows with a published module. The other half is python/src/module_formula.h."""
 
-import functools
 import json
 import signal
 import sys
@@ -23,33 +22,6 @@ from nightjar.torch._model import Maker, Model, Recipe
 from nightjar.torch._probe import miss_of_probe
 
 SCORED_ROWS = 1024  # In one call of `forward`.
-
-
-class _NoFork(threading.local):
-    """Makes a fork raise on this thread, where it would wait for its own load for ever."""
-
-    is_on = False
-
-    def __enter__(self) -> None:
-        self.is_on = True
-
-    def __exit__(self, *_: object) -> None:
-        self.is_on = False
-
-    def audit(self, event: str, _: object) -> None:
-        if event in ("os.fork", "os.forkpty") and self.is_on:
-            raise _core.Error(
-                "the module must not fork while a new version is loaded. Use subprocess, or the "
-                "'spawn' context of multiprocessing"
-            )
-
-
-@functools.cache
-def _no_fork() -> _NoFork:
-    """A hook cannot be removed, so only a process that meets a second version gets it."""
-    guard = _NoFork()
-    sys.addaudithook(guard.audit)
-    return guard
 
 
 class _Code:
@@ -89,12 +61,6 @@ class _CodeMaker:
         self._in_use: weakref.WeakSet[_Code] = weakref.WeakSet()
 
     def __call__(self, published: _core.PublishedModule) -> _Code:
-        if not self._in_use:
-            return self._code_for(published)
-        with _no_fork():
-            return self._code_for(published)
-
-    def _code_for(self, published: _core.PublishedModule) -> _Code:
         job = published.job
         spec = json.loads(job.module)
         model = Model(Recipe(self._make, spec["params"], spec["labels"], job), job)

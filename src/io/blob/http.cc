@@ -4,6 +4,7 @@
 #include <absl/strings/str_cat.h>
 #include <fcntl.h>
 #include <openssl/evp.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,6 +18,7 @@
 #include "base/storage_progress.h"
 #include "base/time.h"
 #include "io/blob/blob.h"
+#include "io/blob/descriptor_mark.h"
 #include "io/os/logins.h"
 
 namespace nightjar {
@@ -173,11 +175,19 @@ struct HttpTransfer::Handles {
     std::mutex mutex;
     std::vector<std::unique_ptr<Handles>> idle;
     pid_t owner = getpid();
+    // A program that closes the connections' descriptors closes this one too.
+    DescriptorMark witness = NewWitness();
+
+    static DescriptorMark NewWitness() {
+      return DescriptorMark(memfd_create("nightjar-connections", MFD_CLOEXEC));
+    }
 
     std::unique_ptr<Handles> Take(std::string_view url) {
       const std::lock_guard lock(mutex);
+      const bool are_closed = !witness.IsThere();
+      if (are_closed) witness = NewWitness();
       // After a fork the connections are the parent's, and even closing them would write to them.
-      if (const pid_t self = getpid(); std::exchange(owner, self) != self) {
+      if (const pid_t self = getpid(); std::exchange(owner, self) != self || are_closed) {
         for (auto& handles : std::exchange(idle, {})) std::ignore = handles.release();
       }
       if (idle.empty()) idle.push_back(std::make_unique<Handles>());

@@ -130,6 +130,7 @@ LeasedMapping::LeasedMapping(OpenFile file, const struct stat& status, char* dat
       data_(data),
       size_(status.st_size),
       patience_(patience),
+      mark_(file.descriptor()),
       file_(std::make_unique<OpenFile>(std::move(file))) {}
 
 absl::StatusOr<std::unique_ptr<LeasedMapping>> LeasedMapping::Open(const BlobInfo& blob,
@@ -158,18 +159,20 @@ LeasedMapping::~LeasedMapping() {
     Watcher::Get().mappings.erase(this);
   }
   munmap(data_, size_);
+  if (file_ && !mark_.IsThere()) file_->Disown();
 }
 
 // The lease is given up by closing the file. Unlocking it would also take it from forked processes.
 void LeasedMapping::LookAtLease() {
   if (!file_) return;
   const Time now = Time::clock::now();
-  if (fcntl(file_->descriptor(), F_GETLEASE) == F_RDLCK &&
+  const bool has_descriptor = mark_.IsThere();
+  if (has_descriptor && fcntl(file_->descriptor(), F_GETLEASE) == F_RDLCK &&
       (!std::exchange(needs_locking_, false) || LockPages())) {
     intact_until_ = now + patience_;
     return;
   }
-  if (ReplaceByCopy()) {
+  if (ReplaceByCopy(has_descriptor)) {
     intact_until_ = Time::max();
   } else {
     // Readers get zeros, and then an error. A truncated file would give them SIGBUS.
@@ -177,10 +180,14 @@ void LeasedMapping::LookAtLease() {
     Watcher::Get().NoteLoss();
     SwapInZeroPages(data_, size_);
   }
+  if (!has_descriptor || !mark_.IsThere()) file_->Disown();
   file_.reset();
 }
 
-bool LeasedMapping::ReplaceByCopy() {
+// Reading the file cannot raise SIGBUS, as reading the mapping can. But if the program has closed
+// the descriptor, only the mapping is left. It still holds the lease.
+bool LeasedMapping::ReplaceByCopy(bool has_descriptor) {
+  constexpr size_t kPiece = size_t{4} << 20;
   const auto is_in_time = [this] { return Time::clock::now() < intact_until_.load(); };
   void* const copy =
       mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -188,7 +195,9 @@ bool LeasedMapping::ReplaceByCopy() {
   madvise(copy, size_, MADV_HUGEPAGE);
   std::span left(static_cast<char*>(copy), size_);
   for (size_t count = 1; !left.empty() && count > 0 && is_in_time(); left = left.subspan(count)) {
-    count = file_->ReadAt(size_ - left.size(), left).value_or(0);
+    const size_t offset = size_ - left.size();
+    count = has_descriptor ? file_->ReadAt(offset, left).value_or(0)
+                           : std::string_view(data_, size_).copy(left.data(), kPiece, offset);
   }
   if (left.empty() && mremap(copy, size_, size_, MREMAP_MAYMOVE | MREMAP_FIXED, data_) == data_) {
     return is_in_time();

@@ -15,6 +15,7 @@
 
 #include "base/time.h"
 #include "io/blob/blob.h"
+#include "io/blob/descriptor_mark.h"
 
 namespace nightjar {
 
@@ -56,13 +57,14 @@ class LeasedMapping {
   LeasedMapping(OpenFile file, const struct stat& status, char* data, Duration patience);
   bool LockPages() const;
   void LookAtLease();
-  bool ReplaceByCopy();
+  bool ReplaceByCopy(bool has_descriptor);
 
   const std::string path_;
   const struct stat status_;
   char* const data_;
   const size_t size_;
-  const Duration patience_;         // A writer surely waits this long.
+  const Duration patience_;  // A writer surely waits this long.
+  const DescriptorMark mark_;
   std::unique_ptr<OpenFile> file_;  // While it is leased. Under the watcher's lock.
   bool needs_locking_ = false;      // A forked child inherits no locks. Under the same lock.
   std::atomic<Time> intact_until_;

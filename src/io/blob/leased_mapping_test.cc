@@ -54,6 +54,21 @@ TEST_F(LeasedMappingTest, AReaderKeepsItsBytesWhateverHappensToTheFile) {
   }
 }
 
+TEST_F(LeasedMappingTest, ADescriptorThatTheProgramHasTakenOverIsLeftAlone) {
+  for (const std::string& own_path : {path_, std::string("/dev/null")}) {
+    const int number = OpenFile::Open("/dev/null", O_RDONLY)->descriptor();  // The lowest free one.
+    auto mapping = MapNewFile();
+    ASSERT_EQ(fcntl(number, F_GETLEASE), F_RDLCK);
+    LeasedMapping::BeforeFork();  // The watcher must not be looking just now.
+    EXPECT_EQ(dup2(OpenFile::Open(own_path, O_RDONLY)->descriptor(), number), number);
+    LeasedMapping::AfterForkInParent();
+    while (mapping->CheckMatchesItsPath().ok()) std::this_thread::sleep_for(1ms);
+    EXPECT_TRUE(HasItsBytes(*mapping));
+    mapping.reset();
+    EXPECT_EQ(close(number), 0);
+  }
+}
+
 TEST_F(LeasedMappingTest, AFileThatIsBeingWrittenIsNotMapped) {
   MapNewFile();
   const auto writer = OpenFile::Open(path_, O_WRONLY);

@@ -26,6 +26,8 @@ class OpenFile {
   absl::Status Sync() const;
   absl::StatusOr<struct stat> Stat() const;
 
+  void Disown() { descriptor_.release(); }  // Its number now belongs to someone else.
+
   int descriptor() const { return descriptor_.get(); }
   const std::string& path() const { return path_; }
 

@@ -9,6 +9,7 @@
 #include "base/storage_progress.h"
 #include "data/input/encode/labels.h"
 #include "io/blob/blob.h"
+#include "io/os/processor_time.h"
 #include "registry/model_io/manifest.h"
 #include "serving/predict/key_filter.h"
 #include "serving/predict/storage_call.h"
@@ -19,6 +20,13 @@ namespace {
 constexpr uint64_t kLeastMappedWeights = 250'000'000;  // A gigabyte of them.
 constexpr Duration kLongestRest = 300s;
 constexpr Duration kForksPatience = 5s;
+
+// The innermost refresh that this thread is running.
+struct OwnRefresh {
+  const LiveModel* model = nullptr;
+  std::unique_lock<std::mutex>* lock = nullptr;
+};
+thread_local OwnRefresh own_refresh;
 
 // Values such as 1 and `true` are clicks anyway, so naming only those is like naming none.
 std::set<std::string> SpecialPositives(const pb::InputSpec& input) {
@@ -102,8 +110,8 @@ class LiveModel::ForkHandlers {
 
   void Announce() {
     ++announced_;
-    const std::lock_guard lock(mutex_);
-    for (LiveModel* model : models_) model->EndRefresh();
+    if (own_refresh.model != nullptr) return;  // Two modules that fork would wait for each other.
+    while (IsAnyRefreshing()) std::this_thread::sleep_for(1ms);
   }
   void Withdraw() { --announced_; }
   bool IsAnnounced() const { return announced_ > 0; }
@@ -116,6 +124,14 @@ class LiveModel::ForkHandlers {
                               Get().Unlock();
                             },
                             [] { Get().ResumeInChild(); }) == 0);
+  }
+
+  bool IsAnyRefreshing() {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::any_of(models_, [](LiveModel* model) {
+      const std::unique_lock paused = model->EndRefresh();
+      return model->is_refreshing_;
+    });
   }
 
   void Lock() {
@@ -144,6 +160,8 @@ class LiveModel::ForkHandlers {
     for (LiveModel* model : models_) {
       // The parent's threads are not here: their uses will never end, and none can be joined.
       for (LiveScorer* scorer : model->scorers_) scorer->uses_ = 0;
+      model->is_refreshing_ = model == own_refresh.model;
+      if (model->is_refreshing_) continue;  // Its module has forked, and this thread goes on.
       std::ignore = model->poller_.release();
       model->StartPolling();
     }
@@ -183,6 +201,16 @@ LiveModel::~LiveModel() {
 void LiveModel::AnnounceFork() { ForkHandlers::Get().Announce(); }
 void LiveModel::EndFork() { ForkHandlers::Get().Withdraw(); }
 
+LiveModel::ForksMayPass::ForksMayPass() {
+  if (own_refresh.lock == nullptr || !own_refresh.lock->owns_lock()) return;
+  released_ = own_refresh.lock;
+  released_->unlock();
+}
+
+LiveModel::ForksMayPass::~ForksMayPass() {
+  if (released_ != nullptr) released_->lock();
+}
+
 void LiveModel::StartPolling() {
   if (poll_seconds_ == 0) return;
   status_ = StorageCall::CheckIsSafe();  // No other thread uses this model yet.
@@ -203,11 +231,16 @@ void LiveModel::Poll(const std::stop_token& stop) {
 
 absl::StatusOr<bool> LiveModel::Refresh(bool polling) {
   std::unique_lock refreshing(refresh_mutex_);
-  while (ForkHandlers::Get().IsAnnounced()) {
+  while (is_refreshing_ || ForkHandlers::Get().IsAnnounced()) {
     refreshing.unlock();
     std::this_thread::sleep_for(1ms);  // A condition variable would not survive the fork.
     refreshing.lock();
   }
+  is_refreshing_ = true;
+  const absl::Cleanup end = [this, outer = std::exchange(own_refresh, {this, &refreshing})] {
+    own_refresh = outer;
+    is_refreshing_ = false;
+  };
   absl::StatusOr<bool> moved = false;
   try {
     moved = TakeUpCurrentVersion(polling);
@@ -282,8 +315,9 @@ std::unique_lock<std::mutex> LiveModel::EndRefresh() {
 }
 
 absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& job, bool polling) {
-  const Time start = Time::clock::now();
-  if (polling && job == damage_.job && start < damage_.read_again_at) return damage_.status;
+  if (polling && job == damage_.job && Time::clock::now() < damage_.read_again_at)
+    return damage_.status;
+  const Duration computed = ProcessorTime(CLOCK_THREAD_CPUTIME_ID);
   // The folder may have moved on. One thread leaves the other cores to the caller's requests.
   const auto all_rows =
       [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
@@ -298,10 +332,13 @@ absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& 
                             .least_mapped_weights = kLeastMappedWeights,
                             .module_formula = module_formula_});
       });
-  // A damaged version must not keep a core busy. An outage is no damage, however long it took.
+  // A damaged version must not keep a core busy. Storage that is coming back may give any error, so
+  // only the same kind twice counts as damage, and waiting for storage earns no rest.
   if (!model.ok() && !IsTransient(model.status())) {
-    const Time now = Time::clock::now();
-    damage_ = {job, model.status(), now + std::min<Duration>(10 * (now - start), kLongestRest)};
+    const Duration cost = ProcessorTime(CLOCK_THREAD_CPUTIME_ID) - computed;
+    const bool is_damage = damage_.job == job && damage_.status.code() == model.status().code();
+    const Duration rest = is_damage ? std::min<Duration>(10 * cost, kLongestRest) : 0s;
+    damage_ = {job, model.status(), Time::clock::now() + rest};
   }
   return model;
 }

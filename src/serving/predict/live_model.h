@@ -69,6 +69,20 @@ class LiveModel {
   static void AnnounceFork();
   static void EndFork();
 
+  // Around a module's own code, which may fork, or wait for a lock that a forking thread holds. If
+  // this thread is refreshing a model, forks do not wait for it meanwhile, and a child does without
+  // that refresh.
+  class ForksMayPass {
+   public:
+    ForksMayPass();
+    ForksMayPass(const ForksMayPass&) = delete;
+    ForksMayPass& operator=(const ForksMayPass&) = delete;
+    ~ForksMayPass();
+
+   private:
+    std::unique_lock<std::mutex>* released_ = nullptr;
+  };
+
  private:
   friend class LiveScorer;
 
@@ -84,7 +98,7 @@ class LiveModel {
     NumberMatrices();
   }
 
-  // A version whose weights were damaged. Polls leave it alone for a while.
+  // The latest load that failed. If it fails again, polls leave its version alone for a while.
   struct Damage {
     std::string job;
     absl::Status status;
@@ -122,7 +136,8 @@ class LiveModel {
   std::mutex refresh_mutex_;                   // Locked in this order.
   mutable std::mutex scorers_mutex_;
   mutable std::mutex mutex_;
-  Damage damage_;  // Under `refresh_mutex_`.
+  Damage damage_;               // These two under `refresh_mutex_`.
+  bool is_refreshing_ = false;  // It stays true while ForksMayPass has released that mutex.
   std::list<LiveScorer*> scorers_;
   std::shared_ptr<const Model> current_;  // These under `mutex_`.
   // With kOfEachCall: an older version, if the current one needs more columns.

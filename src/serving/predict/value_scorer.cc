@@ -226,14 +226,17 @@ absl::StatusOr<std::span<const float>> ValueScorer::PredictEncoded() {
 }
 
 absl::StatusOr<Misfits> ValueScorer::PredictRows(auto source, std::span<float> predictions,
-                                                 size_t width) {
+                                                 size_t width, size_t shared_bytes) {
   NJ_RETURN_IF_ERROR(CheckForm(std::is_same_v<decltype(source), SparseRows>));
   Misfits misfits;
   const size_t count = predictions.size() / width;
   const auto keep = [&, step = outputs()](std::span<const float> some, size_t from, size_t to) {
     for (size_t i = 0; i < width; ++i) predictions[to * width + i] = some[from * step + i];
   };
-  const size_t at_once = scorer_.formula().RowsAtOnce();
+  // Each row of a batch gets a copy of the shared lists, so long ones make the batch smaller.
+  constexpr size_t kMostCopiedBytes = 4 << 20;
+  const size_t at_once =
+      std::min(scorer_.formula().RowsAtOnce(), 1 + kMostCopiedBytes / (shared_bytes + 1));
   for (size_t row = 0; row < count;) {
     if constexpr (std::is_same_v<decltype(source), ValueOf>) {
       if (EncodeByColumn(source, row, std::min(at_once, count - row))) {
@@ -271,7 +274,11 @@ absl::StatusOr<Misfits> ValueScorer::Predict(ValueOf value_of, std::span<float> 
   const auto spread = [&](size_t row, size_t place) {
     return value_of(is_shared[place] != 0 ? 0 : row, place);
   };
-  return PredictRows(ValueOf(spread), predictions, width);
+  size_t shared_bytes = 0;
+  for (size_t column = 0; column < places_.size(); ++column) {
+    if (IsShared(column)) shared_bytes += Text(value_of, 0, column).size();
+  }
+  return PredictRows(ValueOf(spread), predictions, width, shared_bytes);
 }
 
 absl::StatusOr<Misfits> ValueScorer::Predict(SparseRows sparse, std::span<float> predictions,

@@ -48,6 +48,8 @@ class ValueScorer {
   // The same with what FindPlaces gave for the model's input().
   static absl::StatusOr<std::unique_ptr<ValueScorer>> AtPlaces(const Model& model, Places places);
 
+  void set_places(Places places) { places_ = std::move(places); }
+
   size_t outputs() const { return scorer_.outputs(); }
   // `predictions` gets the first `width` outputs of each row, one row after the other. These fail
   // only if the model has the other form of input. A place that `is_shared` marks has only row 0,
@@ -78,7 +80,8 @@ class ValueScorer {
   bool EncodeByColumn(ValueOf value_of, size_t first, size_t count);
   bool EncodeItems(ValueOf value_of, size_t first, size_t count);
   absl::StatusOr<std::span<const float>> PredictEncoded();
-  absl::StatusOr<Misfits> PredictRows(auto source, std::span<float> predictions, size_t width);
+  absl::StatusOr<Misfits> PredictRows(auto source, std::span<float> predictions, size_t width,
+                                      size_t shared_bytes = 0);
 
   const pb::InputSpec& spec_;
   Scorer scorer_;

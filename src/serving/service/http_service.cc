@@ -22,9 +22,22 @@ using net::ip::tcp;
 using Strand = net::strand<net::io_context::executor_type>;
 using Socket = net::basic_stream_socket<tcp, Strand>;
 
+constexpr char kNoMemory[] = "it has no memory for this request";
 constexpr size_t kReadBytes = 64 << 10;
 // One timer checks all deadlines, since a timer for each request would cost system calls.
 constexpr Duration kSweepPeriod = 100ms;
+
+// Beast's string_body reserves all that a request announces, so a few hundred clients could take
+// all memory without sending a byte. This body grows as its bytes arrive.
+struct GrowingBody : http::string_body {
+  struct reader : http::string_body::reader {  // NOLINT(readability-identifier-naming)
+    using http::string_body::reader::reader;
+    // NOLINTNEXTLINE(readability-identifier-naming)
+    static void init(const boost::optional<uint64_t>& /*announced*/, error_code& error) {
+      error = {};
+    }
+  };
+};
 
 std::string_view View(boost::beast::string_view text) { return {text.data(), text.size()}; }
 
@@ -140,7 +153,7 @@ class HttpService::Peer : public std::enable_shared_from_this<Peer> {
     try {
       reply = hub_.handler(request);
     } catch (const std::bad_alloc&) {
-      reply = Overloaded("it has no memory for this request");
+      reply = Overloaded(kNoMemory);
     } catch (const std::exception& error) {
       reply = ErrorReply(500, error.what());
     }
@@ -219,7 +232,7 @@ class HttpService::Peer : public std::enable_shared_from_this<Peer> {
     began_ = Time::clock::now();
     Enter(Phase::kReading);
     hub_.NoteRequest(place_);
-    parser_ = std::make_unique<http::request_parser<http::string_body>>();
+    parser_ = std::make_unique<http::request_parser<GrowingBody>>();
     parser_->header_limit(hub_.limits.head_bytes);
     parser_->body_limit(hub_.limits.body_bytes);
     Parse();
@@ -230,7 +243,11 @@ class HttpService::Peer : public std::enable_shared_from_this<Peer> {
       if (buffer_.size() == 0) return AwaitBytes();
       const bool had_head = parser_->is_header_done();
       error_code error;
-      buffer_.consume(parser_->put(buffer_.data(), error));
+      try {
+        buffer_.consume(parser_->put(buffer_.data(), error));
+      } catch (const std::bad_alloc&) {
+        return Reply(Overloaded(kNoMemory));
+      }
       if (error == http::error::need_more) {
         if (buffer_.size() < hub_.limits.head_bytes) return AwaitBytes();
         error = http::error::header_limit;  // Of a chunk, which Beast does not limit.
@@ -311,7 +328,7 @@ class HttpService::Peer : public std::enable_shared_from_this<Peer> {
   std::atomic<bool> evicted_ = false;
   Time began_;
   boost::beast::flat_buffer buffer_{kReadBytes};
-  std::unique_ptr<http::request_parser<http::string_body>> parser_;
+  std::unique_ptr<http::request_parser<GrowingBody>> parser_;
   size_t counted_bytes_ = 0;  // Its share of Hub::body_bytes.
   http::response<http::string_body> response_;
 };

@@ -8,8 +8,6 @@ namespace nightjar {
 namespace {
 
 constexpr std::chrono::duration<double> kFolderPoll = 1s;
-// Each order of inputs needs a scorer of its own, and a client may send a new order every time.
-constexpr size_t kMostIdleScorers = 128;
 
 void LogIfUnshared(const Model& model) {
   if (const absl::Status sharing = model.sharing(); !sharing.ok()) {
@@ -79,23 +77,24 @@ absl::StatusOr<ServedModel::Scores> ServedModel::Predict(const InferRequest& req
 absl::StatusOr<std::unique_ptr<TensorScorer>> ServedModel::Borrow(
     std::shared_ptr<const Model> model, const Names& names) {
   std::unique_lock lock(mutex_);
-  const auto found = std::ranges::find_if(idle_, [&](const auto& scorer) {
-    return &scorer->model() == model.get() && scorer->names() == names;
-  });
+  const auto is_of_model = [&](const auto& scorer) { return &scorer->model() == model.get(); };
+  auto found = std::ranges::find_if(
+      idle_, [&](const auto& scorer) { return is_of_model(scorer) && scorer->names() == names; });
+  if (found == idle_.end()) found = std::ranges::find_if(idle_, is_of_model);
   if (found == idle_.end()) {
     lock.unlock();
     return TensorScorer::Create(std::move(model), names);
   }
   std::unique_ptr<TensorScorer> scorer = std::move(*found);
   idle_.erase(found);
+  lock.unlock();
+  if (scorer->names() != names) NJ_RETURN_IF_ERROR(scorer->TakeInputs(names));
   return scorer;
 }
 
 void ServedModel::GiveBack(std::unique_ptr<TensorScorer> scorer) {
-  Scorers dropped;  // Freed after the lock is.
   const std::lock_guard lock(mutex_);
   idle_.push_front(std::move(scorer));
-  if (idle_.size() > kMostIdleScorers) dropped.splice(dropped.end(), idle_, std::prev(idle_.end()));
 }
 
 // Scorers keep their version in memory, so it is freed here, and not by its last request.

@@ -50,7 +50,9 @@ class ServedModel {
   const std::unique_ptr<LiveModel> live_;
   std::atomic<bool> has_warned_ = false;  // Of a request's columns.
   std::mutex mutex_;
-  Scorers idle_;          // The latest to be used comes first, since its memory is in cache.
+  // A version has as many as it has had requests at once. The latest to be used comes first, since
+  // its memory is in cache.
+  Scorers idle_;
   std::jthread watcher_;  // Last, so that it stops first.
 };
 

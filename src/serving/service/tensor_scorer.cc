@@ -39,13 +39,17 @@ absl::StatusOr<bool> HasSingleItems(const InputTensor& tensor, const ColumnEncod
 
 absl::StatusOr<std::unique_ptr<TensorScorer>> TensorScorer::Create(
     std::shared_ptr<const Model> model, const Names& names) {
-  std::unique_ptr<TensorScorer> scorer(new TensorScorer(std::move(model), names));
-  NJ_RETURN_IF_ERROR(scorer->FindColumns());
-  NJ_ASSIGN_OR_RETURN(scorer->scorer_, ValueScorer::Create(scorer->model(), names));
+  std::unique_ptr<TensorScorer> scorer(new TensorScorer(std::move(model)));
+  NJ_ASSIGN_OR_RETURN(scorer->scorer_, ValueScorer::AtPlaces(scorer->model(), {}));
+  NJ_RETURN_IF_ERROR(scorer->TakeInputs(names));
   return scorer;
 }
 
-absl::Status TensorScorer::FindColumns() {
+absl::Status TensorScorer::TakeInputs(const Names& names) {
+  names_ = names;
+  texts_.assign(names.size(), {});
+  is_shared_.assign(names.size(), 0);
+  columns_.clear();
   if (is_sparse()) {
     for (const char* name : {kIndicesInput, kValuesInput}) {
       if (std::ranges::count(names_, name) != 1) {
@@ -58,6 +62,7 @@ absl::Status TensorScorer::FindColumns() {
   }
   const pb::InputSpec& spec = model_->input();
   NJ_ASSIGN_OR_RETURN(const Places places, FindPlaces(spec, names_));
+  scorer_->set_places(places);
   warning_ = LackedFoldersWarning(spec, places);
   std::vector<bool> is_read(names_.size());
   for (int i = 0; i < spec.columns_size(); ++i) {

@@ -17,6 +17,9 @@ class TensorScorer {
   static absl::StatusOr<std::unique_ptr<TensorScorer>> Create(std::shared_ptr<const Model> model,
                                                               const Names& names);
 
+  // From now on, for requests with these inputs instead. After an error it is of no more use.
+  absl::Status TakeInputs(const Names& names);
+
   const Model& model() const { return *model_; }
   const Names& names() const { return names_; }
   const std::string& warning() const { return warning_; }  // About those names. Mostly empty.
@@ -37,21 +40,16 @@ class TensorScorer {
     std::vector<std::string_view> texts;
   };
 
-  TensorScorer(std::shared_ptr<const Model> model, Names names)
-      : model_(std::move(model)),
-        names_(std::move(names)),
-        texts_(names_.size()),
-        is_shared_(names_.size()) {}
+  explicit TensorScorer(std::shared_ptr<const Model> model) : model_(std::move(model)) {}
 
   bool is_sparse() const { return model_->job().input().format() == pb::InputSpec::LIBSVM; }
-  absl::Status FindColumns();
   static absl::Status Spell(const InputTensor& tensor, bool as_items,
                             const pb::ColumnEncoding& encoding, SpeltColumn& column);
   absl::StatusOr<Misfits> PredictColumns(const InferRequest& request, std::span<float> predictions);
   absl::StatusOr<Misfits> PredictSparse(const InferRequest& request, std::span<float> predictions);
 
   const std::shared_ptr<const Model> model_;
-  const Names names_;
+  Names names_;
   std::string warning_;
   std::unique_ptr<ValueScorer> scorer_;
   std::vector<Column> columns_;  // For LIBSVM, the indices and then the values.

@@ -1,23 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Slow uploads of legal size abort `serve` where address space is limited, before their bytes arrive.
+"""Slow uploads of legal size must not abort `serve` where address space is limited.
 
-Kind: CRASH.
-
-`serve` runs under `ulimit -v` of 3 GiB, far more than its small model and the 256 MiB of bodies
-need. 300 clients each begin a request of 16,000,000 bytes, which is within the limit, and send its
-first kilobyte. The process ends with SIGABRT, from an uncaught std::bad_alloc, and all its other
-clients lose their service.
-
-Promise: docs/reference/serving.md says that slow requests get 408, and that requests get 503 once
-bodies fill 256 MiB. Promise S9: bad, slow, large or too many requests get the listed statuses.
-
-Cause: HttpService::Peer::Parse() in src/serving/service/http_service.cc counts a body as it arrives,
-but Beast's string_body reserves the whole Content-Length as soon as the body begins. Nothing bounds
-the sum of those reservations. Only Handle() catches bad_alloc, so one in Parse() leaves io_.run().
-
-Cure: use a body that grows with the bytes that have arrived, and answer 503 for bad_alloc in Parse().
-
+`serve` runs under `ulimit -v` of 3 GiB. 300 clients each begin a request of 16,000,000 bytes, and
+send its first kilobyte. `serve` must go on answering.
 --control: each client announces 16,000 bytes.
 """
 

@@ -1,25 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A process that follows a PyTorch module's folder freezes for good if it starts a program meanwhile.
+"""A process that follows a PyTorch module's folder must not freeze if it starts a program meanwhile.
 
-Kind: HANG.
-
-A service has nt.load(..., poll_seconds=...), and now and then runs a helper under a given user, with
-subprocess.run([...], user=...). If such a call comes while a new version or a rollback is being
-loaded, the whole process stops: it scores nothing more, in any thread, and does not go on by itself.
-
-Promise: docs/reference/serving.md says that `fork` waits for a refresh, and docs/pytorch.md that the
-switch to a new version happens between calls. Promise S6: scorers take up a version without waiting.
-
-Cause: with user=, group= or extra_groups=, subprocess calls fork() while it holds the GIL, and runs
-none of Python's own hooks, so LiveModel::AnnounceFork() is not called. ForkHandlers::Lock() in
-src/serving/predict/live_model.cc then waits for the refresh, and the refresh waits for the GIL to
-make the module, in MakerOfFormulas() of python/src/module_formula.cc.
-
-Cure: do not hold refresh_mutex_ while Python code runs, or let a fork that was not announced give
-the refresh up in the child instead of waiting for it.
-
---control: the helper is started without user=.
+The service calls subprocess.run([...], user=...) while versions are being loaded. That forks with
+the GIL held, and runs none of Python's own hooks.
+--control: the program is started without user=.
 """
 
 import os

@@ -1,19 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL, with harm to the host program. A service loads a `deep` model and then closes the descriptors that
-it does not know, as a daemon does, and opens its own files. Within 50 ms the library closes three of the service's
-files, so their writes fail or go to whatever is opened next. Every later call fails, saying that a weights file "was
-overwritten", although no file has changed.
-
-It breaks the promise of docs/reference/serving.md that a file which cannot be leased is copied. That page does not
-say that a program must keep the library's descriptors open.
-
-The cause is in LeasedMapping::LookAtLease (src/io/blob/leased_mapping.cc). When F_GETLEASE fails, ReplaceByCopy looks
-at whatever file now has that number, takes it for a changed model, and `file_.reset()` closes it.
-
-The cure to try is to compare the descriptor's device and inode with the mapping's first. If they differ, forget the
-number without closing it, and open the path again to check and copy the file.
-
+"""A service loads a `deep` model, closes the descriptors that it does not know, as a daemon does,
+and opens its own files. The library must leave those files open, and score as before.
 --control: the service closes nothing.
 """
 

@@ -1,24 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""One client whose inputs come in varying order fills `serve`'s memory with small requests.
+"""One client whose inputs come in varying order must not fill `serve`'s memory.
 
-Kind: FALSE REFUSAL, or a CRASH where the kernel ends a process at its limit.
-
-A client keeps a request's inputs in a hash map, as Go and Rust programs do, so their order varies. It
-sends one request at a time: a user with a history of 2,000 items, once, and 300 candidates, in 20 KB.
-`serve` needs about 50 MB for that if the order is fixed. Here it keeps over 10 MB more for each order,
-and frees none of it. Under `ulimit -d` of 1 GiB it soon answers 503, although it is idle.
-
-Promise: docs/reference/serving.md gives 503 only for overload, and counts only the model under Memory.
-docs/models-and-serving.md finds columns by name, in any order.
-
-Cause: ServedModel::GiveBack() in src/serving/service/served_model.cc keeps an idle scorer for each order
-of inputs, up to 128. Each keeps the buffers of its largest request, in which a list that was sent once
-has been copied for every row of a batch: ValueScorer::rows_, and its formula's.
-
-Cure: key idle scorers by the sorted names, or keep one for each thread and give it the places for each
-request. Let a scorer drop large buffers when it is given back.
-
+It sends one request at a time: a user with a history of 2,000 items, once, and 300 candidates.
+`serve` runs under `ulimit -d` of 1 GiB, and must answer every request.
 --control: the order is fixed.
 """
 

@@ -1,22 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""STALL. After half a minute's outage of the model's storage, `serve` keeps a rolled-back version for five minutes.
+"""After an outage of the model's storage, `serve` must soon take up a rollback.
 
-The model is rolled back, and the web server fails as `serve` loads that version. It answers 503 for
-30 s, and then 404 for six seconds, as a front end does that is up before its folder is mounted. From
-then on it is sound. `serve` reads the report every second, but does not ask for the weights again for
-ten times as long as the failed load took, up to 300 s. The version that was rolled back goes on
-scoring. A 403 does the same, and so does a large model's ordinary load that meets one such answer.
-
-It breaks docs/models-and-serving.md: `serve` looks at the folder every second, and loads the version
-after a night or a rollback. The manual names no such rest, and no file here is damaged.
-
-The cause: LiveModel::Load in src/serving/predict/live_model.cc takes every error that is not transient
-for damage, and counts the time spent waiting for storage in the rest. That is the cause of
-tests/bugs/serving/polling-sleeps-after-outage.py again, which was cured only for a last answer of 503.
-
-The cure that I would try is to rest only after a wrong checksum, and for ten times the processor's time.
-
+The web server fails as `serve` loads the version. It answers 503 for 30 s, and then 404 for six
+seconds, as a front end does that is up before its folder is mounted.
 --control: the outage has only 503."""
 
 import json
