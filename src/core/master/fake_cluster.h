@@ -131,6 +131,7 @@ class FakeCluster : private Network, private MasterHost {
   size_t frames_sent = 0;
   size_t frames_received = 0;
   size_t saves = 0;
+  size_t sweeps = 0;
   double master_cpu_seconds = 0;
 
  private:
@@ -146,7 +147,7 @@ class FakeCluster : private Network, private MasterHost {
   // Its jobs make no save points. The simulator covers those.
   void WriteManifest(const pb::SavePointManifest&, Done) override { NJ_CHECK(false); }
   void FindSavePoint(const pb::SavePoint&, Done) override { NJ_CHECK(false); }
-  void RemoveSavePoints(const SavePointSweep&, std::function<void()>) override {}
+  void RemoveSavePoints(const SavePointSweep&, std::function<void()>) override { ++sweeps; }
 
   bool IsNewest(const Process& process) const;
   void Step();

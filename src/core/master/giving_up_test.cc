@@ -164,6 +164,45 @@ TEST(GivingUp, MachinesThatRestartAfterALongWaitGetTimeToReadTheirDisks) {
   }
 }
 
+// The verdict on the silent replica takes 10 s, and longer if most machines are silent.
+TEST(GivingUp, AShortWaitLetsALoneDiskBeRead) {
+  for (const bool is_new_master : {false, true}) {
+    for (const bool most_are_silent : {false, true}) {
+      ContinuableCluster cluster({.allowed = true, .after = 10s}, /*size=*/12);
+      cluster.joiners_catch_up = false;
+      for (const size_t machine : {cluster.ring[2], cluster.ring[1]}) {
+        cluster.Freeze(machine);
+        cluster.Run(8s);
+      }
+      cluster.Freeze(cluster.ring[0]);
+      for (TaskIndex task = 0; most_are_silent && task < 2; ++task)
+        cluster.Freeze(cluster.Worker(task).machine);
+      cluster.Freeze(cluster.ring[1], false);
+      cluster.Reboot(cluster.ring[1]);
+      if (is_new_master) {
+        cluster.StopMaster();
+        cluster.StartMaster();
+      }
+      cluster.joiners_catch_up = true;
+      cluster.Run(60s);
+      EXPECT_FALSE(cluster.HasFailed()) << is_new_master << most_are_silent;
+    }
+  }
+}
+
+TEST(GivingUp, AResizedJobRemovesNoSavePointWhileItMayFallBack) {
+  FakeCluster cluster;
+  cluster.setup.continuation.has_fallback = true;
+  cluster.setup.origin.set_cuts(5);
+  for (size_t id = 0; id < cluster.machines.size(); ++id) cluster.Freeze(id);
+  cluster.StartMaster();
+  cluster.Run(5s);
+  EXPECT_EQ(cluster.sweeps, 0);
+  for (size_t id = 0; id < cluster.machines.size(); ++id) cluster.Freeze(id, false);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.sweeps > 0; }), 30s);
+  EXPECT_TRUE(cluster.stored->opened());
+}
+
 TEST(GivingUp, DisksThatAreHereAndKeepFailingAreNotGivenUp) {
   ContinuableCluster cluster;
   const auto has_failed = [&] {

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "core/master/reporting/status.h"
+#include "core/master/safety/ending.h"
 #include "core/master/safety/giving_up.h"
 
 namespace nightjar {
@@ -301,10 +302,15 @@ void EndWaitIfDue(StateEditor& state, ShardId shard) {
   // This master may be the deaf one, so it first lets another machine have a turn. And however long
   // its predecessors have waited, it listens for a while itself.
   if (census.away_for && !cluster.observed.has_shown_doubt) return;
-  if (cluster.clock.now() < kOneFault) return;
+  // A disk that is back may prove whole, but is compared only once the silent replicas have been
+  // given up. That verdict takes time, however short the user's wait is.
+  const bool awaits_verdict =
+      cluster.config(shard).has_primary() && EnoughDisksAreBack(cluster, shard);
+  const Duration for_verdict = awaits_verdict ? kPromise : Duration{};
+  if (cluster.clock.now() < kOneFault + for_verdict) return;
   if (MayGiveUp(cluster) && census.IsLost()) {
     const Duration patience = PatienceWithLostShard(cluster, shard);
-    if (all_away_for < patience) return;
+    if (all_away_for < patience + for_verdict) return;
     return GiveUp(state, DescribeLoss(cluster, shard, census, patience));
   }
   const Duration limit = std::max(kGoneForGood, cluster.continuation.after.value_or(kGoneForGood));

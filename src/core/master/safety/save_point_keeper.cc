@@ -5,7 +5,9 @@
 namespace nightjar {
 
 void SavePointKeeper::Review(uint32_t underway) {
-  if (!sweeping_ && cluster_.StoreIsTrusted()) RemoveDropped(underway);
+  // A fallback may go on until this job has opened, and its base is unknown here.
+  const bool may_fall_back = cluster_.continuation.has_fallback && !cluster_.saved().opened();
+  if (!sweeping_ && cluster_.StoreIsTrusted() && !may_fall_back) RemoveDropped(underway);
   if (cluster_.observed.search.is_wanted && !looking_ && cluster_.clock.now() >= next_look_) {
     LookForNewest();
   }
