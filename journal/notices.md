@@ -76,19 +76,13 @@ One sweep of new seeds, from 82000000, ran before the last of those fixes:
 
 Since then only CI's 850 seeds have run, and they pass.
 
+`--damage uneven-notice` gives notices of 20, 35 or 60 s, up to 40 s apart, mostly with nowhere to go. The masters' machines may get them too, idle machines may come late, and the master may be killed in the last 4 s. At 8b155522 it lost steps in 14 of 200 seeds. Its first form, with the spare machines of the other oracle, lost none in 300: a server nearly always found room.
+
 The simulator's agents hand over no files, and each is a host of its own. So only scripts and unit tests cover jobs without a master, and hosts.
 
 ## What remains
 
-- A tester, which is a model, showed three more losses with the last save point. Their scripts are open, and no cure has been tried.
-
-  | Script | Cause | The cure to try |
-  | --- | --- | --- |
-  | `last-pair-is-led-by-the-first-to-go` | `LeaderOfLastPair` goes by the servers' numbers. | Go by the later end of notice. |
-  | `master-leaves-before-the-last-pause` | The pause is timed by the shard's notice alone. | Also count the notice of the last machine that can run a master. |
-  | `new-master-lifts-pause-under-notice` | A new master clears the pause. | Keep it until that master has heard the shards' machines. |
-
 - A copy is judged at its receiver. If the sender's link is the slow one, the lead does not move to a quicker peer, and only the save point helps.
 - A lone replica makes a part only if it led the shard when that could last commit, since it cannot tell which of its last entries are committed. So of a shard's last two replicas under notice, the backup leaves first. But after two crashes that include the primary, the survivor's notice gets no last save point.
-- A job without save points, or without a master, has no last resort.
+- A job without save points has no last resort. Nor has one whose last machine for masters goes without notice.
 - A suspended job whose files are all on one host gets no twin on another.

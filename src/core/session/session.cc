@@ -17,6 +17,8 @@
 namespace nightjar {
 namespace {
 
+// A task may never push, as when it only evaluates. So ticks that go on for long are progress too.
+constexpr Duration kTicksAreWorkAfter = 1min;
 constexpr size_t kMaxUnsavedBytes = size_t{128} << 20;
 constexpr size_t kMaxDamagedLocations = 5;
 // A compiler such as PyTorch's runs in the first step, and again when a later one has other shapes.
@@ -59,6 +61,8 @@ class SessionImpl final : public Session {
     TimeWaits(now);
     TimeProgress(now);
     TimeSteps(now);
+    if (only_ticks_ && !ticking_since_) ticking_since_ = now;
+    if (only_ticks_ && now - *ticking_since_ >= kTicksAreWorkAfter) NoteWork(true);
     const auto report = [&] {
       TimeComputing(now);
       return MakeReport(now);
@@ -140,6 +144,7 @@ class SessionImpl final : public Session {
     if (HasInput() && !works && position_ == resume_.position) {
       seeking_steps_ = std::max(seeking_steps_, next_step() + 1);
     }
+    NoteWork(works || position_ != resume_.position);
     unsaved_bytes_ += unsaved.bytes;
     outbox_.steps.push_back(std::move(unsaved));
     ++untimed_steps_;
@@ -309,6 +314,13 @@ class SessionImpl final : public Session {
     return reads;
   }
   bool HasInput() const { return !setup_.job.custom_worker() || setup_.job.reads_files(); }
+  // Without input there is no cursor that the master could follow. So it is told at once while an
+  // attempt has only ticked its clocks, and again when that ends.
+  void NoteWork(bool works) {
+    if (HasInput() || has_worked_) return;
+    has_worked_ = works;
+    if (std::exchange(only_ticks_, !works) != !works) master_.ReportSoon();
+  }
   ShardId HomeShard() const { return setup_.task % ShardMap(setup_.job).shards(); }
 
   absl::StatusOr<ReadId> OpenEmpty(ShardId home, std::span<const TaskClock> clocks, bool turn) {
@@ -635,7 +647,7 @@ class SessionImpl final : public Session {
     report.set_joined_retired(resume_.retired);
     if (!joined_) report.mutable_program()->insert(setup_.program.begin(), setup_.program.end());
     report.set_saved_steps(outbox_.saved_steps);
-    report.set_seeking_steps(seeking_steps_);
+    report.set_seeking_steps(only_ticks_ ? next_step() : seeking_steps_);
     report.set_rows(committed_rows_);
     report.set_warmed_up(worked_steps_ >= kWarmUpSteps);
     if (start_) report.set_start_ms(ToMilliseconds(std::max(*start_, setup_.preparation)));
@@ -677,6 +689,9 @@ class SessionImpl final : public Session {
   bool joined_ = false;
   uint32_t pause_ = 0;  // As in Placement.
   StepNumber seeking_steps_ = 0;
+  bool only_ticks_ = false;  // These three are for NoteWork.
+  bool has_worked_ = false;
+  std::optional<Time> ticking_since_;
   uint64_t worked_steps_ = 0;
   uint64_t timed_steps_ = 0;  // Those of them that `start_` covers.
   Duration longest_pause_{};

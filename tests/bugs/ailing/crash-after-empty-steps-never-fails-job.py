@@ -1,22 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""HANG. A custom worker without --data that always crashes at the same point is restarted for ever.
+"""A custom worker without --data that always crashes at the same point must fail its job.
 
-The worker keeps its place in the cursor, as the manual offers. After its last record it commits
-`staleness + 1` empty steps, so that a pull shows all tasks' updates, and then writes a summary of the
-weights. That has a bug, and raises. Each successor finds its input done, commits the empty steps, and
-raises again. The job never fails, and `run` never exits: there are dozens of attempts in half a minute,
-each with a log file of its own. With --data, or without the empty steps, the fourth crash fails the job.
-
-It breaks docs/reference/liveness.md: a job "fails if a task crashes 4 times without making progress
-through its input". These attempts push nothing, and do not move the cursor.
-
-The cause: SessionImpl::MakeReport and Commit in src/core/session/session.cc report a saved record and
-note seeking steps only if HasInput(). So the master's StateEditor, in
-src/core/master/state/state_editor.cc, takes any saved step of such a job for progress, and forgives
-the crashes.
-
-The cure that I would try is to count no step as progress that neither pushes nor moves the cursor.
+After its last record the worker commits `staleness + 1` empty steps, so that a pull shows all tasks'
+updates, and then raises. Each successor finds its input done, commits the empty steps, and raises again.
 
 --control: the worker commits no empty steps."""
 

@@ -1,12 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A job's two machines for servers get 35 s of notice each, 30 s apart. Their successors come later.
 
-The job must make a last save point, so that no row is trained again (liveness.md, Draining). But
-LeaderOfLastPair gives the lead to the higher server number, even if that machine's notice ends first.
-The other then takes over alone, has committed nothing as the primary, and can make no part. The job
-pauses for 26 s, makes no save point, and starts over.
-In the control the notices come in the other order.
+The job must make a last save point, so that no row is trained again (liveness.md, Draining). The
+server with the higher number goes first. In the control the notices come in the other order.
 """
 
 import signal

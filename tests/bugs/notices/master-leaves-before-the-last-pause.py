@@ -1,11 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A pool is preempted with 35 s of notice: the only machine for masters first, and the ring 28 s later.
 
-The master knows of all notices for 7 s, which is ample for a save point, so no row should be trained
-again (liveness.md, Draining). But LastCut::Judge times the pause by the ring's notice alone, and makes
-no early save point for a notice of 26 to 36 s. The master is gone before the pause is due.
-In the control all notices come together.
+No row must be trained again (liveness.md, Draining). In the control all notices come together.
 """
 
 import signal

@@ -1,11 +1,8 @@
 #!/usr/bin/python3
-# Open in some runs: a step must be acknowledged before the new master pauses the job again.
 """A ring has notice, and the job has paused and made its last save point. Storage takes 4 s for a
 part. The master is replaced 4 s before the notice ends, as when its own machine goes a little sooner.
 
-The continuation must lack no step (liveness.md, Draining; B1). But a new master clears the pause
-(StartingState), and sets it again only once it has heard of the notices. Steps are acknowledged in
-between, and no time is left to save them. In the control the master stays.
+The pause must last, so that the continuation lacks no step. In the control the master stays.
 """
 
 import signal

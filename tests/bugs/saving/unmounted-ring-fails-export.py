@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """All three machines of a job's servers have come up before their share, so --out is an empty folder
-there. Two sound machines are idle, but the master moves only leads for this, and never a server. So the
-job trains to its end, and then fails.
+there. Two sound machines are idle, so the job must publish.
 
 --control: every machine has its mount. Needs root and etcd.
 """

@@ -39,6 +39,8 @@ else()
   add_test(NAME simulation_elastic_notices COMMAND simulate --seeds 200 ${notices} --elastic)
   add_test(NAME simulation_spread_notices COMMAND simulate --seeds 100 ${notices} --spread)
   add_test(NAME simulation_notices_beside_a_job COMMAND simulate --seeds 150 ${notices} --two-jobs)
+  add_test(NAME simulation_uneven_notices COMMAND simulate --seeds 400 --steps 150 --weather lasting
+                                                  --damage uneven-notice)
   add_test(NAME simulation_lost_rings COMMAND simulate --seeds 500 --weather lost-rings --demand-probes)
   add_test(NAME simulation_lost_elastic_rings COMMAND simulate --seeds 100 --weather lost-rings --elastic)
   add_test(NAME simulation_ring_lost_before_start COMMAND simulate --seed 1370 --weather lost-rings)

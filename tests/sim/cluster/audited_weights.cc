@@ -70,9 +70,8 @@ class AuditedWeights : public Weights {
   // simulated snapshot is its ledger.
   uint64_t SnapshotBytes() const override {
     constexpr uint64_t kLedgerBytes = 3000;
-    return audit_.scenario().damage == LastingDamage::kNotice
-               ? real_->SnapshotBytes() + kLedgerBytes
-               : claimed_bytes_;
+    return IsNotice(audit_.scenario().damage) ? real_->SnapshotBytes() + kLedgerBytes
+                                              : claimed_bytes_;
   }
   uint64_t DeltaBytes(Generation since) const override {
     return Mix64(since + history_.steps / 8) % 4 == 0 ? 2 * claimed_bytes_ : 0;

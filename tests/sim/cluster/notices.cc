@@ -9,8 +9,6 @@
 namespace nightjar::sim {
 namespace {
 
-constexpr Duration kNoticeLasts = 20s;  // As long as simulated agents drain.
-
 class Preemption {
  public:
   Preemption(Stage& stage, std::deque<Machine>& machines, const Masters& masters)
@@ -18,13 +16,8 @@ class Preemption {
 
   void Play() {
     SlowDownCopies();
-    StrikeShard();
-    if (random_.OneIn(4)) StrikeMasters();
-    if (random_.OneIn(3)) {
-      world_.RunFor(random_.Between(0s, 6s));
-      StrikeSuccessor();
-    }
-    world_.RunFor(last_notice_ + kNoticeLasts + 100ms - world_.now());
+    scenario_.damage == LastingDamage::kUnevenNotice ? StrikeOneByOne() : StrikeInWaves();
+    world_.RunFor(last_end_ + 100ms - world_.now());
     world_.options().transfer_time = nullptr;
     Judge();
     for (Machine& machine : machines_) {
@@ -34,6 +27,48 @@ class Preemption {
   }
 
  private:
+  void StrikeInWaves() {
+    StrikeShard();
+    if (random_.OneIn(4)) StrikeMasters();
+    if (!random_.OneIn(3)) return;
+    world_.RunFor(random_.Between(0s, 6s));
+    StrikeSuccessor();
+  }
+
+  // Notices of different lengths come up to 40 s apart, to a shard's machines and often to the
+  // masters'. Idle machines may come only late, and the master may be killed just before the end.
+  void StrikeOneByOne() {
+    const pb::MasterState saved = masters_.SavedState();
+    const Time start = world_.now();
+    const Duration spread = random_.OneOf({0s, 10s, 40s, 40s});
+    const auto schedule = [&](Machine& machine) {
+      const Duration wait = random_.Between(0s, spread);
+      world_.After(wait, [this, &machine] { BeginNotice(machine); });
+      last_end_ = std::max(last_end_, start + wait + scenario_.offers[machine.id()].notice);
+    };
+    for (const auto& disk : saved.shards(random_.Below(saved.shards_size())).in_sync_disks())
+      schedule(MachineOf(saved, disk.machine()));
+    const Duration shard_lasts = last_end_ - start;
+    if (random_.OneIn(3)) DelayIdleMachines(random_.Between(0s, shard_lasts - 20s));
+    masters_go_ = random_.OneIn(3);
+    for (Machine& machine : machines_) {
+      if (masters_go_ && scenario_.RunsOnlyMasters(machine.id())) schedule(machine);
+    }
+    if (masters_go_ || random_.OneIn(2)) return;
+    world_.After(shard_lasts - random_.Between(0s, 4s), [this] {
+      world_.Trace("== the master is killed");
+      masters_.newest()->Kill();
+    });
+  }
+
+  void DelayIdleMachines(Duration wait) {
+    for (Machine& machine : machines_) {
+      if (scenario_.RunsOnlyMasters(machine.id()) || machine.processes().size() != 1) continue;
+      machine.LosePower();
+      world_.After(wait, [&machine] { machine.Boot(); });
+    }
+  }
+
   // A snapshot takes about a minute to reach a slow machine. So does one of the second job, whose
   // agents therefore do not come free in time by themselves.
   void SlowDownCopies() {
@@ -46,14 +81,19 @@ class Preemption {
     };
   }
 
-  void GiveNotice(Machine& machine) {
-    if (!struck_.insert(machine.id()).second) return;
-    world_.Trace("== machine ", machine.id(), " gets notice");
+  bool BeginNotice(Machine& machine) {
+    if (!struck_.insert(machine.id()).second) return false;
+    const Duration notice = scenario_.offers[machine.id()].notice;
+    world_.Trace("== machine ", machine.id(), " gets ", notice / 1s, " s of notice");
     stage_.audit.Struck(machine.id());
     machine.GiveNotice();
-    last_notice_ = world_.now();
-    world_.After(kNoticeLasts, [&machine] { machine.LosePower(); });
-    world_.RunFor(random_.Between(0ms, 200ms));
+    last_end_ = std::max(last_end_, world_.now() + notice);
+    world_.After(notice, [&machine] { machine.LosePower(); });
+    return true;
+  }
+
+  void GiveNotice(Machine& machine) {
+    if (BeginNotice(machine)) world_.RunFor(random_.Between(0ms, 200ms));
   }
 
   Machine& MachineOf(const pb::MasterState& state, uint32_t place) {
@@ -73,7 +113,7 @@ class Preemption {
       first.LosePower();
       world_.RunFor(random_.Between(0s, 6s));
     }
-    last_notice_ = world_.now();
+    last_end_ = world_.now() + Offer().notice;
     for (const pb::ReplicaDisk& disk : disks) {
       if (!random_.OneIn(8)) GiveNotice(MachineOf(saved, disk.machine()));
     }
@@ -106,8 +146,8 @@ class Preemption {
     };
     if (summary.state() != pb::JobStatus::RUNNING || std::ranges::all_of(saved.shards(), is_kept))
       return;
-    stage_.audit.Require(!MachinesHaveRoom(stage_, machines_), "a notice loses nothing",
-                         masters_.last_answer().explanation());
+    stage_.audit.Require(masters_go_ || !MachinesHaveRoom(stage_, machines_),
+                         "a notice loses nothing", masters_.last_answer().explanation());
     if (!scenario_.continuation.save_every) return;
     const pb::SavePoint* newest = NewestSavePoint(summary);
     const Audit::Heritage* kept = newest != nullptr ? stage_.saves.HeritageOf(*newest) : nullptr;
@@ -131,7 +171,8 @@ class Preemption {
   Random& random_ = world_.random();
   ShardId shard_ = 0;
   std::set<MachineId> struck_;
-  Time last_notice_;
+  bool masters_go_ = false;  // They may go first, and then nothing can move a server.
+  Time last_end_;
 };
 
 }  // namespace
@@ -140,6 +181,15 @@ void SetUpForNotices(Scenario& scenario, std::vector<Offer>& offers, Random& ran
   const Needs planned(scenario.job);
   // Snapshots come in tiny pieces, and each is a write. A slower disk would make every copy late.
   scenario.world.work_delay = 200us;
+  if (scenario.damage == LastingDamage::kUnevenNotice) {
+    scenario.continuation.save_every = 1min;
+    // Mostly the servers have nowhere to go, so that all depends on the last save point.
+    if (!random.OneIn(3)) {
+      for (size_t id = 0; id < offers.size(); ++id)
+        offers[id].servers = id < ShardMap(scenario.job).servers();
+      return;
+    }
+  }
   if (random.OneIn(3)) scenario.claimed_shard_bytes /= 10;
   if (scenario.continuation.allowed && random.OneIn(2)) scenario.continuation.save_every = 1min;
   const uint64_t memory =

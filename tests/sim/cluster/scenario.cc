@@ -204,7 +204,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   if (overrides.spread) SpreadReplicas(random);
   if (overrides.elastic && !trial) cores = std::min(cores, 2U);  // So that seats are scarce.
   if (overrides.two_jobs) ShareCluster(random);
-  if (overrides.damage == LastingDamage::kNotice) weather = Weather::kLasting;
+  if (IsNotice(overrides.damage)) weather = Weather::kLasting;
   // A worker of `deep` takes all cores of its machine, so servers have to move in beside one.
   if (hosts_steal() && !overrides.elastic && !two_jobs && job.seed() % 3 == 0)
     job.set_threads(cores);

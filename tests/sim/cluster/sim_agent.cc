@@ -15,7 +15,7 @@ AgentSetup SetupFor(Machine& machine, const Process& self) {
   AgentSetup setup{.member = {.remembered = machine.known_cluster(),
                               .store_has_login = scenario.store_password,
                               .check_in_interval = 30s},
-                   .drain_time = 20s,
+                   .drain_time = scenario.damage ? scenario.offers[machine.id()].notice : 20s,
                    .seed = machine.stage().world.random().Next()};
   const bool only_masters = scenario.RunsOnlyMasters(machine.id());
   setup.offer.set_runs_master(only_masters || scenario.master_machines == 0);

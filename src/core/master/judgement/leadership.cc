@@ -119,19 +119,25 @@ const pb::Member* LessStrainedBackup(const Cluster& cluster, ShardId shard,
   return best != nullptr && WorkersAreHeldBack(cluster) ? best : nullptr;
 }
 
-// A shard's last two replicas both have notice, so one is about to leave. A lone replica can make a
-// part of the last save point only if it has committed as the primary. So the same server takes the
-// lead of all their common shards now, and the planner moves the other.
-const pb::Member* LeaderOfLastPair(const Cluster& cluster, const Members& in_sync) {
+// When all of a shard's replicas have notice, one may be left alone. It can then make a part of the
+// last save point only if it has committed as the primary. So the one that goes last takes the lead
+// now, and the planner moves the one that goes first. Three replicas that go at about the same time
+// keep their leads, and so upload side by side.
+const pb::Member* LastToGo(const Cluster& cluster, ShardId shard, const Members& in_sync) {
   const auto has_notice = [&](const pb::Member& member) {
     const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
     return machine != nullptr && HasNotice(*machine) &&
            cluster.Responsive(cluster.servers[member.server()]);
   };
-  if (!cluster.continuation.save_every || in_sync.size() != 2 ||
-      !std::ranges::all_of(in_sync, has_notice))
-    return nullptr;
-  return &in_sync[in_sync[0].server() > in_sync[1].server() ? 0 : 1];
+  if (!cluster.continuation.save_every || !std::ranges::all_of(in_sync, has_notice)) return nullptr;
+  const auto goes_at = [&](const pb::Member& member) {
+    return cluster.MachineOf(Slot::Server(member.server()))->goes_at;
+  };
+  const pb::Member& last = *std::ranges::max_element(in_sync, {}, [&](const pb::Member& member) {
+    return std::pair(goes_at(member), member.server());
+  });
+  const double gap = goes_at(last) - goes_at(cluster.config(shard).primary());
+  return in_sync.size() == 2 || gap > Seconds(kStallLimit) ? &last : nullptr;
 }
 
 }  // namespace
@@ -147,7 +153,7 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   // A primary that is still in sync hands over only when all is well.
   const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
   if (report == nullptr || !report->serving()) return config.primary();
-  if (const pb::Member* last = LeaderOfLastPair(cluster, in_sync))
+  if (const pb::Member* last = LastToGo(cluster, shard, in_sync))
     return IsReadyBackup(cluster, shard, *last) ? *last : config.primary();
   const pb::Member* heir = LessStrainedBackup(cluster, shard, in_sync);
   if (heir != nullptr) return *heir;

@@ -11,18 +11,41 @@ namespace {
 constexpr Duration kTimeToShowPace = 2 * kSurveyInterval;
 constexpr Duration kEndlessCopy = 24h;
 
+// The machines that report, and hold an in-sync replica of the shard.
+std::vector<const MachineView*> PresentHolders(const Cluster& cluster, ShardId shard) {
+  std::vector<const MachineView*> holders;
+  for (const pb::Member& member : cluster.config(shard).in_sync()) {
+    const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
+    if (machine != nullptr && cluster.Usable(shard, member) && IsPresent(cluster, *machine))
+      holders.push_back(machine);
+  }
+  return holders;
+}
+
 }  // namespace
 
 std::optional<Moment> EndOfNotice(const Cluster& cluster, ShardId shard) {
   std::optional<Moment> end;
-  for (const pb::Member& member : cluster.config(shard).in_sync()) {
-    const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
-    if (machine == nullptr || !cluster.Usable(shard, member) || !IsPresent(cluster, *machine))
-      continue;
+  for (const MachineView* machine : PresentHolders(cluster, shard)) {
     if (!HasNotice(*machine)) return std::nullopt;
     end = std::max(end, std::optional(machine->notice_ends));
   }
   return end;
+}
+
+bool HasReplicaThatStays(const Cluster& cluster, ShardId shard) {
+  return std::ranges::any_of(PresentHolders(cluster, shard),
+                             [](const MachineView* machine) { return !HasNotice(*machine); });
+}
+
+const MachineView* LastMachineForMasters(const Cluster& cluster) {
+  const MachineView* last = nullptr;
+  for (const MachineView& machine : cluster.machines) {
+    if (!machine.report.runs_master() || !IsPresent(cluster, machine)) continue;
+    if (!HasNotice(machine)) return nullptr;
+    if (last == nullptr || machine.goes_at > last->goes_at) last = &machine;
+  }
+  return last;
 }
 
 std::optional<Duration> TimeToCatchUp(const Cluster& cluster, ServerId server) {

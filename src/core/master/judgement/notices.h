@@ -10,6 +10,13 @@ namespace nightjar {
 // without notice, or if none reports.
 std::optional<Moment> EndOfNotice(const Cluster& cluster, ShardId shard);
 
+// One of the shard's in-sync replicas is on a machine that reports, and has no notice.
+bool HasReplicaThatStays(const Cluster& cluster, ShardId shard);
+
+// Of the machines that report and can run a master, the one whose notice ends last. Null if one of
+// them has no notice.
+const MachineView* LastMachineForMasters(const Cluster& cluster);
+
 // How much longer the server needs to catch up, at its pace so far. Nothing if it is being sent
 // nothing, or if it is too early to tell.
 std::optional<Duration> TimeToCatchUp(const Cluster& cluster, ServerId server);

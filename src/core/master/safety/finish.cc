@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "core/master/judgement/mounts.h"
 #include "core/master/judgement/progress.h"
 
 namespace nightjar {
@@ -16,15 +17,6 @@ constexpr double kEstimateMargin = 2;       // The plan's count of rows may be t
 
 bool Exporting(const pb::MasterState& state) {
   return state.summary().state() == pb::JobStatus::EXPORTING;
-}
-
-bool AnotherMachineMayExport(const Cluster& cluster, ShardId shard) {
-  const MachineView* own =
-      cluster.MachineOf(Slot::Server(cluster.config(shard).primary().server()));
-  return std::ranges::any_of(cluster.map.ServersOf(shard), [&](ServerId id) {
-    return cluster.MachineOf(Slot::Server(id)) != own && cluster.Responsive(cluster.servers[id]) &&
-           !LacksOut(cluster, id);
-  });
 }
 
 }  // namespace

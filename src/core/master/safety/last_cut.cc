@@ -27,6 +27,13 @@ uint64_t StepsSaved(const pb::MasterState& state) {
 
 }  // namespace
 
+// A pause that the last master began holds for each shard until this one has heard its machines.
+LastCut::LastCut(StateEditor& state, const Resizer& resizer) : state_(state), resizer_(resizer) {
+  if (cluster_.draft.pause() != kPauseForNotice) return;
+  for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard)
+    risks_[shard] = {.ends = kOneFault, .need = Need::kPause};
+}
+
 void LastCut::Review() {
   Need need = Need::kNothing;
   // Scoring and the export need the servers too, and may take long.
@@ -34,7 +41,8 @@ void LastCut::Review() {
       cluster_.phase() == pb::JobStatus::RUNNING ||
       (cluster_.phase() == pb::JobStatus::EXPORTING && !cluster_.draft.publishing());
   if (cluster_.continuation.save_every && needs_servers &&
-      std::ranges::any_of(cluster_.machines, HasNotice)) {
+      (!risks_.empty() || std::ranges::any_of(cluster_.machines, HasNotice))) {
+    if (MastersAreAboutToGo()) need = Need::kPause;
     for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard)
       need = std::max(need, ReviewShard(shard));
   } else {
@@ -43,7 +51,7 @@ void LastCut::Review() {
   if (std::exchange(need_, need) != need) need_since_ = cluster_.clock.now();
   const bool pauses = need == Need::kPause && cluster_.phase() == pb::JobStatus::RUNNING;
   if (pauses && cluster_.draft.pause() == 0) {
-    spdlog::info("training pauses for a save point, since all machines of a shard have notice");
+    spdlog::info("training pauses for a save point before a notice ends");
     state_.SetPause(kPauseForNotice);
   } else if (!pauses && cluster_.draft.pause() == kPauseForNotice) {
     state_.SetPause(0);
@@ -52,17 +60,32 @@ void LastCut::Review() {
 
 LastCut::Need LastCut::ReviewShard(ShardId shard) {
   const Moment now = cluster_.clock.now();
-  const std::optional<Moment> end = EndOfNotice(cluster_, shard);
-  if (!end || now >= *end + kTimeToLeave) {
+  if (const std::optional<Moment> end = EndOfNotice(cluster_, shard))
+    risks_.try_emplace(shard, Risk{now}).first->second.ends = *end;
+  if (!risks_.contains(shard)) return Need::kNothing;
+  Risk& risk = risks_.at(shard);
+  const Duration left = risk.ends - now;
+  if (left <= -kTimeToLeave || HasReplicaThatStays(cluster_, shard)) {
     risks_.erase(shard);
     return Need::kNothing;
   }
-  Risk& risk = risks_.try_emplace(shard, Risk{now}).first->second;
-  risk.ends = *end;
+  // The need only rises, unless a replica turns out to have a longer notice.
+  if (left > kEarliestPause + kTimeToLeave) risk.need = std::min(risk.need, Need::kSavePoint);
   // A notice that is too short for a copy and then a cut gets both at once.
-  if (now - risk.since >= kTimeToFindRoom || *end - now <= kStallLimit)
-    risk.need = std::max(risk.need, Judge(shard, *end - now));
+  if (now - risk.since >= kTimeToFindRoom || left <= kStallLimit)
+    risk.need = std::max(risk.need, Judge(shard, left));
   return risk.need;
+}
+
+bool LastCut::MastersAreAboutToGo() const {
+  const MachineView* last = LastMachineForMasters(cluster_);
+  if (last == nullptr) return false;
+  const Duration left = last->notice_ends - cluster_.clock.now();
+  // Each report shifts the notice's end a little, and that must not lift the pause.
+  if (cluster_.draft.pause() == kPauseForNotice)
+    return left > -kTimeToLeave && left <= kEarliestPause + kTimeToLeave;
+  return left > Duration{} && left <= kEarliestPause &&
+         (cluster_.clock.Since(last->draining_since) >= kTimeToFindRoom || left <= kStallLimit);
 }
 
 LastCut::Need LastCut::Judge(ShardId shard, Duration left) const {

@@ -3,19 +3,19 @@
 // If no copy to another machine is sure to be done in time, the workers pause shortly before the
 // notice ends, and Cuts makes an ordinary save point. The pause lasts until the shard has a replica
 // that stays, or its machines have gone. So a continuation lacks no step, and if the machines only
-// restart, the job goes on from their disks. See journal/notices.md.
+// restart, the job goes on from their disks.
+//
+// Only a master can move servers or make a save point. So the job also pauses and saves before a
+// notice takes the last machine that can run one. See journal/notices.md.
 #pragma once
 
 #include "core/master/safety/resizer.h"
 
 namespace nightjar {
 
-// The value of MasterState.pause under notice. A resize uses the number of its cut.
-constexpr uint32_t kPauseForNotice = UINT32_MAX;
-
 class LastCut {
  public:
-  LastCut(StateEditor& state, const Resizer& resizer) : state_(state), resizer_(resizer) {}
+  LastCut(StateEditor& state, const Resizer& resizer);
 
   // Pauses the workers, or lets them go on.
   void Review();
@@ -35,7 +35,7 @@ class LastCut {
     kSavePoint,  // The notice is long, but the machines may go sooner than their agents were told.
     kPause,
   };
-  // Of a shard whose replicas all have notice. Its need only rises.
+  // Of a shard whose replicas all have notice. It lasts even if their machines fall silent.
   struct Risk {
     Moment since;
     Moment ends;
@@ -49,6 +49,7 @@ class LastCut {
 
   bool IsUnmet() const;
   Need ReviewShard(ShardId shard);
+  bool MastersAreAboutToGo() const;
   Need Judge(ShardId shard, Duration left) const;
 
   StateEditor& state_;

@@ -66,7 +66,10 @@ struct MachineView : Contact {
   Moment held_up_until{};    // Its reports wait behind a frame that is still arriving.
   std::optional<Moment> closed;
   Moment draining_since{};
-  Moment notice_ends{};     // If it has notice.
+  Moment notice_ends{};  // If it has notice.
+  // The same in seconds of the job, by its first report of that notice. Unlike the former it does
+  // not jitter, so machines that are ranked by it keep their order.
+  double goes_at = 0;
   Moment start_advanced{};  // When an attempt here last got its process, or first reported.
   uint32_t workers = 0;     // Placed here in the draft.
   std::vector<ServerId> servers;
@@ -86,6 +89,7 @@ struct MachineView : Contact {
   bool ran_worker = false;     // One has reported from here to this master.
   bool start_was_cut = false;  // One was cut off as it started, and none has trained here since.
   bool trained = false;        // As in MachineState.
+  std::optional<ServerId> server_without_out;  // The last one here, under this agent's incarnation.
   std::optional<Moment> found_slow;
   struct LateCopy {
     Moment seen;
@@ -244,6 +248,7 @@ struct Observations {
   bool has_shown_doubt = false;       // The delegates have had time to give a second opinion.
   std::vector<Moment> task_advanced;  // When each was last seen to save a step, in any attempt.
   std::map<TaskIndex, std::pair<uint64_t, uint64_t>> task_places;  // Saved split and record.
+  std::set<TaskIndex> ticking_tasks;  // Without input: by its last report, it only ticked clocks.
   // When a worker last failed on a machine where none had trained.
   std::optional<Moment> unproven_machine_failed;
   std::set<MachineId> unordered_trials;  // Their agents have yet to hear of a doubted link.

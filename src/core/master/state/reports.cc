@@ -274,6 +274,7 @@ void Reports::NoteMachine(MachineId id, pb::AgentReport report) {
     machine.has_new_agent = true;
     machine.heard = false;
     machine.health = {};
+    machine.server_without_out.reset();
     state_.SetTrained(id, false);  // It may have come back without a mount.
   }
   if (report.notice_ms() > 0)
@@ -281,6 +282,7 @@ void Reports::NoteMachine(MachineId id, pb::AgentReport report) {
   if (report.draining() != machine.report.draining() ||
       report.recalled() != machine.report.recalled()) {
     machine.draining_since = cluster_.clock.now();
+    machine.goes_at = observed_.seconds + Seconds(Millis(report.notice_ms()));
     state_.RequestReview();
   }
   if (machine.load() == 0 || cluster_.phase() != pb::JobStatus::RUNNING)
@@ -419,6 +421,10 @@ void Reports::OnServer(ServerId id, pb::ServerReport report) {
     AddStageTimes(server.report.stage_times(), report.stage_times(), observed_.stage_times);
   }
   NoteDiskWait(id, report);
+  if (const pb::AttemptState& attempt = cluster_.server(id).attempt();
+      report.lacks_out() && attempt.has_machine()) {
+    observed_.machines[attempt.machine()].server_without_out = id;
+  }
   server.report = std::move(report);
   for (const ShardId shard : cluster_.map.ShardsOf(id)) {
     const pb::ReplicaReport* replica = cluster_.PrimaryReport(shard);

@@ -573,12 +573,15 @@ void StateEditor::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
     task.mutable_attempt()->clear_follows_timeout();
     task.mutable_attempt()->clear_cut_starts();
   }
+  const bool only_ticked = observed_.ticking_tasks.erase(id) > 0;
+  if (!report.has_saved_record() && report.seeking_steps() > 0) observed_.ticking_tasks.insert(id);
   if (report.saved_steps() > task.steps()) {
     task.set_steps(report.saved_steps());
     // A successor also reports the empty steps that its predecessor saved just before it crashed.
     const std::pair place(report.saved_split(), report.saved_record());
-    const bool moved =
-        !report.has_saved_record() || std::exchange(observed_.task_places[id], place) != place;
+    const bool moved = report.has_saved_record()
+                           ? std::exchange(observed_.task_places[id], place) != place
+                           : !only_ticked;
     if (report.saved_steps() > report.seeking_steps()) {
       // It got past the point where it hung, though the row that it crashes on may still be ahead.
       attempt(Slot::Worker(id)).clear_stalls();

@@ -137,7 +137,8 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
     shard.clear_waited_ms();  // A job that is resumed gives its machines the whole wait again.
     shard.clear_silent_machines();
   }
-  state.clear_pause();  // Its cut has ended with the last master.
+  // A resize's cut has ended with the last master, but a notice has not.
+  if (state.pause() != kPauseForNotice) state.clear_pause();
   state.mutable_summary()->clear_resize();
   state.mutable_summary()->set_run(setup.run);
   state.mutable_summary()->set_squared_loss(setup.job.squared_loss());

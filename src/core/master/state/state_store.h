@@ -5,6 +5,9 @@
 
 namespace nightjar {
 
+// The value of MasterState.pause under notice. A resize uses the number of its cut.
+constexpr uint32_t kPauseForNotice = UINT32_MAX;
+
 constexpr uint32_t kMasterStateVersion = 2;
 // Only the tasks beyond this many make the master space out its saves and reviews.
 constexpr int kTasksWithoutGap = 64;
