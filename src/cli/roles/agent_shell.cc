@@ -177,7 +177,10 @@ class AgentShell : public Node, public AgentHost {
     LogChange(current_error_, current.status());
     if (!current.ok()) return current.status();
     UpholdCancellations(setup_.folder, store_, current->record).IgnoreError();  // Or the next will.
-    if (!machine_.whole_cluster()) NoteFailedRuns(setup_.folder, current->record);
+    if (!machine_.whole_cluster()) {
+      failed_runs_.Note(setup_.folder, current->record,
+                        std::bind_front(&JobStore::HasFoundStoreOutdated, &store_));
+    }
     return CurrentRecord{current->record, current->version};
   }
 
@@ -373,6 +376,7 @@ class AgentShell : public Node, public AgentHost {
   const std::unique_ptr<EventLoop> loop_;
   // Each of these belongs to one background lane.
   bool current_error_ = false;
+  FailedRuns failed_runs_;
   bool delegates_error_ = false;
   bool needs_store_ = false;
   bool may_adopt_;  // Only at the start.

@@ -20,6 +20,12 @@ void ReplaceSmallFile(const std::filesystem::path& path, std::string_view text) 
   std::filesystem::rename(draft, path, ignored);
 }
 
+// A machine that has handed over its servers keeps their jobs' empty folders.
+bool HoldsReplicas(const StateFolder& folder) {
+  return std::ranges::any_of(folder.ReplicaBytes(),
+                             [&](const auto& job) { return !folder.ServersOf(job.first).empty(); });
+}
+
 }  // namespace
 
 std::string NewAgentName(const std::string& host) { return absl::StrCat(host, "-", RandomHex(4)); }
@@ -28,7 +34,7 @@ absl::StatusOr<std::string> ChooseAgentName(const StateFolder& folder, const std
   const std::string place = absl::StrCat(host, " ", folder.root().string(), " ",
                                          ReadWord("/proc/sys/kernel/random/boot_id").value_or("-"));
   const bool has_moved = ReadWord(folder.named_on_file()).value_or("") != place;
-  if (has_moved && !folder.HoldsServers()) unlink(folder.name_file().c_str());
+  if (has_moved && !HoldsReplicas(folder)) unlink(folder.name_file().c_str());
   NJ_ASSIGN_OR_RETURN(std::string name, ReadOrCreateWord(folder.name_file(), NewAgentName(host)));
   if (has_moved) ReplaceSmallFile(folder.named_on_file(), place);
   return name;

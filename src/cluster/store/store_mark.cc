@@ -6,7 +6,6 @@
 #include <xxhash.h>
 
 #include <fstream>
-#include <set>
 
 #include "cluster/records/earlier_jobs.h"
 #include "cluster/records/names.h"
@@ -91,10 +90,18 @@ void NoteDiscardedJobs(const StateFolder& folder, const pb::CurrentJob& current)
 }
 
 // A run that was ended without its master may have no save that a backup lacks, and can be resumed.
-void NoteFailedRuns(const StateFolder& folder, const pb::CurrentJob& current) {
+// One that stopped because the store is outdated has not ended in the latest store, which the
+// operator may yet put back.
+void FailedRuns::Note(const StateFolder& folder, const pb::CurrentJob& current,
+                      StoreIsOutdated is_outdated) {
   for (const pb::CurrentJob& job : JobRecords(current)) {
-    if (job.ended() && !job.succeeded() && job.abandoned().empty()) {
-      NoteAsDiscarded(folder, NameOfRun(job.job(), job.run()));
+    const std::string run = NameOfRun(job.job(), job.run());
+    if (!job.ended() || job.succeeded() || !job.abandoned().empty()) {
+      outdated_.erase(run);
+    } else if (!outdated_.contains(run) && !IsNotedAsDiscarded(folder, run)) {
+      const absl::StatusOr<bool> outdated = is_outdated(job.job());
+      if (outdated.value_or(false)) outdated_.insert(run);
+      if (!outdated.value_or(true)) NoteAsDiscarded(folder, run);
     }
   }
 }

@@ -5,6 +5,10 @@
 // that was replaced, discarded or continued under a new id, a note that outlasts them says so.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <set>
+
 #include "cluster/store/state_folder.h"
 #include "core/protocol/control.pb.h"
 
@@ -20,8 +24,18 @@ void RemoveStoreMark(const StateFolder& folder, const std::string& job);
 // Notes the jobs that have not succeeded and can never go on. Call it before their replicas are
 // removed. A failure is ignored.
 void NoteDiscardedJobs(const StateFolder& folder, const pb::CurrentJob& current);
+
 // Notes the runs that their masters have ended without success, for the agents that read the store.
 // By the time of a restore, the machines with the marks may all be gone. A failure is ignored.
-void NoteFailedRuns(const StateFolder& folder, const pb::CurrentJob& current);
+class FailedRuns {
+ public:
+  // As JobStore::HasFoundStoreOutdated.
+  using StoreIsOutdated = absl::FunctionRef<absl::StatusOr<bool>(const std::string& job)>;
+
+  void Note(const StateFolder& folder, const pb::CurrentJob& current, StoreIsOutdated is_outdated);
+
+ private:
+  std::set<std::string> outdated_;  // The runs about which the store need not be asked again.
+};
 
 }  // namespace nightjar

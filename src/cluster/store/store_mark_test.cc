@@ -116,7 +116,9 @@ TEST_F(AgentDiskTest, NorIsOneOnWhichAResizedJobMayFallBack) {
 TEST_F(AgentDiskTest, AFailedRunIsRememberedButNotHeldAgainstTheNext) {
   pb::CurrentJob job = JobFor(first_, "out");
   job.set_ended(true);
-  NoteFailedRuns(folder_, job);
+  FailedRuns().Note(folder_, job, [](const std::string&) { return true; });
+  EXPECT_FALSE(RecallStoreMark(folder_, first_, job.run()).has_saves()) << "the store was outdated";
+  FailedRuns().Note(folder_, job, [](const std::string&) { return false; });
   EXPECT_EQ(RecallStoreMark(folder_, first_, job.run()).saves(), kSavesOfDiscardedJob);
   EXPECT_FALSE(RecallStoreMark(folder_, first_, NextRun(job).run()).has_saves());
 }
@@ -124,8 +126,10 @@ TEST_F(AgentDiskTest, AFailedRunIsRememberedButNotHeldAgainstTheNext) {
 TEST_F(AgentDiskTest, AFolderWithoutReplicasKeepsItsNameOnlyInItsPlace) {
   const std::string name = ChooseAgentName(folder_, "host").value();
   EXPECT_EQ(ChooseAgentName(folder_, "host").value(), name);
+  ASSERT_TRUE(folder_.PrepareServer(first_, 0).ok());
+  remove_all(folder_.server(first_, 0));  // As after a handover.
   const StateFolder copy(root_ / "copy");
-  std::filesystem::copy(folder_.root(), copy.root());
+  std::filesystem::copy(folder_.root(), copy.root(), std::filesystem::copy_options::recursive);
   EXPECT_NE(ChooseAgentName(copy, "host").value(), name);
   EXPECT_NE(ChooseAgentName(folder_, "another").value(), name);
 }

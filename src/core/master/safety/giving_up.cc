@@ -124,11 +124,14 @@ bool MayFallBack(const Cluster& cluster) {
 std::vector<MachineId> MachinesSilentWith(const Cluster& cluster, ShardId shard) {
   const Moment before_loss = cluster.shards[shard].last_present - kPromise;
   const auto& known = cluster.shard(shard).silent_machines();
+  const auto& disks = cluster.shard(shard).in_sync_disks();
   std::vector<MachineId> silent;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     const MachineView& machine = cluster.machines[id];
     if (cluster.Responsive(machine)) continue;
-    if (cluster.HasWork(machine) || (machine.heard && machine.last_heard >= before_loss) ||
+    const bool has_disk = std::ranges::count(disks, id, &pb::ReplicaDisk::machine) > 0;
+    if (has_disk || cluster.HasWork(machine) ||
+        (machine.heard && machine.last_heard >= before_loss) ||
         std::ranges::binary_search(known, id)) {
       silent.push_back(id);
     }

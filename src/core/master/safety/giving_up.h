@@ -10,7 +10,7 @@
 namespace nightjar {
 
 // The job's machines that do not report, in order, without those that had left it before the shard
-// went down.
+// went down. Every machine that the shard waits for is among them.
 std::vector<MachineId> MachinesSilentWith(const Cluster& cluster, ShardId shard);
 
 // How long the shard's machines may stay silent before a continuation takes over.
