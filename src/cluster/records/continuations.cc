@@ -45,6 +45,7 @@ void StartContinuation(pb::CurrentJob& current, const std::string& ended, const 
     after.clear_resize_to();
   after.set_agents(continuation.agents());
   after.clear_undone_resize();
+  after.clear_sound_save_point();
   if (continuation.keeps_replicas()) after.set_fallback(ended);
 
   // No command may resume it. Unless it is the fallback, its replicas go at once.
@@ -75,6 +76,8 @@ void FallBack(pb::CurrentJob& current, const std::string& ended,
   *after.mutable_demand() = kept->demand();
   after.set_agents(continuation.agents());
   after.set_undone_resize(continuation.cause());
+  const auto& sound = continuation.save_points();
+  after.set_sound_save_point(sound.empty() ? 0 : sound.rbegin()->number());
 
   failed->set_continued_by(kept->job());
   failed->set_discarded(true);

@@ -39,6 +39,7 @@ struct ContinuationPolicy {
   bool scales_log = true;              // False if the user gave JobShape.snapshot_log_bytes.
   bool has_fallback = false;           // As in CurrentJob.
   bool is_fallback = false;            // It goes on because its resized job could not load.
+  uint32_t sound_save_point = 0;       // That job found the later ones damaged.
 };
 
 struct MasterSetup {

@@ -169,6 +169,7 @@ class Masters::Host : public Node, public MasterHost {
     setup.continuation.is_spent = !MayBeContinued(record, /*advanced=*/false);
     setup.continuation.has_fallback = !record.fallback().empty();
     setup.continuation.is_fallback = !record.undone_resize().empty();
+    setup.continuation.sound_save_point = record.sound_save_point();
     if (store.state) {
       setup.saved = masters_.SavedState();
       replaced_ = static_cast<int>(setup.saved->summary().attempts_replaced());

@@ -122,8 +122,13 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
   NJ_RETURN_IF_ERROR(CheckFits(state, job));
   // The job that it was resized into could not load, so this one goes on: see CurrentJob.fallback.
   const bool was_resized = state.summary().continuation().resizes();
-  if (was_resized && setup.continuation.is_fallback && state.summary().run() < setup.run)
+  if (was_resized && setup.continuation.is_fallback && state.summary().run() < setup.run) {
     ReopenJob(state);
+    auto& kept = *state.mutable_summary()->mutable_save_points();
+    while (!kept.empty() && kept.rbegin()->number() > setup.continuation.sound_save_point) {
+      kept.RemoveLast();
+    }
+  }
   state.mutable_summary()->mutable_replaced_by_cause()->Resize(pb::Replacement::Cause_ARRAYSIZE, 0);
   // The master of an earlier run was not lost: its job was ended or suspended.
   if (setup.saved && state.summary().run() == setup.run && !HasEnded(state.summary().state())) {
