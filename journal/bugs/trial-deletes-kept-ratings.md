@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/versions/trial-deletes-kept-ratings.py`.
 
 **A second tester** showed that this kept a rolled-back night's ratings if a refused version listed them. Those now go (`undone-ratings-stay.py`). That tester also found [a refused night that deleted all](refused-night-deletes-kept-ratings.md).
+
+**A third tester** showed that the cure for rolled-back nights went too far. After `rollback m 1` and `rollback m 3`, version 2 still counts as rolled back, so a trial deleted its ratings although the current model holds them. The current version's nights now always stay (`undone-rollback-lets-trial-delete-ratings.py`).

@@ -54,11 +54,12 @@ absl::StatusOr<std::set<std::string>> JobsInUse(const std::string& model) {
     const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(model, version);
     if (IsTransient(history.status())) return history.status();
     if (!history.ok()) continue;  // No job can start from a version without its list.
-    for (const pb::TrainedNight& night : history->nights()) jobs.insert(night.job());
-  }
-  // A version that was refused before a rollback still lists the nights that were undone.
-  for (const auto& [number, version] : folder.versions()) {
-    if (folder.StateOf(version) == VersionState::kRolledBack) jobs.erase(version.job().id());
+    for (const pb::TrainedNight& night : history->nights()) {
+      // A version that was refused before a rollback still lists the nights that were undone.
+      const Manifest* own = folder.FindJob(night.job());
+      const bool is_undone = own != nullptr && folder.StateOf(*own) == VersionState::kRolledBack;
+      if (&version == folder.current() || !is_undone) jobs.insert(night.job());
+    }
   }
   for (const auto& [name, file] : folder.job_files()) {
     if (file.generation > folder.history().generation && folder.FindJob(file.job) == nullptr) {
