@@ -33,22 +33,33 @@ OutputPairs::OutputPairs(const pb::InputSpec& input, const pb::InputSpec& previo
         place && AsLabelOption(previous.outputs(*place)) == AsLabelOption(input.outputs(output));
     previous_places_.push_back(is_same ? place : std::nullopt);
   }
+  for (int output = 0; const std::optional<int> place : previous_places_) {
+    pb::AmountScale& scale =
+        *in_wider_range_.emplace_back(OutputOf(input, output++)).mutable_scale();
+    if (!place) continue;
+    const pb::AmountScale& other = OutputOf(previous, *place).scale();
+    scale.set_lowest(std::min(scale.lowest(), other.lowest()));
+    scale.set_highest(std::max(scale.highest(), other.highest()));
+  }
 }
 
 void OutputPairs::Add(ScoredRow own, ScoredRow previous) {
   const float weight = own.rows.weights.empty() ? 1 : own.rows.weights[own.row];
   for (int output = 0; output < OutputCount(input_); ++output) {
     const std::optional<int> place = previous_places_[output];
-    const float rate = RatesOf(own.rows, output)[own.row];
+    float rate = RatesOf(own.rows, output)[own.row];
     if (!place || std::isnan(rate)) continue;
+    float score = OfOutput(own.scores, own.rows.size(), output)[own.row];
     float old_score = OfOutput(previous.scores, previous.rows.size(), *place)[previous.row];
     if (const pb::Output& listed = OutputOf(input_, output); IsAmount(listed)) {
-      // A model of another series has another scale.
-      const double amount = PredictionAt(OutputOf(previous_, *place), old_score);
-      old_score = static_cast<float>(LogOdds(RateOf(listed, amount)));
+      const pb::Output& old = OutputOf(previous_, *place);
+      const pb::Output& wide = in_wider_range_[output];
+      const double excess = ExcessOf(own.rows, output, own.row);
+      rate = static_cast<float>(RateOf(wide, AmountAt(listed, rate) + excess));
+      score = static_cast<float>(LogOdds(RateOf(wide, PredictionAt(listed, score))));
+      old_score = static_cast<float>(LogOdds(RateOf(wide, PredictionAt(old, old_score))));
     }
-    pairs_[output].push_back(
-        {weight, rate, OfOutput(own.scores, own.rows.size(), output)[own.row], old_score});
+    pairs_[output].push_back({weight, rate, score, old_score});
   }
 }
 

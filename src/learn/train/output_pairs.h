@@ -25,7 +25,10 @@ class OutputPairs {
  private:
   const pb::InputSpec& input_;
   const pb::InputSpec& previous_;
-  std::vector<std::optional<int>> previous_places_;  // These two are by output.
+  std::vector<std::optional<int>> previous_places_;  // These three are by output.
+  // A model of another series has another range of amounts. Both are held to the wider one, or the
+  // model that cannot predict large amounts would be excused from them.
+  std::vector<pb::Output> in_wider_range_;
   std::vector<std::vector<PairedRow>> pairs_;
 };
 
