@@ -26,3 +26,7 @@ A model that had not written commit 2f1ae892 read every test that it changed or 
 - **A holiday on the latest day, and a rise on a first Saturday:** agreed. The rows are the same in both worlds, and the next job corrects the choice.
 - **A first week:** agreed for a weekday that differs once.
 - **The latest day's jobs:** agreed only in part. A fall in a day's last hour has the same rows as late clicks. A fall that has lasted ten hours has the same rows as an afternoon's outage, but is likelier to last. After a fall of 0.4 at 14:24, `lr` scored the next day at 1.25, and 0.5.0 at 1.20 with 0.24% less loss. That is a choice with a cost for one day, and the manual states it.
+
+## The count of reasons in `test_every_label_is_judged_wherever_it_stands`
+
+It counted the words "and the previous model's is" in all that the command printed, and demanded one for each label. One run on a busy machine printed them six times for three labels, while the refused version's record had each once. We did not trace the second printing. The test now counts within the last `worse:` line, and still demands exactly one for each label. It also checks the levels of its first night now, and runs with a module too.

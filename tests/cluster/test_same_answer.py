@@ -4,11 +4,37 @@ Each test varies one thing that carries no information: the rows' weights, the o
 or the order of the rows. All rows come from one planted model, so the true means are known.
 """
 
+import itertools
+
 import numpy as np
 import pytest
+import test_torch
+from test_torch import python_path
 
+__all__ = ["python_path"]
 SITE = np.random.default_rng(0).normal(0, 0.6, 30)
 LABELS = {"click": "click", "sale": "sale", "value": "value:loss=gamma"}
+NEEDS_TORCH = test_torch.pytestmark
+MODULE_CODE = """
+import sys
+import nightjar.torch as nt
+from torch import nn
+
+class Ranker(nn.Module):
+    def __init__(self, outputs=1):
+        super().__init__()
+        self.ids = nt.Embedding(["site", "user"], 8)
+        layers = nn.Linear(16, 32), nn.ReLU(), nn.Linear(32, outputs)
+        self.network = nn.Sequential(nn.Flatten(), *layers)
+
+    def forward(self, batch):
+        return self.network(self.ids(batch)) + batch.base_odds
+
+if sys.argv[1:]:
+    print(nt.load("model", Ranker).predict(sys.argv[1]).reshape(20_000, -1).tolist())
+else:
+    nt.train(Ranker)
+"""
 
 
 def impressions(seed, rows, odds=-2.5):
@@ -44,16 +70,25 @@ def write(lab, name, log, labels):
 
 
 def train(lab, data, model, labels, *more):
-    words = ["--data", data, "--format", "csv", "--model", model, "--workers", 1, "--servers", 2]
+    words = ["--data", data, "--format", "csv", "--workers", 1, "--servers", 2, "--out", "model"]
     words += [f"--label={LABELS[label]}" for label in labels]
-    return lab.run("train", *words, *more, "--out", "model", check=False)
+    if model != "module":
+        return lab.run("train", "--model", model, *words, *more, check=False)
+    (lab.folder / "ranker.py").write_text(MODULE_CODE)
+    (lab.folder / "job.toml").write_text("")
+    program = f"--param=outputs={len(labels)}", "--", test_torch.PYTHON, "ranker.py"
+    return lab.run("run", "job.toml", *words, *more, *program, check=False)
 
 
 def expect_levels(lab, labels, allowed, odds=-2.5):
     log, means = impressions(99, 20_000, odds)
     asked = write(lab, "asked.csv", log, [])
-    lines = lab.run("predict", "model", "--data", asked).stdout.splitlines()
-    predicted = np.array([line.split() for line in lines], float).mean(axis=0)
+    if (lab.folder / "ranker.py").exists():
+        scores = test_torch.python(lab, "ranker.py", asked)
+    else:
+        lines = lab.run("predict", "model", "--data", asked).stdout.splitlines()
+        scores = [line.split() for line in lines]
+    predicted = np.array(scores, float).mean(axis=0)
     ratios = predicted / [means[label] for label in labels]
     print("predicted over true:", ratios)
     assert ratios == pytest.approx(np.ones(len(labels)), abs=allowed)
@@ -63,14 +98,27 @@ def expect_refusal(done, reason):
     assert done.returncode in (2, 3) and reason in done.stderr, done.stderr
 
 
-@pytest.mark.parametrize("model", ["lr", "deep"])
+# The unit of the weights, and for each night the unclicked rows of which it keeps one.
+WEIGHTS = {
+    "ones": (1, [1, 1, 1]),
+    "hundreds": (100, [1, 1, 1]),
+    "thousandths": (0.001, [1, 1, 1]),
+    "thinned": (1, [300] * 3),
+    "thinned-anew": (100, [100, 20, 100]),
+}
+
+
 @pytest.mark.parametrize(
-    "unit, kept",
-    [(1, [1, 1, 1]), (100, [1, 1, 1]), (0.001, [1, 1, 1]), (1, [300] * 3), (100, [100, 20, 100])],
-    ids=["ones", "hundreds", "thousandths", "thinned", "thinned-anew"],
+    "weights, model",
+    [
+        *itertools.product(WEIGHTS, ["lr", "deep"]),
+        pytest.param("hundreds", "module", marks=NEEDS_TORCH),
+        pytest.param("thinned-anew", "module", marks=NEEDS_TORCH),
+    ],
 )
-def test_weights_change_neither_the_verdict_nor_the_level(lab, model, unit, kept):
-    """Each night keeps one unclicked row in `kept`, and the last has lost half its clicks."""
+def test_weights_change_neither_the_verdict_nor_the_level(lab, weights, model):
+    """The last night has lost half its clicks."""
+    unit, kept = WEIGHTS[weights]
     odds = -2.5 if kept[0] == 1 else -6
 
     def night(seed, one_in, loses_clicks=False):
@@ -96,13 +144,15 @@ ORDERS = pytest.mark.parametrize(
 
 
 @ORDERS
-def test_every_label_is_judged_wherever_it_stands(lab, labels):
+@pytest.mark.parametrize("model", ["deep", pytest.param("module", marks=NEEDS_TORCH)])
+def test_every_label_is_judged_wherever_it_stands(lab, model, labels):
     def night(log, *more):
-        return train(lab, write(lab, "night.csv", log, labels), "deep", labels, *more)
+        return train(lab, write(lab, "night.csv", log, labels), model, labels, *more)
 
     held_out = "--eval=" + write(lab, "held-out.csv", impressions(50, 20_000)[0], labels)
     done = night(impressions(1, 40_000)[0], held_out)
     assert done.returncode == 0, done.stderr
+    expect_levels(lab, labels, 0.1)
 
     log, _ = impressions(2, 40_000)
     every_other = np.arange(40_000) % 2
@@ -111,9 +161,14 @@ def test_every_label_is_judged_wherever_it_stands(lab, labels):
     expect_refusal(night(halved, "--init=model"), "click-rate")
     unknown = log | {"sale": np.where(np.arange(40_000) % 3, log["sale"], -1)}
     expect_refusal(night(unknown, "--init=model"), "side by side")
-    done = night(log, held_out, "--no-worse", "--ignore=site")
+    # A module always reads its columns, so its sites are put on the wrong rows instead.
+    if model == "module":
+        done = night(log | {"site": np.roll(log["site"], 1)}, held_out, "--accept=slices")
+    else:
+        done = night(log, held_out, "--no-worse", "--ignore=site")
     expect_refusal(done, "worse: ")
-    assert done.stderr.count("and the previous model's is") == len(labels), done.stderr
+    reasons = done.stderr.rpartition("worse: ")[2]
+    assert reasons.count("and the previous model's is") == len(labels), done.stderr
 
 
 @ORDERS
@@ -126,6 +181,9 @@ def test_rows_sorted_by_any_label_are_mixed(lab, labels, by):
     expect_levels(lab, labels, 0.1)
 
 
+HAS_NO_LEVEL = pytest.mark.xfail(
+    strict=True, reason="a module without --event-time is not calibrated: see docs/known-issues.md"
+)
 LATE_ROWS = {
     "clicks": lambda log, draw: (log["click"] == 1) & (draw < 0.25),
     "non-clicks": lambda log, draw: (log["click"] == 0) & (draw < 0.08),
@@ -143,6 +201,7 @@ LATE_ROWS = {
             for late in ("clicks", "non-clicks")
         ),
         ("deep", ["value"], "large-amounts"),
+        pytest.param("module", ["click"], "clicks", marks=[NEEDS_TORCH, HAS_NO_LEVEL]),
         ("deep", ["click", "sale", "value"], "sales"),
         ("deep", ["click", "sale", "value"], "large-amounts"),
     ],

@@ -5,8 +5,6 @@
 #include <map>
 #include <set>
 
-#include "learn/calibration/level_filter.h"
-
 namespace nightjar {
 namespace {
 
@@ -22,6 +20,20 @@ struct CellsOfDate {
   double level = 0;
 };
 
+double MedianOrZero(std::vector<double> numbers) {
+  if (numbers.empty()) return 0;
+  std::ranges::sort(numbers);
+  return (numbers[(numbers.size() - 1) / 2] + numbers[numbers.size() / 2]) / 2;
+}
+
+double WithinExcess(double part, double excess) {
+  return std::clamp(part, std::min(excess, 0.0), std::max(excess, 0.0));
+}
+
+void RaiseOffset(double level, pb::Cell& cell) {
+  cell.set_offset(static_cast<float>(cell.offset() + cell.slope() * level));
+}
+
 // By how much these hours lie above their day's level: the median of the weekday's other dates.
 double UsualExcessOfHours(const std::map<int, CellsOfDate>& dates, int day, std::bitset<24> hours) {
   std::vector<double> excesses;
@@ -33,9 +45,7 @@ double UsualExcessOfHours(const std::map<int, CellsOfDate>& dates, int day, std:
                   [&](const pb::Cell& cell) { return !hours[cell.hours_left() % hours.size()]; });
     excesses.push_back(LevelOfCells(within) - date.level);
   }
-  if (excesses.empty()) return 0;
-  std::ranges::sort(excesses);
-  return (excesses[(excesses.size() - 1) / 2] + excesses[excesses.size() / 2]) / 2;
+  return MedianOrZero(std::move(excesses));
 }
 
 }  // namespace
@@ -63,11 +73,63 @@ void CorrectPartialDays(std::vector<pb::Cell>& cells) {
     // outage would raise tonight's level. The latest date is compared with the one before it.
     const auto whole = day == dates.rbegin()->first ? std::prev(dates.end(), 2) : dates.find(day);
     const double own = LevelOfCells(share.cells) - whole->second.level;
-    corrections[key] = std::clamp(usual, std::min(own, 0.0), std::max(own, 0.0));
+    corrections[key] = WithinExcess(usual, own);
   }
   for (pb::Cell& cell : cells) {
     const double correction = corrections[{cell.job(), cell.day()}];
-    cell.set_offset(static_cast<float>(cell.offset() + cell.slope() * correction));
+    RaiseOffset(correction, cell);
+  }
+}
+
+void CorrectCycleOfParts(std::vector<pb::Cell>& cells) {
+  struct Job {
+    std::vector<pb::Cell> cells;
+    std::map<uint32_t, double> excesses;  // By part, over `level`.
+    double level = 0;
+  };
+  if (std::ranges::all_of(cells, [](const pb::Cell& cell) { return cell.part() == 0; })) return;
+  std::map<uint32_t, Job> jobs;
+  for (const pb::Cell& cell : cells) jobs[cell.job()].cells.push_back(cell);
+  std::map<uint32_t, std::vector<double>> passing;  // By part: what the next jobs did not keep.
+  for (const Job* before = nullptr; auto& [number, job] : jobs) {
+    job.level = LevelOfCells(job.cells);
+    std::map<uint32_t, std::vector<pb::Cell>> parts;
+    for (const pb::Cell& cell : job.cells) parts[cell.part()].push_back(cell);
+    for (const auto& [part, own] : parts) job.excesses[part] = LevelOfCells(own) - job.level;
+    if (before != nullptr && before->excesses.size() > 1) {
+      for (const auto& [part, excess] : before->excesses)
+        passing[part].push_back(WithinExcess(excess - (job.level - before->level), excess));
+    }
+    before = &job;
+  }
+  std::map<uint32_t, double> usual;
+  for (auto& [part, excesses] : passing) usual[part] = MedianOrZero(std::move(excesses));
+  for (pb::Cell& cell : cells) {
+    const double correction =
+        WithinExcess(usual[cell.part()], jobs[cell.job()].excesses[cell.part()]);
+    RaiseOffset(correction, cell);
+  }
+}
+
+void CorrectWeeklyPattern(std::span<Period> days) {
+  constexpr int64_t kWeek = 7;
+  const int64_t count = std::ssize(days);
+  if (count <= kWeek) return;
+  std::vector<double> levels;
+  for (const Period& day : days) levels.push_back(LevelOfCells(day.cells));
+  std::vector<double> excesses;
+  for (int64_t day = 0; day < count; ++day) {
+    const auto first = levels.begin() + std::clamp<int64_t>(day - kWeek / 2, 0, count - kWeek);
+    excesses.push_back(levels[day] - MedianOrZero({first, first + kWeek}));
+  }
+  for (int64_t day = 0; day < count; ++day) {
+    std::vector<double> of_weekday;
+    for (int64_t other = 0; other < count; ++other) {
+      if (other != day && (days[other].cells[0].day() - days[day].cells[0].day()) % kWeek == 0)
+        of_weekday.push_back(excesses[other]);
+    }
+    const double correction = WithinExcess(MedianOrZero(std::move(of_weekday)), excesses[day]);
+    for (pb::Cell& cell : days[day].cells) RaiseOffset(correction, cell);
   }
 }
 

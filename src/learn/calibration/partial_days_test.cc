@@ -50,5 +50,36 @@ TEST(CorrectPartialDays, HourlyJobsKeepTheirOwnLevel) {
   EXPECT_NEAR(LevelOfLastMorning(1, MondaysBeginHigh), 0.2, 0.01);
 }
 
+// Jobs have eight parts each. Returns the corrected level of the last part.
+double LevelOfLastPart(int jobs, const std::function<double(int)>& level_of_part) {
+  std::vector<pb::Cell> cells;
+  for (int part = 0; part < 8 * jobs; ++part) {
+    pb::Cell& cell = cells.emplace_back();
+    cell.set_job(part / 8);
+    cell.set_part(part % 8);
+    cell.set_weight(1000);
+    cell.set_clicks(static_cast<float>(1000 * Sigmoid(level_of_part(part) - 2)));
+    cell.set_offset(-2);
+    cell.set_slope(1);
+  }
+  CorrectCycleOfParts(cells);
+  return LevelOfCells(std::span(cells).last(1));
+}
+
+double EveningsAreHigh(int part) { return part % 8 >= 6 ? 0.3 : -0.1; }
+
+TEST(CorrectCycleOfParts, ACycleIsKnownFromTheSecondJobOn) {
+  EXPECT_NEAR(LevelOfLastPart(1, EveningsAreHigh), 0.3, 0.015);
+  EXPECT_NEAR(LevelOfLastPart(2, EveningsAreHigh), 0, 0.015);
+}
+
+TEST(CorrectCycleOfParts, ADriftAndLastingChangesRemain) {
+  EXPECT_NEAR(LevelOfLastPart(4, [](int part) { return -0.03 * part; }), -0.03 * 31, 0.01);
+  const auto falls_each_evening = [](int part) { return -0.3 * (part >= 6) - 0.3 * (part >= 14); };
+  EXPECT_NEAR(LevelOfLastPart(2, falls_each_evening), -0.6, 0.01);
+  const auto rises_at_last = [](int part) { return EveningsAreHigh(part) + 0.4 * (part >= 30); };
+  EXPECT_NEAR(LevelOfLastPart(4, rises_at_last), 0.4, 0.02);
+}
+
 }  // namespace
 }  // namespace nightjar

@@ -1,5 +1,6 @@
 #include "learn/calibration/probe.h"
 
+#include <map>
 #include <numbers>
 #include <numeric>
 
@@ -9,6 +10,7 @@
 #include "learn/calibration/cells.h"
 #include "learn/calibration/log_odds.h"
 #include "learn/calibration/probe_rows.h"
+#include "learn/calibration/telling_entries.h"
 
 namespace nightjar {
 namespace {
@@ -44,6 +46,25 @@ Rows RowsFrom(const Rows& rows, size_t first, size_t end) {
   Rows some;
   for (size_t row = first; row < end; ++row) CopyProbeRow(rows, row, some);
   return some;
+}
+
+// The oldest rows leave a probe first. But only a weekday's own rows show which entries tell that
+// day, so the newest few of each weekday move to the end. See telling_entries.h.
+Rows SpareEachWeekday(const pb::InputSpec& input, Rows rows) {
+  const auto place =
+      std::ranges::find(input.columns(), input.day_column()) - input.columns().begin();
+  if (rows.features.empty() || place == input.columns_size()) return rows;
+  const size_t spared = std::min<size_t>(12, rows.size() / 10);
+  std::map<Feature, size_t> left;
+  for (const Feature weekday : rows.columns[place]) ++left[weekday];
+  std::vector<size_t> last;
+  Rows ordered;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    left[rows.columns[place][row]]-- > spared ? CopyProbeRow(rows, row, ordered)
+                                              : last.push_back(row);
+  }
+  for (const size_t row : last) CopyProbeRow(rows, row, ordered);
+  return ordered;
 }
 
 // The numbers of this sequence are spread evenly from 0 to 1, however many are taken.
@@ -125,6 +146,18 @@ void SumByHour(const pb::TableColumn& column, std::span<const Feature> hours,
 
 }  // namespace
 
+double RateOfSample(const Rows& sample) {
+  double weight = 0;
+  double clicks = 0;
+  for (size_t row = 0; row < sample.size(); ++row) {
+    const double own = sample.weights.empty() ? 1 : sample.weights[row];
+    weight += own;
+    clicks += own * sample.labels[row];
+  }
+  const double of_row = weight / static_cast<double>(sample.size());
+  return of_row > 0 ? (clicks + of_row / 2) / (weight + of_row) : 0.5;
+}
+
 size_t RowsOfNewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs) {
   const size_t row_bytes = BytesOfProbeRow(input, sample);
   const size_t usual = kUsualProbeBytes / row_bytes;
@@ -136,11 +169,9 @@ void RenewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs, 
                 uint32_t job, pb::ProbeRows& probe) {
   std::vector<double> weights(sample.weights.begin(), sample.weights.end());
   weights.resize(sample.size(), 1);
-  const double clicks =
-      std::transform_reduce(weights.begin(), weights.end(), sample.labels.begin(), 0.0);
   std::partial_sum(weights.begin(), weights.end(), weights.begin());
-  const Rows known = UnpackProbe(probe, input);
-  Rows rows = RowsFrom(known, probe.leaving(), known.size());
+  const Rows known = HasSameEntries(probe, input) ? UnpackProbe(probe, input) : Rows();
+  Rows rows = SpareEachWeekday(input, RowsFrom(known, probe.leaving(), known.size()));
   const size_t old_size = rows.size();
   const size_t size =
       old_size > 0 && share == 0 ? old_size : NextProbeSize(input, sample, outputs, old_size);
@@ -148,11 +179,8 @@ void RenewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs, 
       static_cast<size_t>(share * static_cast<double>(old_size) + GoldenDraw(job));
   const size_t staying = std::min(old_size - replaced, size);
   probe.set_leaving(old_size - staying);
-  probe.set_growth(old_size == 0 ? 0 : static_cast<int>(size) - static_cast<int>(old_size));
-  if (old_size == 0) {
-    const double of_row = weights.back() / static_cast<double>(sample.size());
-    probe.set_rate(of_row > 0 ? (clicks + of_row / 2) / (weights.back() + of_row) : 0.5);
-  }
+  probe.set_growth(static_cast<int>(size) - static_cast<int>(old_size));
+  if (probe.rate() == 0) probe.set_rate(RateOfSample(sample));
   for (size_t i = 0; i < size - staying; ++i) {
     const double draw = GoldenDraw(job * kMostProbeRows + i) * weights.back();
     CopyProbeRow(sample, std::ranges::lower_bound(weights, draw) - weights.begin(), rows);
@@ -170,15 +198,18 @@ pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
   const Rows renewed = RowsFrom(all, leaving, all.size());
   // The effects of the table's columns are measured apart, so they must be no part of the renewal.
   // The rows before and after it therefore get the same values, or a single one if their numbers
-  // differ.
+  // differ or their entries tell the value. A new probe has no rows from before.
+  const TellingEntries telling(all,
+                               {plan.places().data(), static_cast<size_t>(plan.places_size())});
   Rows before = RowsFrom(all, 0, std::ssize(renewed.labels) - table.probe().growth());
+  if (before.size() == 0) before = renewed;
   Rows after = renewed;
   for (const uint32_t place : plan.places()) {
-    if (before.size() == after.size()) {
+    if (before.size() == after.size() && !telling.Tell(place)) {
       std::ranges::copy(std::span(all.columns[place]).last(leaving), before.columns[place].begin());
     } else {
-      std::ranges::fill(before.columns[place], all.columns[place].back());
-      std::ranges::fill(after.columns[place], all.columns[place].back());
+      telling.GiveValue(place, all.columns[place].back(), before);
+      telling.GiveValue(place, all.columns[place].back(), after);
     }
   }
   ProbeScorer scorer(job.input(), table.probe().rate(), most_rows, score);
@@ -190,7 +221,7 @@ pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
   for (int column = 0; column < plan.columns_size(); ++column) {
     const auto add_under = [&](Feature feature) {
       Rows rows = renewed;
-      std::ranges::fill(rows.columns[plan.places(column)], feature);
+      telling.GiveValue(plan.places(column), feature, rows);
       scorer.Add(std::move(rows));
     };
     const pb::TableColumn& own = table.columns(static_cast<int>(plan.columns(column)));

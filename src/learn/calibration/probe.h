@@ -15,12 +15,19 @@
 
 namespace nightjar {
 
+// In fewer rows, what a job learns about those very rows passes for a change of the level.
+constexpr size_t kFewestProbeRows = 64;
+
+// The weighted mean label, kept away from 0 and 1. The sample must have a row.
+double RateOfSample(const Rows& sample);
+
 // How many rows like those of `sample` a new probe gets, in a job with so many `outputs`.
 size_t RowsOfNewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs);
 
 // Gives the probe the input's columns, and replaces `share` of its rows with rows of `sample`. An
-// empty probe gets all its rows. Unless `share` is 0, a probe whose size does not suit the rows is
-// resized. `job` is the job's number in its table.
+// empty probe gets all its rows, as does one whose lists or vectors are no longer the input's.
+// Unless `share` is 0, a probe whose size does not suit the rows is resized. `job` is the job's
+// number in its table.
 void RenewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs, double share,
                 uint32_t job, pb::ProbeRows& probe);
 

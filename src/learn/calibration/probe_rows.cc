@@ -127,26 +127,43 @@ void PackProbe(const Rows& rows, const pb::InputSpec& input, pb::ProbeRows& prob
   probe.mutable_row_ends()->Resize(static_cast<int>(rows.size()), 0);
 }
 
+bool HasSameEntries(const pb::ProbeRows& probe, const pb::InputSpec& input) {
+  absl::flat_hash_set<uint64_t> gone(probe.columns().begin(), probe.columns().end());
+  bool has_untagged_items = false;
+  for (int column = 0; column < input.columns_size(); ++column) {
+    const bool is_new = gone.erase(ColumnSeed(input.columns(column))) == 0;
+    if (column >= input.encodings_size()) continue;
+    const pb::ColumnEncoding& encoding = input.encodings(column);
+    const bool is_list = encoding.type() == pb::ColumnEncoding::LIST;
+    if (is_new && (is_list || encoding.tags_items() || IsVector(encoding))) return false;
+    has_untagged_items |= is_list && !encoding.tags_items();
+  }
+  if (gone.empty() || probe.entries().empty()) return true;
+  // An item without a tag may be of any list.
+  if (has_untagged_items || !HasEntries(input)) return false;
+  absl::flat_hash_set<uint16_t> tags;
+  for (const uint64_t seed : gone) tags.insert(TagOfColumn(seed));
+  return std::ranges::none_of(probe.entries(),
+                              [&](Feature item) { return tags.contains(TagOfItem(item)); });
+}
+
 Rows UnpackProbe(const pb::ProbeRows& probe, const pb::InputSpec& input) {
   Rows rows;
   rows.labels.resize(probe.row_ends_size());
   const auto size = std::ssize(rows.labels);
-  int kept_columns = 0;
   for (int column = 0; column < input.columns_size(); ++column) {
     const auto place = std::ranges::find(probe.columns(), ColumnSeed(input.columns(column))) -
                        probe.columns().begin();
     auto& features = rows.columns.emplace_back(size, EmptyFeatureOf(input, column));
     if ((place + 1) * size > probe.features_size()) continue;
-    ++kept_columns;
     if (input.encodings(column).passing()) continue;
     std::copy_n(probe.features().begin() + place * size, size, features.begin());
   }
   if (!HasEntries(input)) return rows;
   const std::vector<VectorOfInput> vectors = VectorsOfInput(input);
-  const bool keeps_items = kept_columns == probe.columns_size();
   for (int row = 0, at = 0; row < size; ++row) {
     for (const VectorOfInput& vector : vectors) UnpackProbeVector(probe, vector, row, rows);
-    for (; keeps_items && std::cmp_less(at, probe.row_ends(row)); ++at) {
+    for (; std::cmp_less(at, probe.row_ends(row)); ++at) {
       rows.features.push_back(probe.entries(at));
       rows.values.push_back(probe.values(at));
     }

@@ -16,8 +16,11 @@ size_t BytesOfProbeRow(const pb::InputSpec& input, const Rows& sample);
 // Replaces the probe's rows. It rounds the numbers of vectors, and cuts very long lists.
 void PackProbe(const Rows& rows, const pb::InputSpec& input, pb::ProbeRows& probe);
 
-// A column that is new to the probe is empty in its rows. Items do not say which list they are of,
-// so all go when a column does.
+// False if the input has gained a list or a vector, or lost a list. A model moves part of its level
+// into such entries, so the probe's rows would no longer score as real ones do.
+bool HasSameEntries(const pb::ProbeRows& probe, const pb::InputSpec& input);
+
+// A column that is new to the probe is empty in its rows.
 Rows UnpackProbe(const pb::ProbeRows& probe, const pb::InputSpec& input);
 
 }  // namespace nightjar

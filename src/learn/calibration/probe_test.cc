@@ -128,6 +128,26 @@ TEST_F(Probe, GrowsFromTheOneRowOfAnOlderTableAndKeepsItsLevel) {
   ExpectVectorsOfSample();
 }
 
+TEST_F(Probe, BeginsAnewOnlyWhenAListOrAVectorComesOrAListGoes) {
+  MakeInput(4, 2);
+  job_.mutable_input()->mutable_encodings(2)->set_tags_items(true);
+  for (Feature& entry : sample_.features) {
+    if (entry < 300) entry = TagItem(ColumnSeed("tags"), entry);
+  }
+  RunJob(0.9);
+  const auto survives_renaming = [&](int column) {
+    pb::InputSpec input = job_.input();
+    input.set_columns(column, "other");
+    return HasSameEntries(probe(), input);
+  };
+  EXPECT_TRUE(survives_renaming(0));
+  EXPECT_FALSE(survives_renaming(1));
+  EXPECT_FALSE(survives_renaming(2));
+  job_.mutable_input()->set_columns(2, "plain");
+  job_.mutable_input()->mutable_encodings(2)->Clear();
+  EXPECT_FALSE(HasSameEntries(probe(), job_.input()));
+}
+
 TEST_F(Probe, ShrinksWhenRowsGrowLongAndKeepsItsLevel) {
   constexpr size_t kOutputs = 3;
   MakeInput(1);

@@ -83,6 +83,19 @@ TEST_F(TableFit, AQuietWeekendIsLearntFromItsFirstTime) {
   EXPECT_NEAR(EffectOf(kSaturday), 0.3, 0.04);
 }
 
+TEST_F(TableFit, QuietFirstDaysOfAJobCountUnlessTheyMayBeLateRows) {
+  AddHours(0, 10 * 24);
+  for (pb::Cell& cell : *table_.mutable_cells()) {
+    cell.set_job(cell.day() >= 5 ? 1 : 0);
+    if (cell.day() % 7 < 5) continue;
+    cell.set_weight(cell.weight() / 16);
+    cell.set_clicks(cell.clicks() / 16);
+  }
+  EXPECT_NEAR(EffectOf(kSaturday), 0.3, 0.04);
+  table_.mutable_cells()->DeleteSubrange(0, 5 * 24);
+  EXPECT_NEAR(EffectOf(kSaturday), 0, 0.01);
+}
+
 TEST_F(TableFit, AHolidayIsNotItsWeekdays) {
   AddHours(0, 14 * 24, [](int hour) { return hour / 24 == 9 ? -0.4 : 0; });
   EXPECT_NEAR(EffectOf(kWednesday), 0, 0.04);
@@ -183,7 +196,7 @@ TEST_F(ExactTableFit, AFewClicksAfterMidnightSayNothingOfTheirWeekday) {
   ExpectWeek(Weekend);
 }
 
-TEST_F(ExactTableFit, WeightsThatTheGaugeKnowsChangeNothing) {
+TEST_F(ExactTableFit, WeightsThatAreMeasuredChangeNothing) {
   for (int hour = 0; hour < 24 * 4; ++hour) Add(hour / 24, -1, hour % 24, Cycle(hour), 100);
   const double plain = FitEffects(table_)[1][0];
   for (pb::Cell& cell : *table_.mutable_cells()) {
@@ -192,6 +205,8 @@ TEST_F(ExactTableFit, WeightsThatTheGaugeKnowsChangeNothing) {
   }
   EXPECT_NEAR(FitEffects(table_, {.dispersion = 100})[1][0], plain, 1e-3);
   EXPECT_GT(FitEffects(table_)[1][0], plain + 0.01);
+  for (pb::Cell& cell : *table_.mutable_cells()) cell.set_weight_of_trial(100);
+  EXPECT_NEAR(FitEffects(table_)[1][0], plain, 1e-3);
 }
 
 TEST_F(ExactTableFit, NightsThatSpanMidnightShowEachDay) {

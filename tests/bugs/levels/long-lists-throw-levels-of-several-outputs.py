@@ -1,13 +1,11 @@
 #!/usr/bin/python3
-# Open in some runs: what each job learns about the one row depends on the order of its updates.
-"""With very long lists and several outputs, `deep` publishes wrong levels for weekdays.
-
-Kind: WRONG ANSWER.
+"""With very long lists and several outputs, `deep` published wrong levels for weekdays.
 
 Each ad has a list of 1,600 items, and rows have six labels. Weekends are 0.5 higher in log odds,
-and nothing else changes. Each output's level table has room for a single such row, so what a job
-learns about that row's ad passes for a change of the level.
+and nothing else changes. Each output's probe has room for a single such row, and what a job learns
+about that row's ad must not pass for a change of the level.
 
+Kind: wrong answer
 --control: the lists have two items.
 """
 

@@ -1,19 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. One heavy clicked row makes a series lose its levels of hours and weekends, for as
-long as its day is in the level table.
+"""One heavy clicked row made a series lose its levels of hours and weekends.
 
 Two weeks have 210,000 rows of weight 1, but one click on the first Wednesday weighs 1,500, as an
-inverse propensity may. Then come four days in which every row weighs 1. All jobs exit 0. The model
-scores Saturday's evening about 1.4 times too high, and Monday's morning too low.
+inverse propensity may. Then come four days in which every row weighs 1.
 
-It breaks L11, that hours are learnt at once and the weekend from its first time.
-
-Cause: CountedCells measures one dispersion for a job, from squared weights, and
-TableUpdate::MeasureDispersion gives the mean of all cells to every cell. So one row makes all days,
-earlier and later, count as about a hundredth of their rows. The table then also cancels what the
-gradients have learnt of the hours.
-
+Kind: wrong answer
 --control gives that row the weight 1.
 """
 

@@ -1,17 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. Quiet days at the start of a job never get their level.
+"""Quiet days at the start of a job were taken for late rows, and never got their level.
 
 A site for offices has 20,000 rows on a weekday and 1,500 on a day of the weekend, which clicks
-less. Each job trains one week, from Saturday to Friday. All exit 0. After three weekends, Saturday
-is still scored about 1.6 times too high. 2f8793e8 is right from the second weekend on.
+less. Each job trains one week, from Saturday to Friday. Saturday must get its level.
 
-It breaks L11, that the weekend is learnt from its first time, and the rule of levels.md that it
-does not matter how the days were packed into jobs (L10).
-
-Cause: CellsWithoutStrays in table_fit.cc drops a job's first days if they have under a tenth of
-its fullest day's rows an hour. Its exception for a whole quiet day holds only after the fullest.
-
+Kind: wrong answer
 --control packs such days into jobs from Thursday to Wednesday.
 """
 

@@ -1,19 +1,11 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. After a history that was sampled and weighted, whole nights do not move the level.
-
+"""After a history that was sampled and weighted, whole nights did not move the level.
 
 A series begins with two weeks of sampled rows that weigh 100 each. Then come nights of 30,000 rows
 that weigh 1. From the second of those on, clicks are 0.25 higher in log odds, which is about 13
-deviations in each night. All jobs exit 0. After three such nights the model still predicts about
-a fifth too few clicks.
+deviations in each night. The level must follow.
 
-It breaks L10, that a model is published at the level of the series' latest day.
-
-Cause: TableUpdate::MeasureDispersion gives every cell the larger of the whole table's dispersion
-and the last day's. The history's is 100 and has nearly all the weight, so each new night counts as
-300 rows while that history is in the table.
-
+Kind: wrong answer
 --control gives the history the weight 1.
 """
 

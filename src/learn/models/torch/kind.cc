@@ -175,7 +175,6 @@ size_t EmbeddedValues(const ModelRequest& request) {
 // The module has base_odds for a start, so its bias begins at 0.
 absl::Status PlanModuleLevel(const ModelRequest& request, pb::JobSpec& job) {
   const Rows& sample = request.input.sample;
-  constexpr size_t kFewestProbeRows = 64;
   const size_t fit = RowsOfNewProbe(job.input(), sample, OutputCount(job.input()));
   if (fit < kFewestProbeRows) {
     return absl::InvalidArgumentError(absl::StrCat(
