@@ -24,7 +24,7 @@ for night in range(3):
     rises = 0.3 * (night + is_evening) if rig.CONTROL else 0.5 * is_evening
     clicks = rig.clicks(rng, -2.5 + SITE[site] + rises)
     rig.write_csv(f"{night}.csv", {"click": clicks, "site": rig.named("s", site)})
-    rig.must("train", "--data", f"{night}.csv", *words)
+    rig.must("train", "--data", f"{night}.csv", *words, "--accept", "click-rate")
     tomorrow = rig.sigmoid(-2.5 + SITE[site] + (rises[-1] if rig.CONTROL else rises))
     ratios.append(round(rig.predict("m", "asked.csv").mean() / tomorrow.mean(), 2))
 rig.conclude(
