@@ -27,3 +27,11 @@ PyTorch modules and built-in models do not share the fault: the gate has their f
 
 **Tests.** `tests/cluster/test_gate_custom.py` has a last push that no step can see, and kills the worker and the master during the check.
 `simulate --final-check` has the master restart a worker under every weather. Its audit fails if an attempt that has trained gets the order, or if the dropped step reaches the model.
+
+## What no check can see
+
+A worker without `--data`, or with `--no-final-check`, can still publish a model that its last pushes ruined, unless it is scored with `--eval`.
+
+Take two such workers that send the same bytes: the same pulls, pushes and losses, up to the same last step. In one, the last push is a gradient of the worker's loss. In the other, the loss is another function, which agrees with the first at every set of weights that was pulled, and is huge at the final ones. The first model must be published, and the second must not.
+
+Only the worker knows its loss, so only running it on the final weights can tell them apart. `--no-final-check` forbids that. A worker without `--data` may have consumed a stream, or may send a message for each step, so running it again is either impossible or does harm. Refusing all such jobs would end every worker that makes its own rows.
