@@ -52,3 +52,17 @@ Three faults were found and fixed.
 - **Secrets were logged.** [That has its own page](bugs/printed-secret-stays-in-log.md).
 - **Following one refusal caused another.** The manual tells some series to keep `uncompared` or `lost-clicks` in the job file, but `--accept volume` on the command line replaced that list. Those two entries now stay, as entries for single columns do. To keep every entry would change what existing job files mean.
 - **A catch-up blinded the gate.** One job for seven missed hours needs `--accept volume,hours`. It was then remembered as a night, and a night with 16% of its rows passed. In a series with hourly jobs, an accepted job of up to 12 hours is now remembered as an hourly job. It still needs the accept, since [a shell expands `hour=*` to the same list](bugs/busiest-hour-refused-as-too-small.md). The price is that such a series needs the accept every night if its nights really shrink to half a day.
+
+## Spellings, ids and repeated indices, after 8b155522
+
+These await a second reader.
+
+| Test | Before | Now | Why |
+| --- | --- | --- | --- |
+| `repeated-index-adds-up.py` | No option | `--repeats sum`, and nothing else | The guess became a refusal. |
+| `test_repeats_add_up_with_a_warning_until_the_user_states_the_rule`, now `test_common_repeats_are_refused_until_the_user_states_the_rule` | The first night exits 0 and names the option | It exits 2 and names it, and passes with it. The rest is the same. | Likewise. A new test has the warning, for rare repeats. |
+| `test_spellings_that_come_later_are_values_of_their_own` | After the first night, it scored `010` and `True` beside the learnt `10` and `true`, and asserted nothing of those scores | Those two must be refused then. The second night's assertions are the same. | To score them as unseen was the bug. |
+| `RowId.EachValueHasOneHashHoweverItIsWritten` | `05:00:00+01:00` was a value of its own | It equals `04:00:00`, and still differs from `05:00:00` | An id's time is a moment. |
+| `value-gets-one-verdict.py` | Excused strings of digits in Python | Excuses none | Stricter. |
+| `binary-id-with-zero-byte-is-garbled.py` | No id began with a space | Some do, and each ends in the byte 255, so that it is no text | Stricter. |
+| `test_containers.py` | | More values that must be read or refused | Stricter. |

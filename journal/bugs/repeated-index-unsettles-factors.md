@@ -19,3 +19,5 @@ These are single runs of a prototype. The second weight lets the labels decide w
 The repeats are dropped where a row is read, in the parser and for callers' sparse rows. Dropping them where values are scaled was the first plan, but `deep` counts a row's entries before that, and custom workers scale nothing. The price is that rows' hashes depend on the rule, so a series cannot change it. SciPy's `tocsr` adds up a COO matrix's repeats, so Python sorts such a matrix itself.
 
 **Tests.** `tests/bugs/learning/repeated-index-unsettles-factors.py`, which now gives the option, and `tests/cluster/test_requests.py`.
+
+**Later: the warning became a refusal.** A new `lr`, `fm` or `deep` model needs `--repeats` if the sums make its sampled rows over a tenth longer, in squares. Our first rule counted the rows with a repeat, and would have refused hashed features, which collide in a tenth of the rows at 30 features among 4,096. Those keep the warning. A warm start cannot change the rule, and is not asked.

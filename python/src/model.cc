@@ -233,7 +233,7 @@ EncodedRows Encode(LoadedModel& loaded, const py::object& data) {
   loaded.WarnIfStale();
   const WithoutGil gil;
   const pb::InputSpec& input = values.model().job().input();
-  return {ValueOrThrow(EncodeValues(input, values.names(), values, values.rows())),
+  return {ValueOrThrow(EncodeValuesFor(values.model(), values.names(), values, values.rows())),
           std::make_shared<pb::InputSpec>(input), values.version()};
 }
 

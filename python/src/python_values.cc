@@ -3,6 +3,7 @@
 
 #include <charconv>
 
+#include "data/input/encode/values.h"
 #include "text_column.h"
 // After Python.h.
 #include <datetime.h>
@@ -94,9 +95,16 @@ bool IsArrayOrTensor(py::handle value) {
 
 // Makes a plain array, since a row of numpy.matrix is again a matrix. A masked array keeps its
 // mask.
-py::object AsNumpy(const py::object& array) {
+py::object AsNumpy(const py::object& array, const TextColumn& column) {
   if (TypeHas(array, "recordmask")) return array;
-  return py::module_::import("numpy").attr("asarray")(array);
+  try {
+    // Scoring only reads a tensor, so it does not matter whether that needs gradients.
+    const py::object plain = TypeHas(array, "detach") ? array.attr("detach")() : array;
+    return py::module_::import("numpy").attr("asarray")(plain);
+  } catch (const py::error_already_set& error) {
+    if (!error.matches(PyExc_TypeError) && !error.matches(PyExc_RuntimeError)) throw;
+    column.Refuse("holds a tensor that NumPy cannot read: " + std::string(py::str(error.value())));
+  }
 }
 
 void AddObject(py::handle value, TextColumn& column);
@@ -127,7 +135,7 @@ void AddRareObject(const py::object& value, TextColumn& column) {
   }
   if (is_scalar && AddNumpy(value, column)) return;
   if (IsArrayOrTensor(value) && py::len(value.attr("shape")) == 0) {
-    return AddObject(py::object(AsNumpy(value)[py::tuple()]), column);
+    return AddObject(py::object(AsNumpy(value, column)[py::tuple()]), column);
   }
   if (TypeHas(value, "as_py"))
     return AddValues(py::module_::import("pyarrow").attr("repeat")(value, 1), column);
@@ -140,12 +148,18 @@ void AddRareObject(const py::object& value, TextColumn& column) {
   column.AddList(items, 0, items.size());
 }
 
-// It may have any length, and a subclass may have a spelling of its own.
+// It may have any length, and a subclass may fill its digits with zeros. An enum prints its name,
+// and a log may have had either that or its number.
 void AddInteger(py::handle value, TextColumn& column) {
   int overflow = 0;
   const int64_t number = PyLong_AsLongLongAndOverflow(value.ptr(), &overflow);
   if (overflow != 0 || !PyLong_CheckExact(value.ptr())) {
-    return column.AddWholeNumber(std::string(py::str(value)));
+    const std::string text = py::str(value);
+    if (text.find_first_not_of("-0123456789") != text.npos) {
+      column.Refuse("holds an integer that prints as " + Excerpt(text) +
+                    ". Convert it to a string or a number");
+    }
+    return column.AddWholeNumber(text);
   }
   char digits[24];
   column.AddWholeNumber({digits, std::to_chars(digits, std::end(digits), number).ptr});
@@ -215,7 +229,7 @@ void AddValues(const py::object& values, TextColumn& column) {
                                                               : py::object(values.attr("array")),
               column);
   } else {
-    const py::object plain = IsArrayOrTensor(values) ? AsNumpy(values) : values;
+    const py::object plain = IsArrayOrTensor(values) ? AsNumpy(values, column) : values;
     if (TypeHas(plain, "dtype") && AddTypedArray(plain, column)) return;
     for (const py::handle value : plain) AddObject(value, column);
   }

@@ -81,7 +81,7 @@ std::vector<size_t> ScanModule(LoadedModel& loaded, const py::object& data,
     if (columns || header || quote) throw py::type_error(kOnlyForFiles);
     const NamedValues values(*loaded.live, data);
     const WithoutGil gil;
-    show(ValueOrThrow(EncodeValues(model->job().input(), values.names(), values, values.rows())));
+    show(ValueOrThrow(EncodeValuesFor(*model, values.names(), values, values.rows())));
     return {};
   }
   const std::optional<ScoredFiles> files = FilesOf(data, columns, header, quote);

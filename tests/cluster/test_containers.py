@@ -37,10 +37,15 @@ for name, values in ("ad", ads), ("price", prices), ("history", histories):
         assert score(**{name: container}) == expected, (name, container)
 assert score(history=np.matrix(histories)) == expected
 assert score(ad=array.array("q", ads)) == expected
+assert score(price=torch.tensor(prices, requires_grad=True)) == expected
+assert score(ad=list(enum.IntEnum("Ad", {f"A{ad}": ad for ad in ads}))) == expected
 
+named = enum.Enum("Ad", {"A": 3}, type=int).A  # It prints as Ad.A.
+unreadable = torch.tensor(3, dtype=torch.bfloat16)
 endless = []
 endless.append(endless)
-for value in object(), enum.Enum("Ad", "A").A, fractions.Fraction(1, 2), 3j, len, endless:
+plain = enum.Enum("Ad", "A").A
+for value in object(), plain, named, unreadable, fractions.Fraction(1, 2), 3j, len, endless:
     for name in "ad", "history":
         try:
             score(**{name: [value] * 3})

@@ -39,6 +39,10 @@ def write_night(path, seed, has_later_values):
     write_rows(path, rows)
 
 
+def by_column(rows):
+    return {name: [row[name] for row in rows] for name in PAIRS}
+
+
 @in_process
 @pytest.mark.parametrize("stored_as", ["csv", "parquet"])
 def test_spellings_that_come_later_are_values_of_their_own(lab, stored_as):
@@ -60,9 +64,12 @@ def test_spellings_that_come_later_are_values_of_their_own(lab, stored_as):
         data = stored(night)
         lab.run("train", *flags(**OPTIONS, data=data, init="model", out="model", accept="all"))
         model = test_serving.nightjar.load(lab.folder / "model")
-        scores = model.predict({name: [row[name] for row in asked] for name in PAIRS})
         if night == 0:
-            assert model.predict(typed)[0] == scores[0]
+            assert model.predict(typed)[0] == model.predict(by_column(asked[:1]))[0]
+            for name, (learnt, later) in ("code", PAIRS["code"]), ("consent", PAIRS["consent"]):
+                with pytest.raises(test_serving.nightjar.Error, match=f"learnt it as '{learnt}'"):
+                    model.predict(by_column([usual | {name: later}]))
+    scores = model.predict(by_column(asked))
     texts = {name: [text] for name, text in usual.items()}
     assert model.predict(texts | {"consent": [True]})[0] == scores[0]
     for name in "version", "code", "tags":

@@ -356,20 +356,30 @@ def test_under_repeats_once_every_scorer_counts_an_index_once(lab, kind):
     assert load(lab).predict(Coordinates(format="coo", shape=(2, 21), **mixed)).tolist() == expected
 
 
-def test_repeats_add_up_with_a_warning_until_the_user_states_the_rule(lab):
+def test_common_repeats_are_refused_until_the_user_states_the_rule(lab):
     def run(night, **options):
         write_repeats(lab.folder / f"{night}", night)
         words = flags(data=f"{night}", format="libsvm", init="model", out="model", **options)
         done = lab.run("train", *words, check=False)
         return done.returncode, "give --repeats once" in done.stdout + done.stderr, done.stderr
 
-    assert run(1)[:2] == (0, True)
+    assert run(1)[:2] == (2, True)
+    assert run(1, repeats="sum")[:2] == (0, False)
     (lab.folder / "asked").write_text("0 3:1 3:1 3:1\n0 3:3\n0 3:1\n")
     repeated, summed, single = predict(lab, "asked")
     assert repeated == summed != single
     assert run(2, repeats="sum")[:2] == run(3)[:2] == (0, False)
     code, _, said = run(4, repeats="once")
     assert code == 2 and "it was trained with --repeats sum" in said
+
+
+def test_hashed_features_that_collide_need_no_rule_for_repeats(lab):
+    draw = random.Random(1)
+    rows = [[draw.randrange(4096) for _ in range(30)] for _ in range(2000)]
+    lines = (f"{row[0] % 2}" + "".join(f" {index}:1" for index in row) + "\n" for row in rows)
+    (lab.folder / "night").write_text("".join(lines))
+    done = lab.run("train", *flags(data="night", format="libsvm", out="model", accept="all"))
+    assert "give --repeats once" in done.stdout + done.stderr
 
 
 def test_a_path_chooses_among_the_versions_in_memory_under_any_name(lab):

@@ -41,8 +41,9 @@ uint64_t RecordedDigest(const pb::TrainedNight& night, int index, const pb::Inpu
 }
 
 struct RowsDigest {
-  std::array<uint64_t, 2> values;  // As RecordedDigest gives them, without and with ids.
-  uint64_t damaged = 0;            // Records that are no part of them.
+  std::array<uint64_t, 3>
+      values;            // As RecordedDigest gives them: without ids, and with either hash.
+  uint64_t damaged = 0;  // Records that are no part of them.
 
   bool IsAmong(const std::vector<uint64_t>& recorded) const {
     return std::ranges::find_first_of(recorded, values) != recorded.end();
@@ -53,15 +54,20 @@ absl::StatusOr<RowsDigest> DigestRowsOf(const BlobInfo& file, const pb::InputSpe
   constexpr uint64_t kNoSample = 1;
   pb::InputSummary bounds;
   bounds.set_sample_bound(kNoSample);
+  bounds.set_id_hashes(pb::InputSummary::BOTH);
   TallyingReader reader(spec, WholeFiles({&file, 1}), bounds);
   Tallies tallies;
   NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.ReadToEnd(tallies));
   const InputPrints prints(tallies, {&file, 1}, kNoSample, 1, spec);
   pb::TrainedNight night;
   prints.StoreIn(night);
-  IdPrints(tallies, {&file, 1}, kNoSample, 1).StoreIn(*night.mutable_ids());
   const uint64_t of_rows = night.file_digests(0);
-  return RowsDigest{{of_rows, of_rows + night.ids().file_digests(0)}, records - prints.rows()};
+  const auto with_ids = [&](IdTally tally) {
+    IdPrints(tallies, {&file, 1}, kNoSample, 1, tally).StoreIn(*night.mutable_ids());
+    return of_rows + night.ids().file_digests(0);
+  };
+  return RowsDigest{{of_rows, with_ids(IdTally::kOwn), with_ids(IdTally::kFirstHash)},
+                    records - prints.rows()};
 }
 
 // On S3, a file's version is itself a digest.

@@ -1,5 +1,6 @@
 #include "cli/submit/input_options.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
@@ -9,6 +10,7 @@
 #include "cli/submit/label_options.h"
 #include "cli/submit/option_values.h"
 #include "data/input/encode/column_names.h"
+#include "data/input/encode/repeated_indices.h"
 #include "data/input/encode/timestamps.h"
 #include "data/input/encode/values.h"
 #include "data/input/plan/label_scales.h"
@@ -154,6 +156,27 @@ std::vector<std::string> IgnoreDroppedColumns(const pb::InputSpec& previous, pb:
   return added;
 }
 
+// A module with a cross is given every column, as a category. If it has learnt nothing from the
+// column that --event-time now names, that may become a time.
+void UntypeUnusedTime(const pb::ModuleSpec& module, const std::string& time,
+                      pb::InputSpec& previous) {
+  const NameIndex columns({previous.columns().begin(), previous.columns().end()});
+  const std::optional<uint32_t> place = time.empty() ? std::nullopt : columns.Find(time);
+  if (!place) return;
+  const auto names_it = [&](const auto& names) {
+    return std::ranges::any_of(
+        names, [&](const std::string& name) { return columns.Find(name) == place; });
+  };
+  pb::ColumnEncoding& encoding = *previous.mutable_encodings(static_cast<int>(*place));
+  if (encoding.type() == pb::ColumnEncoding::CATEGORY &&
+      std::ranges::none_of(module.tables(),
+                           [&](const auto& table) { return names_it(table.columns()); }) &&
+      std::ranges::none_of(previous.encodings(),
+                           [&](const auto& other) { return names_it(other.crossed()); })) {
+    encoding.set_untyped(true);
+  }
+}
+
 }  // namespace
 
 std::vector<OptionInfo> InputOptions() {
@@ -259,6 +282,31 @@ absl::Status CheckInputOptions(const pb::InputSpec& input) {
   return absl::OkStatus();
 }
 
+absl::Status CheckRepeatsAreStated(const JobOptions& options, const InputSurvey& train) {
+  // A warm start cannot change the rule, and a count or a custom worker sees each entry anyway.
+  if (train.spec.format() != pb::InputSpec::LIBSVM ||
+      train.spec.repeats() != pb::InputSpec::UNSTATED || !options.init.empty() ||
+      options.model == pb::JobSpec::COUNT || HasCustomWorker(options.model)) {
+    return absl::OkStatus();
+  }
+  // Hashed features collide now and then, which makes no difference. What counts is how much longer
+  // the sums make the rows, in squares.
+  const Rows& sample = train.sample;
+  double summed = 0;
+  double once = 0;
+  for (uint32_t begin = 0; const uint32_t end : sample.row_ends) {
+    absl::flat_hash_map<Feature, double> counts;
+    for (; begin < end; ++begin) ++counts[sample.features[begin]];
+    for (const auto& [index, count] : counts) summed += count * count;
+    once += static_cast<double>(counts.size());
+  }
+  if (summed <= 1.1 * once) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrCat(RowsWithRepeats(sample), " of ", sample.size(),
+                   " sampled rows repeat an index, as in 7:1 7:1. If that means 7:2, give "
+                   "--repeats sum. If it means 7:1, give --repeats once"));
+}
+
 absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, InputSurvey& eval) {
   const ModelTraits traits = KindOf(options.model).traits();
   SchemaHints hints{
@@ -266,6 +314,7 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
       .keeps_texts = !traits.infers_types && !traits.has_network,
       .parquet = options.parquet,
       .keeps_places = traits.custom_worker,
+      .finds_by_name = options.model == pb::JobSpec::TORCH,
       .tags_items = traits.has_network || (!traits.custom_worker && !options.matrix_tables.empty()),
       .octave_bits = traits.octave_bits};
   if (!options.input.shares().empty() && !traits.has_network) {
@@ -288,6 +337,7 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   if (is_warm) NJ_RETURN_IF_ERROR(InheritOutputs(previous.input(), spec));
   if (options.model == pb::JobSpec::TORCH) {
     NJ_RETURN_IF_ERROR(AddEventTime(options.module, previous.input(), spec));
+    UntypeUnusedTime(options.module, spec.event_time(), *previous.mutable_input());
   }
   hints.has_day_levels = HasLevelTable(options.model, spec);
   if (!hints.has_day_levels && (!spec.event_time().empty() || spec.day() > 0)) {
@@ -297,7 +347,11 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   }
   const std::vector<std::string> dropped =
       overlaps ? IgnoreDroppedColumns(previous.input(), spec) : std::vector<std::string>();
-  NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
+  // Tonight's files may write their amounts otherwise, which MeasureOutputs finds out.
+  pb::InputSpec unmarked = spec;
+  for (pb::Output& output : *unmarked.mutable_outputs()) output.clear_marks();
+  NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, unmarked, Labels::kRequired, hints));
+  *train.spec.mutable_outputs() = spec.outputs();
   NJ_RETURN_IF_ERROR(CheckNoVectorIsHashed(options, &previous.input(), train));
   const bool accepts_placeholders = std::ranges::any_of(
       options.accept,
@@ -307,8 +361,8 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   // --level latest says that the rows are in the order of time, so a further label's runs are
   // those of sessions, and no reason to mix the input.
   if (options.latest_level.value_or(false)) train.sorted_by_label = is_sorted_by_first;
-  if (IsAmount(OutputOf(spec, 0)) && !is_warm) {
-    // The survey has had no scale to read the first label with.
+  if (IsAmount(OutputOf(spec, 0)) && (!is_warm || train.sample.skipped > 0)) {
+    // The survey has had no scale to read the first label with, or has skipped those like 1,534.
     *spec.mutable_outputs() = train.spec.outputs();
     const bool is_sorted = train.sorted_by_label;  // Perhaps by a further label.
     NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));

@@ -15,4 +15,8 @@ absl::Status CheckInputOptions(const pb::InputSpec& input);
 // Surveys --data, under the schema of --init if there is one, and then --eval if there is any.
 absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, InputSurvey& eval);
 
+// Refuses a new series whose libsvm rows often repeat an index, unless --repeats says what that
+// means. Either guess can cost several percent of loss.
+absl::Status CheckRepeatsAreStated(const JobOptions& options, const InputSurvey& train);
+
 }  // namespace nightjar

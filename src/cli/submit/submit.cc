@@ -63,6 +63,9 @@ absl::StatusOr<Input> Survey(const JobOptions& options) {
   input.train.spec = options.input;
   if (options.data.empty()) return input;
   NJ_RETURN_IF_ERROR(SurveyJobInput(options, input.train, input.eval));
+  NJ_RETURN_IF_ERROR(CheckRepeatsAreStated(options, input.train));
+  if (options.model == pb::JobSpec::DEEP || options.model == pb::JobSpec::TORCH)
+    NJ_RETURN_IF_ERROR(TakeLargerSample(input.train));
   NJ_ASSIGN_OR_RETURN(input.digests, DigestInput(input.train.files, input.eval.files));
   return input;
 }

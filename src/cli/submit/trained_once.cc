@@ -18,6 +18,7 @@
 #include "registry/model_io/claims.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/fingerprint.h"
+#include "registry/model_io/id_prints.h"
 
 namespace nightjar {
 namespace {
@@ -240,6 +241,14 @@ absl::Status NightlyInput::Admit(const InputSurvey& eval, pb::GatePlan& plan) {
   return refusals.empty() ? absl::OkStatus() : RefusedInput(refusals);
 }
 
+// The master compares the night with the parent's nights, and with those of a model that it
+// replaces.
+bool NightlyInput::NeedsFirstIdHash() const {
+  if (std::ranges::any_of(history_.nights(), HasFirstIdHash)) return true;
+  return replaced_ && !replaced_->parent_job.empty() && !replaced_->job().input().id().empty() &&
+         replaced_->job().inputs().id_hashes() != pb::InputSummary::SECOND;
+}
+
 pb::InputSummary NightlyInput::Summary(const InputSurvey& eval) const {
   pb::InputSummary summary = SampleBoundsOf(*train_);
   const auto report = [](const std::vector<std::string>& paths, auto* reported) {
@@ -249,6 +258,7 @@ pb::InputSummary NightlyInput::Summary(const InputSurvey& eval) const {
   };
   report(request_->job.data, summary.mutable_data());
   report(request_->job.eval, summary.mutable_eval());
+  summary.set_id_hashes(NeedsFirstIdHash() ? pb::InputSummary::BOTH : pb::InputSummary::SECOND);
   summary.set_files(train_->files.size());
   summary.set_bytes(train_->bytes);
   summary.set_held_out_bound(SampleBound(kSampledHeldOutRows, eval.estimated_rows));

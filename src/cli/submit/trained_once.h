@@ -45,6 +45,7 @@ class NightlyInput {
   absl::StatusOr<KnownFiles> FindIn(NightList nights) const;
   absl::StatusOr<std::optional<pb::JobSpec>> FindSameJobInOut() const;
   absl::StatusOr<std::vector<Obstacle>> CompareWithSeries();
+  bool NeedsFirstIdHash() const;
 
   const JobRequest* request_;
   const InputSurvey* train_;

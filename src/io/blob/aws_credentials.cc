@@ -60,7 +60,7 @@ class CredentialsCache {
     return credentials_;
   }
 
-  absl::Status Reconsider(const std::string& keys, absl::Status refusal) {
+  absl::Status Reconsider(const AwsKeys& keys, absl::Status refusal) {
     const std::lock_guard lock(mutex_);
     // A role gives new keys each time, so to ask after every refusal would hide a real denial.
     if (WallClock::now() >= recheck_at_) {
@@ -90,7 +90,7 @@ class CredentialsCache {
     const std::vector<std::string> lines =
         absl::StrSplit(program_.empty() ? "" : OutputOf(program_), '\n');
     if (uint64_t seconds = 0; lines.size() == 4 && absl::SimpleAtoi(lines[3], &seconds)) {
-      credentials_ = {lines[0] + ":" + lines[1], lines[2]};
+      credentials_ = {{lines[0], lines[1]}, lines[2]};
       constexpr uint64_t kNever = uint64_t{1} << 33;
       expiry_ = WallClock::from_time_t(static_cast<time_t>(std::min(seconds, kNever)));
     }
@@ -117,11 +117,11 @@ CredentialsCache& CachedCredentials() {
 AwsCredentials CurrentAwsCredentials() {
   const std::string id = Environment("AWS_ACCESS_KEY_ID");
   if (id.empty()) return CachedCredentials().Current();
-  return AwsCredentials{id + ":" + Environment("AWS_SECRET_ACCESS_KEY"),
+  return AwsCredentials{{id, Environment("AWS_SECRET_ACCESS_KEY")},
                         Environment("AWS_SESSION_TOKEN")};
 }
 
-absl::Status ReconsiderAwsCredentials(const std::string& keys, absl::Status refusal) {
+absl::Status ReconsiderAwsCredentials(const AwsKeys& keys, absl::Status refusal) {
   if (!Environment("AWS_ACCESS_KEY_ID").empty()) return refusal;
   return CachedCredentials().Reconsider(keys, std::move(refusal));
 }

@@ -8,8 +8,16 @@
 
 namespace nightjar {
 
+struct AwsKeys {
+  bool empty() const { return id.empty(); }
+  bool operator==(const AwsKeys&) const = default;
+
+  std::string id;
+  std::string secret;
+};
+
 struct AwsCredentials {
-  std::string keys;  // "ID:SECRET". Empty if there are none.
+  AwsKeys keys;  // Empty if there are none.
   std::string token;
 };
 
@@ -17,6 +25,6 @@ AwsCredentials CurrentAwsCredentials();
 
 // S3 refused a request that was signed with `keys`. Returns `refusal` with what is known about
 // them, and as a transient error if another try may have better ones.
-absl::Status ReconsiderAwsCredentials(const std::string& keys, absl::Status refusal);
+absl::Status ReconsiderAwsCredentials(const AwsKeys& keys, absl::Status refusal);
 
 }  // namespace nightjar

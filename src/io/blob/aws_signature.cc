@@ -96,8 +96,7 @@ absl::Status SignForS3(HttpRequest& request, std::string_view payload_hash,
                      PartOf(url.get(), CURLUPART_QUERY), lines, names, std::string(payload_hash)},
                     "\n");
 
-  const auto [id, secret] = std::pair<std::string, std::string>(
-      absl::StrSplit(request.aws_keys, absl::MaxSplits(':', 1)));
+  const auto& [id, secret] = request.aws_keys;
   const std::array<std::string, 4> scope_parts = {timestamp.substr(0, 8), request.aws_region, "s3",
                                                   "aws4_request"};
   const std::string scope = absl::StrJoin(scope_parts, "/");

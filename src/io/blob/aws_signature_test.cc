@@ -11,7 +11,7 @@ std::string AuthorizationOf(const std::string& path, std::vector<std::string> he
   HttpRequest request{.url = "https://examplebucket.s3.amazonaws.com:443" + path,
                       .headers = std::move(headers),
                       .aws_region = "us-east-1",
-                      .aws_keys = "EXAMPLE:wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"};
+                      .aws_keys = {"EXAMPLE", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}};
   constexpr char kHashOfNothing[] =
       "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
   const std::chrono::sys_days day = std::chrono::May / 24 / 2013;

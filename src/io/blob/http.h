@@ -13,6 +13,7 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "io/blob/aws_credentials.h"
 
 namespace nightjar {
 
@@ -41,7 +42,7 @@ struct HttpRequest {
   std::vector<std::string> headers;
   RegionalHost* bucket = nullptr;
   std::string aws_region;
-  std::string aws_keys;  // "ID:SECRET" signs the request.
+  AwsKeys aws_keys;  // They sign the request.
   std::string ca_file;
   bool accepts_gzip = false;              // The body is then taken as it comes.
   bool may_be_absent = false;             // Fetch then takes a 404 as a response.

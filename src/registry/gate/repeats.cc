@@ -90,6 +90,12 @@ class RepeatJudge {
     if (!job_.input().id().empty()) {
       ids_.emplace(tallies, files, job_.inputs().sample_bound(), epochs);
       ids_->StoreIn(*tonight_.mutable_ids());
+      const pb::InputSummary::IdHashes hashes = job_.inputs().id_hashes();
+      tonight_.mutable_ids()->set_has_second_hash(hashes != pb::InputSummary::FIRST);
+      if (hashes == pb::InputSummary::BOTH) {
+        first_ids_.emplace(tallies, files, job_.inputs().sample_bound(), epochs,
+                           IdTally::kFirstHash);
+      }
     }
     has_watched_rows_ = TrainedOnWatchedRows(job_, tallies);
     if (!tonight_.accepts_overlap()) CheckOverlap(prints, files);
@@ -184,6 +190,14 @@ class RepeatJudge {
     }
     InputPrints::Shared shared = prints.FindIn(by_features);
     if (ids_) ids_->FindIn(by_ids, tonight_, shared);
+    std::erase_if(by_ids, [](const pb::TrainedNight* night) { return !HasFirstIdHash(*night); });
+    if (!first_ids_ || by_ids.empty()) return shared;
+    first_ids_->FindIn(by_ids, tonight_, shared);
+    // The first hash kept a time's zone, which Parquet has lost. Only the rows then show a repeat.
+    shared.regrouped |= !RowsAreTotals(job_.input()) && prints.rows() > kToyRows &&
+                        std::ranges::any_of(by_ids, [&](const pb::TrainedNight* night) {
+                          return night->rows().digest() == tonight_.rows().digest();
+                        });
     return shared;
   }
 
@@ -240,7 +254,8 @@ class RepeatJudge {
   pb::TrainedNight& tonight_;
   NightList earlier_;
   pb::InputHistory replaced_;
-  std::optional<IdPrints> ids_;  // Tonight's, if the job has --id.
+  std::optional<IdPrints> ids_;        // Tonight's, if the job has --id.
+  std::optional<IdPrints> first_ids_;  // Likewise by the first hash, if an earlier night has that.
   bool has_watched_rows_ = false;
   bool counts_agree_ = true;  // The tallies have as many rows as the steps.
   Findings findings_;
@@ -266,6 +281,7 @@ absl::Status CheckFirstIds(const InputSurvey& train, Findings& findings) {
   const auto files = std::span(train.files).first(std::min<size_t>(train.files.size(), 4));
   pb::InputSummary all_ids;
   all_ids.set_sample_bound(UINT64_MAX);
+  all_ids.set_id_hashes(pb::InputSummary::SECOND);
   Rows rows;
   Tallies tallies;
   NJ_RETURN_IF_ERROR(TallyingReader(train.spec, WholeFiles(files), all_ids)

@@ -6,8 +6,6 @@
 
 #include <cmath>
 
-#include "data/input/read/tallying_reader.h"
-
 namespace nightjar {
 
 bool HasSameIds(const pb::TrainedNight& night, const pb::InputSpec& spec) {
@@ -24,10 +22,10 @@ bool HasSameIds(const pb::TrainedNight& night, const pb::InputSpec& spec) {
 }
 
 IdPrints::IdPrints(const Tallies& tallies, std::span<const BlobInfo> files, uint64_t bound,
-                   uint32_t epochs)
+                   uint32_t epochs, IdTally id_tally)
     : bound_(bound), file_digests_(files.size()) {
   absl::flat_hash_map<uint64_t, size_t> indexes;
-  for (size_t i = 0; i < files.size(); ++i) indexes[IdFileKey(FileKey(files[i].url))] = i;
+  for (size_t i = 0; i < files.size(); ++i) indexes[IdFileKey(FileKey(files[i].url), id_tally)] = i;
   uint64_t sum = 0;
   for (const Tally& tally : tallies.Sorted()) {
     const auto index = indexes.find(tally.file);

@@ -6,6 +6,7 @@
 // (1 - r)^k. A whole file or night is never missed, as each also has a digest of all its ids.
 #pragma once
 
+#include "data/input/read/tallying_reader.h"
 #include "registry/model_io/fingerprint.h"
 
 namespace nightjar {
@@ -13,14 +14,19 @@ namespace nightjar {
 // Whether both name their rows, and by the same columns.
 bool HasSameIds(const pb::TrainedNight& night, const pb::InputSpec& spec);
 
+// Whether the night's ids were stored by their first hash: see data/input/encode/row_id.h.
+inline bool HasFirstIdHash(const pb::TrainedNight& night) {
+  return night.ids().digest() != 0 && !night.ids().has_second_hash();
+}
+
 // The ids of an input and of each of its files, which are named by their indexes.
 class IdPrints {
  public:
   // The arguments are those of InputPrints.
-  IdPrints(const Tallies& tallies, std::span<const BlobInfo> files, uint64_t bound,
-           uint32_t epochs);
+  IdPrints(const Tallies& tallies, std::span<const BlobInfo> files, uint64_t bound, uint32_t epochs,
+           IdTally id_tally = IdTally::kOwn);
 
-  // Sets all of `ids` but the names of its columns.
+  // Sets all of `ids` but the names of its columns, and which hash it has.
   void StoreIn(pb::RowIds& ids) const;
 
   // Adds to `shared` what `nights` have of these ids. They must all have the same columns of ids.

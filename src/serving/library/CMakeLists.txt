@@ -7,6 +7,7 @@ set(sources
   data/input/encode/list_literals.cc data/input/encode/raw_numbers.cc data/input/encode/timestamps.cc
   data/input/encode/other_spellings.cc data/input/encode/row_id.cc data/input/encode/vector_columns.cc
   data/input/encode/durations.cc data/input/encode/labels.cc data/input/encode/typed_values.cc data/input/encode/values.cc
+  data/input/encode/amount_marks.cc data/input/encode/date_layouts.cc
   registry/model_io/manifest.cc registry/model_io/metrics.cc registry/model_io/part_file.cc
   registry/model_io/report_checksum.cc registry/model_io/table_size.cc
   registry/model_io/row_changes.cc registry/model_io/version_rows.cc
@@ -18,7 +19,7 @@ set(sources
   learn/models/layered_rows.cc learn/models/ranked_weights.cc learn/models/sorted_rows.cc
   serving/predict/mapped_weights.cc serving/predict/open_part.cc serving/predict/open_tables.cc
   serving/predict/explanation.cc serving/predict/key_filter.cc serving/predict/live_model.cc serving/predict/model.cc
-  serving/predict/scorer.cc serving/predict/value_scorer.cc
+  serving/predict/scorer.cc serving/predict/spelling_check.cc serving/predict/value_scorer.cc
   job/outputs.cc job/series.cc job/shape.cc core/protocol/shard_map.cc
   serving/library/c_interface.cc serving/library/no_remote_storage.cc
   core/table/arithmetic.cc core/table/noise.cc

@@ -1,4 +1,5 @@
 #include "serving/predict/live_model.h"
+#include "data/input/encode/lacked_folder.h"
 
 #include <absl/strings/str_cat.h>
 #include <pthread.h>
@@ -57,7 +58,7 @@ absl::Status StaysInUse(uint32_t refused, uint32_t kept, const absl::Status& rea
 bool NeedsMoreColumns(const pb::InputSpec& next, const pb::InputSpec& old) {
   std::set<std::string> needed;
   for (const pb::ColumnEncoding& encoding : old.encodings()) {
-    if (!encoding.optional()) needed.insert(encoding.source());
+    if (IsNeededToScore(encoding)) needed.insert(encoding.source());
   }
   return !FindPlaces(next, {needed.begin(), needed.end()}).ok();
 }

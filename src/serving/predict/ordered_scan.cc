@@ -6,6 +6,7 @@
 #include "data/input/encode/kept_text.h"
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/planner.h"
+#include "data/input/read/open_piece.h"
 #include "learn/models/model_kind.h"
 #include "learn/models/torch/module_batch.h"
 #include "serving/predict/scorer.h"
@@ -34,6 +35,24 @@ void WarnIfFilesLackFolders(const InputSurvey& survey) {
   if (!warning.empty()) spdlog::warn("{}", warning);
 }
 
+// A column that only some training files had may be lacking in some scored files too, but not in
+// all.
+absl::Status CheckSomeFileHasColumns(const InputSurvey& survey) {
+  for (int column = 0; column < std::ssize(survey.columns); ++column) {
+    const ColumnProfile& profile = survey.columns[column];
+    if (!survey.spec.encodings(column).needed_to_score() || profile.empty < profile.rows) continue;
+    pb::InputSpec strict = survey.spec;
+    strict.mutable_encodings(column)->clear_optional();
+    absl::Status status;
+    for (const BlobInfo& file : survey.files) {
+      status = OpenPiece::Open(strict, Labels::kIgnored, WholeFiles({&file, 1}).pieces(0)).status();
+      if (!absl::IsInvalidArgument(status)) break;
+    }
+    NJ_RETURN_IF_ERROR(status);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 void WantWeights(const pb::JobSpec& job, const Rows& rows, Batch& batch, KeyFilter& filter) {
@@ -58,6 +77,7 @@ absl::Status OrderedScan::Plan(const pb::JobSpec& job, const ScoredFiles& files)
   if (files.max_damaged_share) spec.set_max_damaged_share(*files.max_damaged_share);
   NJ_ASSIGN_OR_RETURN(const InputSurvey survey,
                       SurveyInput(files.paths, spec, labels_, {.cheap_sample = true}));
+  NJ_RETURN_IF_ERROR(CheckSomeFileHasColumns(survey));
   WarnIfFilesLackFolders(survey);
   spec_ = survey.spec;
   first_text_ = PlainColumns(spec_);
@@ -71,9 +91,12 @@ absl::Status OrderedScan::Plan(const pb::JobSpec& job, const ScoredFiles& files)
   // PyTorch has threads of its own, and starts a team of them for each thread that calls it.
   threads_ = job.has_module() ? 1 : kUsualThreads;
   other_readings_.clear();
+  odd_spellings_.clear();
   for (int column = 0; column < std::ssize(survey.columns); ++column) {
     const OtherReadings& readings = survey.columns[column].other_readings;
     if (!readings.empty()) other_readings_[column] = readings;
+    for (const std::string& text : survey.columns[column].odd_spellings)
+      odd_spellings_.emplace_back(column, text);
   }
   estimated_rows_ = survey.estimated_rows;
   NJ_ASSIGN_OR_RETURN(splits_, CutSplits(survey, kReaders));
@@ -87,13 +110,17 @@ absl::Status OrderedScan::PlanFor(const Model& model, const ScoredFiles& files) 
 }
 
 absl::Status OrderedScan::CheckReadings(const Model& model) const {
-  if (other_readings_.empty()) return absl::OkStatus();
+  if (!needs_all_rows()) return absl::OkStatus();
   const pb::JobSpec& job = model.job();
   const std::unique_ptr<Batch> batch =
       job.has_module() ? std::make_unique<ModuleBatch>(job, nullptr) : NewBatch(job);
   for (const auto& [column, readings] : other_readings_) {
     NJ_RETURN_IF_ERROR(CheckOtherReadings(model, column, readings, *batch));
   }
+  if (!model.CheckScores().ok()) return absl::OkStatus();  // A module without its code.
+  NJ_ASSIGN_OR_RETURN(const std::unique_ptr<ValueScorer> scorer, ValueScorer::AtPlaces(model, {}));
+  for (const auto& [column, text] : odd_spellings_)
+    NJ_RETURN_IF_ERROR(scorer->CheckSpelling(column, text));
   return absl::OkStatus();
 }
 

@@ -42,7 +42,7 @@ class OrderedScan {
   // After Plan: refuses files whose sampled values the model has learnt in another spelling. If
   // there are such values to ask about, the model must have all its rows.
   absl::Status CheckReadings(const Model& model) const;
-  bool needs_all_rows() const { return !other_readings_.empty(); }
+  bool needs_all_rows() const { return !other_readings_.empty() || !odd_spellings_.empty(); }
   // After Plan: keeps the text of each of the model's columns but the crosses.
   void KeepAllTexts();
 
@@ -80,7 +80,8 @@ class OrderedScan {
   int texts_ = 0;
   std::vector<pb::Split> splits_;
   uint64_t estimated_rows_ = 0;
-  std::map<int, OtherReadings> other_readings_;  // By column.
+  std::map<int, OtherReadings> other_readings_;             // By column.
+  std::vector<std::pair<int, std::string>> odd_spellings_;  // Each value with its column.
   std::atomic<int64_t> damaged_ = 0;
 
   std::mutex mutex_;

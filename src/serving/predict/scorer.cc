@@ -39,6 +39,9 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_declared();
     encoding.clear_untyped();
     encoding.clear_optional();
+    encoding.clear_needed_to_score();
+    encoding.clear_lacks_1970();
+    encoding.clear_date_layouts();
     encoding.clear_spelling();
     encoding.clear_has_capital_uuids();
     encoding.clear_form();

@@ -9,6 +9,7 @@
 #include "data/input/encode/plain_encoder.h"
 #include "data/input/encode/raw_numbers.h"
 #include "data/input/encode/values.h"
+#include "serving/predict/spelling_check.h"
 
 namespace nightjar {
 namespace {
@@ -60,7 +61,7 @@ absl::StatusOr<Places> FindPlaces(const pb::InputSpec& spec, Names names) {
     const std::string& name = fixed_name ? NameOfSource(encoding, spec) : encoding.source();
     if (index.Find(name)) {
       NJ_ASSIGN_OR_RETURN(place, index.Require(name));  // It may be there twice.
-    } else if (!encoding.optional()) {
+    } else if (IsNeededToScore(encoding)) {
       return absl::InvalidArgumentError("the column " + encoding.source() + " is missing" +
                                         RemedyForLackedFolder(encoding));
     }
@@ -89,27 +90,16 @@ absl::Status ValueScorer::CheckForm(bool sparse) const {
              : "this model's input has no columns: give it files or sparse rows");
 }
 
-// A file is judged by its sample. Here the weights judge each value alone, so that rows score
-// together as they do one by one.
 absl::Status ValueScorer::CheckSpelling(size_t column, std::string_view text) const {
   const ColumnEncoder& encoder = encoders_[column];
-  if (encoder.has_whole_ids(/*held_out=*/true) && IsRounded(text)) {
-    return absl::InvalidArgumentError(RoundedIdsFault(encoder.source(), text));
-  }
-  const std::optional<std::string> learnt = RespellAsLearnt(text, encoder.encoding());
-  if (!learnt) return absl::OkStatus();
-  const auto has_weight = [&](std::string_view value) {
+  return CheckSpellingOfValue(encoder, text, [&](std::string_view value) -> absl::StatusOr<bool> {
     const bool is_item = encoder.type() == pb::ColumnEncoding::LIST;
     const auto feature = is_item ? encoder.EncodeItem(value) : encoder.Encode(value);
-    return feature && scorer_.formula().HasWeight(column, *feature, is_item);
-  };
-  bool is_respelt = false;
-  NJ_RETURN_IF_ERROR(
-      scorer_.model().Read([&] { is_respelt = !has_weight(text) && has_weight(*learnt); }));
-  if (!is_respelt) return absl::OkStatus();
-  return absl::InvalidArgumentError("the column " + Excerpt(encoder.source()) + " has the value " +
-                                    Excerpt(text) + ", but the model learnt it as " +
-                                    Excerpt(*learnt));
+    bool has_weight = false;
+    NJ_RETURN_IF_ERROR(scorer_.model().Read(
+        [&] { has_weight = feature && scorer_.formula().HasWeight(column, *feature, is_item); }));
+    return has_weight;
+  });
 }
 
 absl::Status ValueScorer::CheckSpellings(ValueOf value_of, size_t row, bool skips_shared) const {
@@ -319,6 +309,18 @@ absl::StatusOr<Rows> EncodeValues(const pb::InputSpec& spec, Names names,
   }
   SplitOffNumbers(with_numbers, rows);
   return rows;
+}
+
+absl::StatusOr<Rows> EncodeValuesFor(const Model& model, const Names& names,
+                                     ValueScorer::ValueOf value_of, size_t count) {
+  // Only a custom worker knows which of its weights belong to a value.
+  if (model.CheckScores().ok()) {
+    NJ_ASSIGN_OR_RETURN(const std::unique_ptr<ValueScorer> scorer,
+                        ValueScorer::Create(model, names));
+    for (size_t row = 0; row < count; ++row)
+      NJ_RETURN_IF_ERROR(scorer->CheckSpellings(value_of, row));
+  }
+  return EncodeValues(model.job().input(), names, value_of, count);
 }
 
 Names SourceColumns(const pb::InputSpec& spec) {

@@ -59,6 +59,10 @@ class ValueScorer {
   absl::StatusOr<Misfits> Predict(SparseRows sparse, std::span<float> predictions,
                                   size_t width = 1);
 
+  // Predict refuses such a row, or such a value or item of a column: see spelling_check.h.
+  absl::Status CheckSpellings(ValueOf value_of, size_t row, bool skips_shared = false) const;
+  absl::Status CheckSpelling(size_t column, std::string_view text) const;
+
   // Of row 0.
   absl::StatusOr<Explanation> Explain(ValueOf value_of);
   absl::StatusOr<Explanation> Explain(SparseRows sparse);
@@ -73,8 +77,6 @@ class ValueScorer {
   bool IsShared(size_t column) const {
     return !is_shared_.empty() && places_[column] && is_shared_[*places_[column]] != 0;
   }
-  absl::Status CheckSpellings(ValueOf value_of, size_t row, bool skips_shared = false) const;
-  absl::Status CheckSpelling(size_t column, std::string_view text) const;
   absl::Status Encode(ValueOf value_of, size_t row);
   absl::Status Encode(SparseRows sparse, size_t row);
   bool EncodeByColumn(ValueOf value_of, size_t first, size_t count);
@@ -99,6 +101,10 @@ class ValueScorer {
 // The rows, with their raw numbers, that a worker would have read from a file of these values.
 absl::StatusOr<Rows> EncodeValues(const pb::InputSpec& spec, Names names,
                                   ValueScorer::ValueOf value_of, size_t count);
+
+// Likewise for the model's input, but it refuses the spellings that Predict would.
+absl::StatusOr<Rows> EncodeValuesFor(const Model& model, const Names& names,
+                                     ValueScorer::ValueOf value_of, size_t count);
 
 // The columns of the input that a model reads.
 Names SourceColumns(const pb::InputSpec& spec);

@@ -1,20 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""UNTRUE STATEMENT, which ends in a CRASH where memory is enforced. A `deep` job has six columns of ids. Half of the
-rows have one of 500 values, and half one of 100,000. Each row also has 150 bytes that the job ignores. `train` plans for
-under a fifth of the embeddings that come, and accepts the job on servers that cannot hold them. Each server ends with
-tables of nearly twice the memory that its agent offers, and the command never says so. With narrow rows, the same
-ids are estimated well and the job is refused.
-
-It breaks the promise of docs/reference/sizing.md that `train` refuses a job that does not fit. That page says that it
-knows only what its sample shows, but here the sample is small only because of bytes that the job does not read.
-
-The cause is in the survey (src/data/input/plan/survey.cc), whose sample is a megabyte of text however few rows that
-holds, and in the estimate of ids, which cannot see a flat tail in 5,000 rows. When the tables outgrow the machines and no
-resize would help, the master only trains on.
-
-The cure to try is to sample until there are enough rows for the estimate, and to warn or stop when a server's measured
-tables exceed its machine's offer.
+"""A `deep` job has six columns of ids. Half of the rows have one of 500 values, and half one of 100,000.
+Each row also has 150 bytes that the job ignores, so a megabyte holds too few rows to show the rare
+ids. `train` must not accept the job on servers that cannot hold its embeddings.
 
 --control: the ignored column has one byte. Needs etcd.
 """

@@ -1,23 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""`predict --with` prints another id than the file has, if a binary id begins with a zero byte.
+"""A Parquet file names each request by 16 bytes, as Spark stores a digest or a UUID. `predict --with`
+must print each id as the file has it. Those that begin with a zero byte were taken for packed lists.
 
-Kind: WRONG ANSWER.
-
-A Parquet file names each request by 16 bytes, as Spark stores a digest or a UUID. One in 256 of
-those begins with a zero byte. `nightjar predict --with request` exits 0, but prints those ids without
-their first five bytes, so their scores cannot be joined back. If the ids are counters in big-endian
-bytes, all are printed as empty, and `eval --group request` finds no group.
-
-Promise: docs/reference/serving.md says that --with prints the columns' values as the files have them.
-
-Cause: IsPackedList() in src/data/input/encode/typed_values.h takes any text that begins with NUL for
-a packed list. The case TEXT of ColumnEncoder::Encode() then calls ShowValue() on it, since
-OrderedScan::Plan() gives every kept column a list's separator.
-
-Cure: unpack a kept text only if the file's column is a list.
-
---control: no id begins with a zero byte.
+--control: no id begins with a zero byte, or with the byte of a space.
 """
 
 import rig
@@ -33,9 +18,8 @@ import pyarrow.parquet as pq  # noqa: E402
 rig.begin(100)
 rng = np.random.default_rng(0)
 ads = rng.integers(0, 200, 20_000)
-ids = [b"%c%b." % (rng.integers(0, 256), rng.bytes(14)) for _ in ads]
-# Padding around a value is no part of it.
-ids = [b"x" + own[1:] if own[0] in b" \r" or (rig.CONTROL and own[0] == 0) else own for own in ids]
+ids = [b"%c%b\xff" % (rng.integers(0, 256), rng.bytes(14)) for _ in ads]
+ids = [b"x" + own[1:] if rig.CONTROL and own[0] in b" \r\0" else own for own in ids]
 clicks = rig.clicks(rng, rng.normal(0, 0.7, 200)[ads] - 2)
 table = pa.table(
     {"request": pa.array(ids, pa.binary(16)), "ad": rig.named("a", ads), "click": clicks}

@@ -1,11 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A model has learnt a category of dates as 2019-03-14. Python is given 03/14/2019 in a dict, and
-scores them all as unseen, with no error.
+"""A model has learnt a category of dates as 2019-03-14, and Python is given 03/14/2019 in a dict. The
+call must be refused, or get the learnt scores.
 
-WRONG ANSWER.
-Cause: the check for respelt values was taken out of the Python module. Only files keep it.
-Fix: refuse a string that has no weight while another spelling of it has one, or read both alike.
 --control: the frames are spelt as in training.
 """
 

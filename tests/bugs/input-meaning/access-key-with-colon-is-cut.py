@@ -1,19 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL. An S3 access key id with a colon, such as `tenant:key`, is cut at the colon.
-
-Swift's and Ceph's S3 gateways issue such ids, and Signature Version 4 allows them. Nightjar sends
-`tenant` as the id and signs with `key:SECRET`, so every request gets 403 InvalidAccessKeyId and the
-job exits 1. pyarrow reads the same bucket of a SeaweedFS with those keys, while Nightjar cannot.
-The script uses a small S3 that checks the id of each request.
-
-It breaks I1 and X7: input is read from S3, with the credentials of the environment.
-
-The cause is that AwsCredentials in src/io/blob/aws_credentials.h joins the id and the secret into
-"ID:SECRET", which SignForS3 in src/io/blob/aws_signature.cc splits at its first colon. That form
-was libcurl's, which no longer signs the requests.
-
-I would keep the id and the secret apart.
+"""An S3 access key id with a colon, such as `tenant:key`, must be sent whole. Swift's and Ceph's
+gateways issue such ids. The script uses a small S3 that checks the id of each request.
 
 --control uses an id with a dash.
 """

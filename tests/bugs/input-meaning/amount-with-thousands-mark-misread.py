@@ -1,23 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. Whole amounts with a point between the thousands, such as `1.534 €` beside `987 €`,
-are learnt as 1.534.
-
-The file has semicolons, as a German spreadsheet writes it. Every amount under 1,000 is a whole
-number, and every amount with a point has exactly three digits after it. The job exits 0 without a
-warning, and the model predicts about half of the true mean value, since the largest orders count as
-the smallest. The American spelling of the same amounts, `1,534`, is refused, though with the untrue
-reason that the label "takes numbers up to 1e20".
-
-It breaks I2, that input which can be read in two ways is refused, and D9, that a prediction is a
-mean on the label's own scale.
-
-The cause is ReadOutputLabel in src/data/input/encode/labels.cc. It calls ParseNumber on each text
-by itself, and MeasureOutputs in src/data/input/plan/label_scales.cc never asks how the column as a
-whole writes its numbers.
-
-I would let the sample of labels settle each amount's marks, as FindCommas does for features, and
-refuse a column whose only fractions have three digits while its larger numbers are all whole.
+"""A label has whole amounts with a point between the thousands, such as `1.534 €` beside `987 €`. They
+were learnt as 1.534. The job must be refused, or predict the true mean.
 
 --control writes the same amounts without the point.
 """

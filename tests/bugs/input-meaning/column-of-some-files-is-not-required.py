@@ -1,25 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A scorer takes up a version whose new column its calls lack, if one training file lacked it too.
-
-Kind: UNTRUE STATEMENT, with scores that can be wrong.
-
-The logs gain the column `slot` just after midnight, so the night's first small file lacks it and the
-other 23 have it. The job has --id, and publishes with no option added. A running scorer whose calls
-do not give `slot` should stay on version 1, and fail its check. It moves to version 2, passes its
-check, and scores every row with an empty `slot`, which `deep` has hardly learnt. In trials, predicted over
-true clicks then came to between 0.92 and 1.23, where version 1 had 0.96 to 1.02.
-
-Promise: docs/reference/schema.md says that scored rows need every feature column, except folders that
-give a time. docs/reference/serving.md says that a scorer keeps the old version if the new one needs a
-column that its calls lack, and that `check` then fails.
-
-Cause: FindCsvColumns() in src/data/input/schema/find_columns.cc marks a column `optional` if any file
-lacks it, so that those files can be read. The mark is published with the model, and FindPlaces() in
-src/serving/predict/value_scorer.cc takes it to mean that scored rows need not have the column.
-
-Cure: let scorers do without only the folders of times, which have `dropout`, and keep `optional`
-for reading the job's own files.
+"""The logs gain the column `slot` just after midnight, so the night's first small file lacks it and
+the other 23 have it. A running scorer whose calls do not give `slot` must stay on version 1, and fail
+its check. It used to take up version 2, and to score every row with an empty `slot`.
 
 --control: the first file has the column too.
 """

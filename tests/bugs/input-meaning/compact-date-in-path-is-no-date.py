@@ -1,21 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. A folder `dt=20240306` gives its rows no day, so a late night sets the level.
-
-That is a usual name of a Hive partition, and the schema reads YYYYMMDD as a date everywhere else.
-The logs have no column of times. Four ordinary nights are trained, and then a holiday from the
-middle of that week is trained late. The job exits 0 without a warning, and the model predicts about
-0.79 of an ordinary day's clicks. With folders such as `dt=2024-03-06` it predicts 1.02. The folders
-year=2024/month=03/day=06 fail in the same way.
-
-It breaks L10 and L12: a row's day comes from "a folder or file whose whole name is a date", and a
-late night leaves the level alone (docs/reference/levels.md).
-
-The cause is DayOfPath in src/data/input/encode/timestamps.cc, which takes only YYYY-MM-DD, although
-NamesDate and ValuesOfFolders in src/data/input/schema/find_columns.cc know both other forms. A
-folder with one value is no column, so nothing else gives the night its day.
-
-I would have DayOfPath take the forms that find_columns.cc takes.
+"""The logs have no column of times, and lie in folders such as `dt=20240306`. Four ordinary nights are
+trained, and then a holiday from the middle of that week. The late night must leave the level alone.
 
 --control writes the dates with dashes.
 """

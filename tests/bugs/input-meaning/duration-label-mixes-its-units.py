@@ -1,22 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. A label that Parquet holds as a duration is read as bare ticks, in each file's unit.
+"""The label is the time watched after a click. Half of a night's Parquet files hold it in nanoseconds,
+as pandas 2 writes it, and half in microseconds, as pandas 3 does. The predictions must be right in
+some one unit, or the job must be refused with the label's name.
 
-The label is the time watched after a click. Half of a night's files hold it in nanoseconds, as
-pandas 2 writes it, and half in microseconds, as pandas 3 does. The durations are alike in both. The
-job exits 0 without a warning, and its mean prediction is right in neither unit: about half of the
-truth in nanoseconds, or 500 times the truth in microseconds. As a feature, that column is converted.
-
-It breaks I8 and D9: a duration is "converted to the unit of the series' first durations"
-(docs/reference/parquet.md), and a prediction is a mean on the label's own scale.
-
-The cause is FindCsvColumns in src/data/input/schema/find_columns.cc, which sets duration_ticks
-only for features, and skips the labels before it compares the files' types. The labels' text
-columns, from AddTextColumn, have no unit, so their integers are taken as they stand.
-
-I would keep a unit in pb::Output and convert to it, or refuse labels whose units differ.
-
-The script accepts predictions in any one unit, or a refusal that names the label.
 --control writes all files in nanoseconds.
 """
 

@@ -1,21 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. A series has --id user,ts, where `ts` is a time in the users' own zone. pandas writes
-one data frame as CSV, which is trained, and then as Parquet. The whole night is trained a second
-time, with exit code 0. Without --id, the same two files are recognized as one night.
+"""A series has --id user,ts, where `ts` is a time in the users' own zone. pandas writes one data frame
+as CSV, which is trained, and then as Parquet, which has the times in UTC. The night must not be
+trained a second time.
 
-It breaks the promises of docs/reference/versions.md that repeats show "whatever the files' names,
-order, compression or format", that a whole repeated night is always found, and that an id's time
-"survives a move to Parquet". The example there has only UTC, and nothing warns of other zones.
-
-The cause is in ShortestTime (src/data/input/encode/row_id.cc), which drops only the offsets that
-mean UTC. The CSV has 2024-09-08 20:00:00-04:00, and Parquet the same moment in UTC. Features take
-both in UTC, but RepeatJudge::FindShared (src/registry/gate/repeats.cc) lets ids alone decide.
-
-The cure to try: convert an id's time to UTC by its offset. Also refuse a night whose rows have the
-digest of an earlier night while its ids have not.
-
---control has the times in UTC."""
+--control has the times in UTC.
+"""
 
 from rig import CONTROL, clicks, end, must, named, need_pyarrow, report, run
 

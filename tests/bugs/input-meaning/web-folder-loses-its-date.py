@@ -1,22 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. On a web server, a folder `date=2024-03-06` gives its rows no day, so a late night
-sets the model's level.
-
-The logs have no column of times, and lie in dated folders on the nginx of deploy/storage.sh. Four
-ordinary days are trained with --only-new. Then a holiday from the middle of that week arrives late.
-The job exits 0 without a warning, and the model then predicts about 0.79 of an ordinary day's
-clicks. The same files, read through their path on the disk, give 1.02.
-
-It breaks L10 and L12: the model is published at the level of the series' latest day in whatever
-order the jobs ran, and a row's day comes from its path (docs/reference/levels.md).
-
-The cause is DayOfPath in src/data/input/encode/timestamps.cc. It looks for "=" in the URL as it
-stands, while nginx's index writes date%3D2024-03-06. So every folder that is found by listing,
-under --only-new, by a wildcard or below a named folder, is undated, and its job counts as the day
-after the last one. The reader of `key=value` columns does decode such names.
-
-I would decode a web URL's names, without its query, before DayOfPath looks at them.
+"""The logs have no column of times, and lie in folders such as `date=2024-03-06` on a web server, whose
+index writes `date%3D2024-03-06`. Four ordinary days are trained with --only-new, and then a holiday
+from the middle of that week arrives. The late night must leave the level alone.
 
 --control reads the same files through their path.
 """

@@ -25,7 +25,7 @@ for name in "night", "test":
 planted = np.mean(np.logaddexp(0, margins) - clicks * margins)
 losses = []
 for form in "repeated", "summed":
-    options = ["--format", "libsvm", "--model", "fm", "--out", form]
+    options = ["--format", "libsvm", "--model", "fm", "--out", form, "--repeats", "sum"]
     code, report, last = train("--data", f"{form}-night", "--eval", f"{form}-test", *options)
     if code != 0:
         end(1 if report.get("refusals") else 2, f"exit {code}: {report.get('refusals') or last}")

@@ -1,10 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`deep` is admitted and first placed by an estimate of its embeddings. Half of the rows have one of
-500 ids, and half one of 100,000. The rows are long, so the sample has only about 5,000 of them, in
-which the rare ids hardly recur. The job ends with several times the estimate.
+500 ids, and half one of 100,000. The rows are long, so a megabyte has only about 5,000 of them, in
+which the rare ids hardly recur. The job must not end with a quarter more than the estimate.
 
-Kind: needless failure
 --control: all rows have one of the 500.
 """
 

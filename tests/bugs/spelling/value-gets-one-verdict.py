@@ -1,8 +1,7 @@
 #!/usr/bin/python3
 """A value that another program has respelt gets its learnt score or a refusal, and never that of an unseen
 value. That holds for a category and for a list's item, from CSV, Parquet and Python, with and without a
-placeholder among the training values, and for `lr` and `deep`. Only a string of digits in memory is taken
-as it is, since 010 may be a new code beside 10.
+placeholder among the training values, and for `lr` and `deep`.
 
 Kind: wrong answer
 --control: the values are spelt as in training, and then none may be refused.
@@ -107,9 +106,6 @@ def case():
                 ("Python", lr, score_values(lr, table)),
                 ("Python, deep", deep, score_values(deep, table)),
             ):
-                is_code = respell(KINDS[column[0]][0](0)).isdigit()
-                if is_code and way.startswith("Python") and not rig.CONTROL:
-                    continue
                 if rig.CONTROL if scores is None else (scores != model.predict(sound)).any():
                     wrong.append(f"{name} as {table[name][0]} from {way}")
     return bool(wrong), f"{len(wrong)} wrong verdicts: {wrong[:6]}"

@@ -9,6 +9,7 @@
 #include <cmath>
 
 #include "base/vectorize.h"
+#include "data/input/encode/amount_marks.h"
 #include "data/input/encode/durations.h"
 #include "data/input/encode/kept_text.h"
 #include "data/input/encode/labels.h"
@@ -67,6 +68,15 @@ std::string_view SpellAsNumber(std::string_view text, ColumnEncoding::Comma comm
   const bool is_float = *number != std::trunc(*number) && *number == static_cast<float>(*number);
   return SpellWord(std::bit_cast<uint64_t>(*number),
                    {is_float ? ValueKind::kFloat : ValueKind::kDouble}, buffer);
+}
+
+// As a Unix time, 20260314000155 would lie in the year 2612, so it can only be a date and a time.
+std::optional<CalendarTime> ReadTime(std::string_view text, ColumnEncoding::Digits digits) {
+  constexpr size_t kDigitsToTheMinute = 12;
+  const std::optional<CalendarTime> moment = ParseTimestamp(text, digits);
+  if (!moment || IsPlausible(*moment) || text.size() < kDigitsToTheMinute) return moment;
+  const std::optional<CalendarTime> compact = ParseTimestamp(text, ColumnEncoding::YYYYMMDD);
+  return compact && IsPlausible(*compact) ? compact : moment;
 }
 
 // A cross of lists has the product of their lengths.
@@ -143,9 +153,10 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
     }
     case ColumnEncoding::HOUR:
     case ColumnEncoding::WEEKDAY: {
-      const std::optional<CalendarTime> moment = ParseTimestamp(text, encoding_.digits());
+      const std::optional<CalendarTime> moment = ReadTime(text, encoding_.digits());
       // A number that is no Unix time, such as 20240131 or a spreadsheet's count of days.
-      const bool implausible = moment && moment->year == 1970 && !encoding_.declared() &&
+      const bool implausible = moment && moment->year == 1970 &&
+                               (!encoding_.declared() || encoding_.lacks_1970()) &&
                                ParseNumber(text, kMaxBucketedNumber) > 0;
       if (!moment || implausible) return EncodeMisfit(text);
       if (encoding_.reads_literals() && !encoding_.declared() && !IsPlausible(*moment))
@@ -167,9 +178,10 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       return AppendVector(text, unused, own).ok() ? std::optional(own) : std::nullopt;
     }
     case ColumnEncoding::TEXT: {
-      if (encoding_.of_id()) return HashIdValue(text);
+      if (encoding_.of_id()) return (encoding_.first_id_hash() ? FirstHashOfId : HashIdValue)(text);
       if (encoding_.has_label_loss()) {
-        const std::optional<double> label = ReadOutputLabel(encoding_.label_loss(), text);
+        const std::optional<double> label =
+            ReadOutputLabel(encoding_.label_loss(), encoding_.label_marks(), text);
         return label ? std::optional(std::bit_cast<Feature>(*label)) : std::nullopt;
       }
       if (encoding_.raw_label()) return EncodeRawLabel(text);
@@ -178,11 +190,8 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       }
       std::array<char, 24> buffer;  // NOLINT(*-member-init)
       TextKeeper* const keeper = TextKeeper::current();
-      if (IsPackedList(text) && !encoding_.list_separator().empty()) {
-        const std::string items = ShowValue(text, encoding_.list_separator());
-        return keeper != nullptr ? keeper->Keep(items) : FeatureOfKeptText(items);
-      }
       if (keeper != nullptr) return keeper->Keep(text);
+      if (verbatim_) return FeatureOfKeptText(text);
       return FeatureOfKeptText(IsNullMarker(text) ? "" : AsWholeNumber(text, buffer));
     }
     default: {
@@ -363,8 +372,13 @@ absl::Status ColumnEncoder::CheckPoints(std::string_view text) const {
   return status;
 }
 
+bool ColumnEncoder::IsFatal(std::string_view text) const {
+  return IsAmountInDoubt(text, encoding_.label_marks());
+}
+
 std::string ColumnEncoder::Fault(std::string_view text) const {
-  if (encoding_.has_label_loss()) return OutputLabelFault(source(), encoding_.label_loss(), text);
+  if (encoding_.has_label_loss())
+    return OutputLabelFault(source(), encoding_.label_loss(), encoding_.label_marks(), text);
   if (IsVector(encoding_)) {
     Rows unused;
     Feature own = 0;

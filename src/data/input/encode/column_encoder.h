@@ -107,6 +107,8 @@ class ColumnEncoder {
 
   // Why Encode gave nothing.
   std::string Fault(std::string_view text) const;
+  // Whether that must stop the reading, since the row is not damaged but has two meanings.
+  bool IsFatal(std::string_view text) const;
 
   // The column of the input that it reads. Several encoders may read one.
   const std::string& source() const { return encoding_.source(); }

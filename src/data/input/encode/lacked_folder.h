@@ -1,4 +1,4 @@
-// What to tell a caller whose rows lack a folder of times that the model needs.
+// Which columns a scored row needs, and what to tell a caller whose rows lack a folder of times.
 #pragma once
 
 #include <string>
@@ -6,6 +6,10 @@
 #include "job/schema.pb.h"
 
 namespace nightjar {
+
+inline bool IsNeededToScore(const pb::ColumnEncoding& encoding) {
+  return !encoding.optional() || encoding.needed_to_score();
+}
 
 // A sentence to follow the error. Empty for any other column.
 inline std::string RemedyForLackedFolder(const pb::ColumnEncoding& encoding) {

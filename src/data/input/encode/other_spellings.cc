@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "data/input/encode/date_layouts.h"
 #include "data/input/encode/learnt_spelling.h"
 #include "data/input/encode/values.h"
 
@@ -26,6 +27,11 @@ bool LearntMoments(const ColumnEncoding& encoding) {
   return encoding.form() == ColumnEncoding::DATES || encoding.form() == ColumnEncoding::TIMES;
 }
 
+bool LearntTruthWords(const ColumnEncoding& encoding) {
+  return IsTruthForm(encoding.form()) && encoding.type() == ColumnEncoding::CATEGORY &&
+         encoding.has_date_layouts();
+}
+
 // Data frames add or drop a date's midnight, and JSON writes a T before the time.
 std::optional<std::string> WithLearntTime(std::string_view text, const ColumnEncoding& encoding) {
   constexpr size_t kDateSize = 10;
@@ -41,6 +47,21 @@ std::optional<std::string> WithLearntTime(std::string_view text, const ColumnEnc
   if (encoding.form() == ColumnEncoding::TIMES || time != "00:00:00")
     learnt.append(" ").append(time);
   return learnt == text ? std::nullopt : std::optional(learnt);
+}
+
+// For a text of digits. Under a declared kind, and in a column of codes, leading zeros are settled.
+std::optional<std::string> WithLearntZeros(std::string_view digits,
+                                           const ColumnEncoding& encoding) {
+  if (encoding.kind() != ColumnEncoding::UNSTATED || encoding.ignores_zeros() ||
+      !encoding.has_date_layouts())
+    return {};
+  const size_t width = encoding.longest_padded();
+  if (width == 0 && digits.size() > 1 && digits[0] == '0')
+    return std::string(WithoutLeadingZeros(digits));
+  if (encoding.spelling() != ColumnEncoding::ZERO_PADDED || digits.size() == width) return {};
+  digits = WithoutLeadingZeros(digits);
+  if (digits.size() > width) return {};
+  return std::string(width - digits.size(), '0').append(digits);
 }
 
 }  // namespace
@@ -113,8 +134,15 @@ std::optional<std::string> RespellAsLearnt(std::string_view text,
   }
   if (encoding.spelling() == ColumnEncoding::UTF8) return Utf8OfLatin1(text);
   if (LearntMoments(encoding)) return WithLearntTime(text, encoding);
-  // Where zeros count at all, 010 is a value of its own beside 10.
-  if (!LearntPlainDigits(encoding) || std::ranges::all_of(text, absl::ascii_isdigit)) return {};
+  if (LearntTruthWords(encoding)) {
+    const std::optional<bool> flag = ParseFlag(text);
+    if (!flag) return {};
+    const std::string_view word =
+        kTruthWords[encoding.form() - ColumnEncoding::LOWER_TRUTH][*flag ? 1 : 0];
+    return word == text ? std::nullopt : std::optional<std::string>(word);
+  }
+  if (!LearntPlainDigits(encoding)) return {};
+  if (std::ranges::all_of(text, absl::ascii_isdigit)) return WithLearntZeros(text, encoding);
   if (auto thousands = ThousandsOf(text)) return thousands;
   const std::optional<bool> flag = ParseFlag(text);
   return flag ? (*flag ? "1" : "0") : PlainDigitsOf(text);
@@ -124,7 +152,11 @@ bool HasLearntSpelling(const pb::ColumnEncoding& encoding) {
   return !encoding.passing() && !encoding.added() &&
          (encoding.spelling() == ColumnEncoding::UUID || encoding.has_capital_uuids() ||
           encoding.spelling() == ColumnEncoding::UTF8 || LearntPlainDigits(encoding) ||
-          LearntMoments(encoding));
+          LearntMoments(encoding) || encoding.date_layouts() != 0 || LearntTruthWords(encoding));
+}
+
+bool MayBeRespelt(std::string_view text, const pb::ColumnEncoding& encoding) {
+  return IsDateInOtherLayout(text, encoding.date_layouts()) || RespellAsLearnt(text, encoding);
 }
 
 }  // namespace nightjar

@@ -30,7 +30,9 @@ bool LearntPlainDigits(const pb::ColumnEncoding& encoding);
 // The text may still be a value of its own, which the sample missed.
 std::optional<std::string> RespellAsLearnt(std::string_view text,
                                            const pb::ColumnEncoding& encoding);
-// Whether that can give anything for this column.
+// Whether that gives anything, or the text is a date in another layout than the column's.
+bool MayBeRespelt(std::string_view text, const pb::ColumnEncoding& encoding);
+// Whether that can hold for any text of this column.
 bool HasLearntSpelling(const pb::ColumnEncoding& encoding);
 
 }  // namespace nightjar

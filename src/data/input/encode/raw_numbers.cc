@@ -94,6 +94,7 @@ pb::InputSpec WithFurtherLabels(pb::InputSpec spec) {
     const int column = AddTextColumn(spec.outputs(output).label(), /*optional=*/false, spec);
     spec.mutable_encodings(column)->set_raw_number(true);
     spec.mutable_encodings(column)->set_label_loss(spec.outputs(output).loss());
+    spec.mutable_encodings(column)->set_label_marks(spec.outputs(output).marks());
   }
   return spec;
 }

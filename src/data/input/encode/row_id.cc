@@ -6,11 +6,14 @@
 #include <string>
 
 #include "data/input/encode/feature_hash.h"
+#include "data/input/encode/timestamps.h"
 #include "data/input/encode/typed_values.h"
 #include "data/input/encode/values.h"
 
 namespace nightjar {
 namespace {
+
+constexpr uint64_t kIdSeed = 0x726f775f6964;  // Keeps these hashes apart from any feature.
 
 // For a text that begins with a date. Leaves out all that says "UTC", "no fraction" or "midnight".
 std::string ShortestTime(std::string_view text) {
@@ -28,22 +31,56 @@ std::string ShortestTime(std::string_view text) {
   return time;
 }
 
+// For a text that begins with a date. Nothing unless a time follows that is not yet written in UTC
+// and with its seconds.
+std::optional<std::string> InUtcWithSeconds(std::string_view text) {
+  constexpr size_t kMinuteSize = 16;  // 2027-01-31 05:00
+  if (text.size() < kMinuteSize || text[13] != ':') return std::nullopt;
+  const std::string_view rest = text.substr(kMinuteSize);
+  const std::string_view seconds = rest.substr(0, rest.find_first_not_of(":.0123456789"));
+  const std::string_view zone = rest.substr(seconds.size());
+  if (!seconds.empty() && (zone.empty() || zone == "Z")) return std::nullopt;
+  const auto number = [&](size_t at, size_t digits) {
+    int value = 0;
+    for (const char digit : text.substr(at, digits)) value = 10 * value + (digit - '0');
+    return value;
+  };
+  const absl::CivilMinute written(number(0, 4), number(5, 2), number(8, 2), number(11, 2),
+                                  number(14, 2));
+  const std::optional<int> ahead = ParseZone(zone, written);
+  // An abbreviation is not resolved, and it alone parts the two hours at the end of summer time.
+  const bool is_abbreviated = zone.size() > 2 &&
+                              std::ranges::all_of(zone.substr(1), absl::ascii_isupper) &&
+                              !zone.ends_with("UTC") && !zone.ends_with("GMT");
+  if (!ahead || is_abbreviated) return std::nullopt;
+  return absl::FormatCivilTime(written - *ahead).append(seconds.empty() ? ":00" : seconds);
+}
+
 }  // namespace
 
 uint64_t HashIdValue(std::string_view text) {
-  constexpr uint64_t kSeed = 0x726f775f6964;  // Keeps these hashes apart from any feature.
+  // A counter in bytes may end in a space. HashText does not count zero bytes at the end either.
+  if (HasControlBytes(text)) return HashText(HashWord(kIdSeed, text.size()), text);
+  text = WithoutPadding(text);
+  if (const std::optional<bool> truth = ParseTruth(text)) text = *truth ? "true" : "false";
+  const std::optional<std::string> time =
+      YearDigits(text) == 4 ? InUtcWithSeconds(text) : std::nullopt;
+  return FirstHashOfId(time ? *time : text);
+}
+
+uint64_t FirstHashOfId(std::string_view text) {
   constexpr size_t kUuidLength = 36;
   std::array<char, 24> buffer;  // NOLINT(*-member-init)
   text = WithoutPadding(text);
   text = IsNullMarker(text) ? "" : AsWholeNumber(text, buffer);
   if (text.size() == kUuidLength && text[8] == '-') {
-    return HashText(kSeed, absl::AsciiStrToLower(std::string(text)));
+    return HashText(kIdSeed, absl::AsciiStrToLower(std::string(text)));
   }
-  if (YearDigits(text) == 4) return HashText(kSeed, ShortestTime(text));
+  if (YearDigits(text) == 4) return HashText(kIdSeed, ShortestTime(text));
   if (text.starts_with('0') && std::ranges::all_of(text, absl::ascii_isdigit)) {
     text = WithoutLeadingZeros(text);
   }
-  return HashText(kSeed, text);
+  return HashText(kIdSeed, text);
 }
 
 }  // namespace nightjar

@@ -21,7 +21,13 @@ TEST(RowId, EachValueHasOneHashHoweverItIsWritten) {
       {"2027-01-30 05:00:00", "2027-01-30T05:00:00+00:00", "2027-01-30 05:00:00.000 UTC"},
       {"2027-01-30 05:00:00.120", "2027-01-30T05:00:00.120000Z", "2027-01-30 05:00:00.12+00"},
       {"2027-01-30 05:00:00.012"},
-      {"2027-01-30 05:00:00+01:00"}};
+      {"2027-01-30 04:00:00", "2027-01-30 05:00:00+01:00", "2027-01-29T23:00:00.000-0500",
+       "2027-01-30 04:00", "2027-01-30T09:30+05:30", "2027-01-30T05:00:00+01:00[Europe/Berlin]"},
+      {"2027-01-31", "2027-01-31 01:00:00+01", "2027-01-31T00:00Z"},
+      {"2027-01-30 04:00:00.5", "2027-01-30 05:00:00.500+01:00"},
+      {"2027-10-31 02:30:00 CEST"},
+      {"2027-10-31 02:30:00 CET"},
+      {"true", "True", "TRUE"}};
   std::set<uint64_t> hashes;
   for (const auto& spellings : values) {
     hashes.insert(HashIdValue(spellings[0]));
@@ -29,6 +35,23 @@ TEST(RowId, EachValueHasOneHashHoweverItIsWritten) {
       EXPECT_EQ(HashIdValue(text), HashIdValue(spellings[0])) << text;
   }
   EXPECT_EQ(hashes.size(), values.size());
+}
+
+TEST(RowId, CountersInBytesDiffer) {
+  std::set<uint64_t> hashes;
+  constexpr size_t kCounters = 1 << 16;
+  for (size_t counter = 0; counter < kCounters; ++counter) {
+    std::string bytes(8, '\0');
+    bytes[6] = static_cast<char>(counter >> 8);
+    bytes[7] = static_cast<char>(counter);
+    hashes.insert(HashIdValue(bytes));
+  }
+  EXPECT_EQ(hashes.size(), kCounters);
+}
+
+TEST(RowId, OrdinaryIdsKeepTheirFirstHash) {
+  for (const char* text : {"", "007", "r-17", "2027-01-30", "2027-01-30T05:00:00.120+00:00"})
+    EXPECT_EQ(HashIdValue(text), FirstHashOfId(text)) << text;
 }
 
 }  // namespace

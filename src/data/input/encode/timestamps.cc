@@ -2,14 +2,18 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
 #include <array>
 #include <charconv>
 #include <chrono>
 #include <cmath>
+#include <set>
 
+#include "data/input/encode/column_names.h"
 #include "data/input/encode/values.h"
 
 namespace nightjar {
@@ -62,26 +66,6 @@ std::optional<int> OffsetOfRegion(std::string_view name, absl::CivilMinute time)
     if (latest.empty()) return std::nullopt;
   }
   return zone.At(absl::FromCivil(time, zone)).offset / 60;
-}
-
-// Minutes ahead of UTC. An offset counts, whatever name follows it. An abbreviation by itself
-// leaves the time as written, since IST or CST may be any of several zones.
-std::optional<int> ParseZone(std::string_view text, absl::CivilMinute time) {
-  Take(text, ' ');
-  const bool universal = TakePrefix(text, "UTC") || TakePrefix(text, "GMT") || Take(text, 'Z');
-  if (text.empty() || (universal && text[0] == '[')) return 0;
-  const bool behind = Take(text, '-');
-  if (!behind && !Take(text, '+')) {
-    if (text.find('/') != std::string_view::npos) return OffsetOfRegion(text, time);
-    const bool abbreviated =
-        text.size() >= 3 && text.size() <= 5 && std::ranges::all_of(text, absl::ascii_isupper);
-    return abbreviated ? std::optional(0) : std::nullopt;
-  }
-  const int hours = TakeNumber(text, 2);
-  Take(text, ':');
-  const int minutes = 60 * hours + std::max(TakeNumber(text, 2), 0);
-  if (hours < 0 || !(text.empty() || text[0] == ' ' || text[0] == '[')) return std::nullopt;
-  return behind ? -minutes : minutes;
 }
 
 std::optional<CalendarTime> ParseTimeOn(int year, int month, int day, std::string_view text) {
@@ -205,6 +189,24 @@ std::optional<CalendarTime> ParseCompact(std::string_view text, bool has_century
                   text.empty() ? std::nullopt : std::optional(TakeNumber(text, 2)));
 }
 
+// 20240306, or a date and then an hour or a time, as in 2024030618 and 2024-03-06T18.
+std::optional<uint32_t> DayOfOtherName(std::string_view name) {
+  if (!name.starts_with("19") && !name.starts_with("20")) return std::nullopt;
+  const std::optional<CalendarTime> moment = ParseTimestamp(name, pb::ColumnEncoding::YYYYMMDD);
+  if (!moment || !moment->weekday || !IsPlausible(*moment)) return std::nullopt;
+  return moment->date;
+}
+
+// The names of a path's folders and file, without a key before them or an ending after them.
+Names BareNamesOf(std::string_view url) {
+  Names names = absl::StrSplit(PathAsNamed(url), '/');
+  for (std::string& name : names) {
+    name.erase(0, name.find('=') + 1);  // Nothing if it has no key.
+    name = absl::StrReplaceAll(name.substr(0, name.find('.')), {{"%3A", ":"}});  // As Hive has it.
+  }
+  return names;
+}
+
 }  // namespace
 
 std::optional<CalendarTime> ParseTimestamp(std::string_view text,
@@ -233,6 +235,24 @@ std::optional<CalendarTime> ParseTimestamp(std::string_view text,
   return ParseCompact(text, digits == pb::ColumnEncoding::YYYYMMDD);
 }
 
+std::optional<int> ParseZone(std::string_view text, absl::CivilMinute time) {
+  Take(text, ' ');
+  const bool universal = TakePrefix(text, "UTC") || TakePrefix(text, "GMT") || Take(text, 'Z');
+  if (text.empty() || (universal && text[0] == '[')) return 0;
+  const bool behind = Take(text, '-');
+  if (!behind && !Take(text, '+')) {
+    if (text.find('/') != std::string_view::npos) return OffsetOfRegion(text, time);
+    const bool abbreviated =
+        text.size() >= 3 && text.size() <= 5 && std::ranges::all_of(text, absl::ascii_isupper);
+    return abbreviated ? std::optional(0) : std::nullopt;
+  }
+  const int hours = TakeNumber(text, 2);
+  Take(text, ':');
+  const int minutes = 60 * hours + std::max(TakeNumber(text, 2), 0);
+  if (hours < 0 || !(text.empty() || text[0] == ' ' || text[0] == '[')) return std::nullopt;
+  return behind ? -minutes : minutes;
+}
+
 std::optional<uint32_t> ParseDay(std::string_view text) {
   if (text.size() != 10 || text[4] != '-' || text[7] != '-') return std::nullopt;
   const auto moment = ParseTimestamp(text, pb::ColumnEncoding::EPOCH);
@@ -241,16 +261,24 @@ std::optional<uint32_t> ParseDay(std::string_view text) {
 }
 
 std::optional<uint32_t> DayOfPath(std::string_view path) {
-  std::optional<uint32_t> found;
-  while (!path.empty()) {
-    std::string_view name = path.substr(0, path.find('/'));
-    path.remove_prefix(std::min(name.size() + 1, path.size()));
-    name.remove_prefix(name.find('=') + 1);  // Nothing if it has no key.
-    const std::optional<uint32_t> day = ParseDay(name.substr(0, name.find('.')));
-    if (day && found && day != found) return std::nullopt;
-    if (day) found = day;
+  const Names names = BareNamesOf(path);
+  const auto is_number = [](const std::string& name) {
+    return std::ranges::all_of(name, absl::ascii_isdigit);
+  };
+  // The plainest form wins, since an id or the time of an export may look like one of the others.
+  std::array<std::set<uint32_t>, 3> by_form;
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (const auto day = ParseDay(names[i])) by_form[0].insert(*day);
+    if (const auto day = DayOfOtherName(names[i])) by_form[2].insert(*day);
+    if (i + 3 > names.size() || names[i].size() != 4) continue;
+    const auto three = std::span(names).subspan(i, 3);
+    if (!std::ranges::all_of(three, is_number)) continue;
+    if (const auto day = DayOfOtherName(absl::StrJoin(three, "-"))) by_form[1].insert(*day);
   }
-  return found;
+  for (const std::set<uint32_t>& days : by_form) {
+    if (!days.empty()) return days.size() == 1 ? std::optional(*days.begin()) : std::nullopt;
+  }
+  return std::nullopt;
 }
 
 }  // namespace nightjar

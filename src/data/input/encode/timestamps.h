@@ -1,6 +1,8 @@
 // Timestamps, as databases and data frames write them.
 #pragma once
 
+#include <absl/time/civil_time.h>
+
 #include <optional>
 #include <string_view>
 
@@ -26,11 +28,17 @@ inline bool IsPlausible(const CalendarTime& moment) {
 std::optional<CalendarTime> ParseTimestamp(std::string_view text,
                                            pb::ColumnEncoding::Digits digits);
 
+// How many minutes the zone after a written time is ahead of UTC, if that is a zone: Z, +01:00, or
+// Europe/Berlin. An offset counts, whatever name follows it. An abbreviation by itself gives 0,
+// since IST or CST may be any of several zones.
+std::optional<int> ParseZone(std::string_view text, absl::CivilMinute time);
+
 // Takes only YYYY-MM-DD. The result is in days since 1970.
 std::optional<uint32_t> ParseDay(std::string_view text);
 
-// The date of a path in which one folder or file is named YYYY-MM-DD, or KEY=YYYY-MM-DD, apart from
-// any ending such as .csv. Nothing if the path names two different dates in this way.
+// The date of a path or URL in which one folder or file is named for a day or an hour, apart from a
+// key before it and an ending after it: 2024-03-06.csv, dt=20240306, or year=2024/month=3/day=6.
+// Nothing if the path names two different dates in one of these ways.
 std::optional<uint32_t> DayOfPath(std::string_view path);
 
 }  // namespace nightjar

@@ -120,10 +120,12 @@ void VisitPackedItems(std::string_view list, absl::FunctionRef<void(std::string_
 std::string ShowValue(std::string_view text, std::string_view separator) {
   if (!IsPackedList(text)) return std::string(text);
   std::string shown;
+  std::string packed;
   VisitPackedItems(text, [&](std::string_view item) {
     shown.append(shown.empty() ? "" : separator).append(item);
+    AppendPackedItem(item, packed);
   });
-  return shown;
+  return packed == text ? shown : std::string(text);  // A binary id may begin with a NUL too.
 }
 
 }  // namespace nightjar

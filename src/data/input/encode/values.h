@@ -38,6 +38,14 @@ inline std::string_view WithoutPadding(std::string_view text) {
   return text;
 }
 
+// Whether it has a byte that no text has, as binary ids do.
+inline bool HasControlBytes(std::string_view text) {
+  unsigned found = 0;
+  for (const uint8_t byte : text)
+    found |= static_cast<unsigned>(byte < '\t' || (byte > '\r' && byte < ' '));
+  return found != 0;
+}
+
 enum class Comma { kUnclear, kThousands, kDecimal };  // That of 1,234.
 
 // As spreadsheets and reports write numbers: $12.50, 3.5%, (1.5), 1.5-, 1,234.56 or 1 234,56.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <string>
 #include <vector>
@@ -112,7 +113,13 @@ class EntryTable {
   }
 
   // Rows with this entry are damaged.
-  void Refuse(uint32_t index, std::string reason) { faults_[index] = std::move(reason); }
+  // If the fault `is_fatal`, such a row stops the reading.
+  void Refuse(uint32_t index, std::string reason, bool is_fatal = false) {
+    faults_[index] = std::move(reason);
+    fatal_.erase(index);
+    if (is_fatal) fatal_.insert(index);
+  }
+  bool IsFatal(uint32_t index) const { return fatal_.contains(index); }  // For one of faults().
 
   bool empty() const { return values_.empty(); }
   const T* data() const { return values_.data(); }
@@ -122,6 +129,7 @@ class EntryTable {
  private:
   std::vector<T> values_;
   absl::flat_hash_map<uint32_t, std::string> faults_;
+  absl::flat_hash_set<uint32_t> fatal_;
 };
 
 // The text of each value of a column.

@@ -131,6 +131,12 @@ class EntryEncoder {
 
  private:
   std::optional<std::string_view> Spell(size_t entry) {
+    if (encoder_.type() == ColumnEncoding::TEXT && entries_.type.kind == ValueKind::kText) {
+      // A binary id may begin or end with the byte of a space.
+      const std::string_view bytes = entries_.TextOf(entry);
+      const bool is_padded = WithoutPadding(bytes).size() < bytes.size();
+      if (is_padded && (HasControlBytes(bytes) || !IsUtf8(std::string(bytes)))) return bytes;
+    }
     if (!IsSpeltByEntry(encoder_)) return entries_.Spell(entry, buffer_);
     const auto text = SpellEntry(encoder_, held_out_, entries_, entry, buffer_);
     if (text.ok()) return *text;
@@ -142,7 +148,8 @@ class EntryEncoder {
     const std::optional<std::string_view> text = Spell(entry);
     if (!text) return 0;
     const std::optional<Feature> feature = encoder_.Encode(*text);
-    if (!feature) table_.Refuse(entries_.first + entry, encoder_.Fault(*text));
+    if (!feature)
+      table_.Refuse(entries_.first + entry, encoder_.Fault(*text), encoder_.IsFatal(*text));
     return feature.value_or(0);
   }
 

@@ -29,6 +29,26 @@ void ReadVectorEntries(const ParquetEntries& entries, std::span<float> out) {
   }
 }
 
+// A number that Parquet stores has no marks, so its 1.534 is a fraction however text files write.
+bool StoresNumbers(const ParquetScanner& scanner, const std::optional<ValueSource>& source) {
+  return source && source->field && scanner.file().types()[*source->field].kind != ValueKind::kText;
+}
+
+pb::Output FirstOutputIn(const ParquetScanner& scanner, const pb::InputSpec& spec) {
+  pb::Output output = OutputOf(spec, 0);
+  if (StoresNumbers(scanner, scanner.layout().label)) output.clear_marks();
+  return output;
+}
+
+std::vector<ColumnEncoder> EncodersFor(const ParquetScanner& scanner, const pb::InputSpec& spec) {
+  if (spec.outputs().empty()) return MakeEncodersWithDays(spec);
+  pb::InputSpec own = spec;
+  for (size_t column = 0; ColumnEncoding & encoding : *own.mutable_encodings()) {
+    if (StoresNumbers(scanner, scanner.layout().columns[column++])) encoding.clear_label_marks();
+  }
+  return MakeEncodersWithDays(own);
+}
+
 }  // namespace
 
 ParquetParser::ParquetParser(const pb::InputSpec& spec, ParquetScanner& scanner,
@@ -37,8 +57,8 @@ ParquetParser::ParquetParser(const pb::InputSpec& spec, ParquetScanner& scanner,
       odd_numbers_(odd_numbers),
       ratings_(spec.format() == pb::InputSpec::RATINGS),
       weighted_(!(spec.weight().empty() && spec.trials().empty()) && scanner.layout().label),
-      targets_(spec),
-      encoders_(MakeEncodersWithDays(spec)),
+      targets_(spec, FirstOutputIn(scanner, spec)),
+      encoders_(EncodersFor(scanner, spec)),
       items_(encoders_),
       features_(encoders_.size()) {
   const FileLayout& layout = scanner.layout();
@@ -175,7 +195,8 @@ void ParquetParser::Gather(size_t column, std::span<Feature> out) {
     if (out[row] != 0) continue;  // A refused entry stands for 0.
     const auto fault = faults.find(features.column->index(scanner_.place() + row));
     if (fault == faults.end()) continue;
-    if (IsSpeltByEntry(encoders_[column])) return Stop(row, fault->second);
+    const bool is_fatal = features.table.IsFatal(fault->first);
+    if (is_fatal || IsSpeltByEntry(encoders_[column])) return Stop(row, fault->second);
     rejected_.emplace(row, fault->second);
   }
 }
@@ -220,7 +241,11 @@ void ParquetParser::ReadColumn(size_t column, Rows& rows) {
   if (!values.is_list()) Gather(column, out);
   for (size_t row = 0; values.is_list() && row < size_; ++row) {
     if (encoder.type() != ColumnEncoding::LIST) {
-      out[row] = encoder.Encode(features.texts.Of(values, scanner_.place() + row)).value_or(0);
+      std::string list = features.texts.Of(values, scanner_.place() + row);
+      const std::string& separator = encoder.encoding().list_separator();
+      if (encoder.type() == ColumnEncoding::TEXT && !separator.empty())
+        list = ShowValue(list, separator);
+      out[row] = encoder.Encode(list).value_or(0);
       continue;
     }
     size_t items = 0;

@@ -35,6 +35,12 @@ absl::StatusOr<std::unique_ptr<ParquetScanner>> ParquetScanner::Open(const pb::I
   for (const auto* source : {&layout.label, &layout.weight, &layout.trials}) {
     if (*source) NJ_RETURN_IF_ERROR(scanner->Use(**source, false));
   }
+  for (const auto& [name, ticks] : spec.duration_ticks()) {
+    const ParquetFile& own = scanner->file_;
+    const std::optional<uint32_t> field = NameIndex(own.names(), RivalNames(spec)).Find(name);
+    if (field && ticks > 0 && own.types()[*field].is_duration)
+      scanner->file_.SetDurationUnit(*field, ticks);
+  }
   for (int column = 0; column < spec.encodings_size(); ++column) {
     const pb::ColumnEncoding& encoding = spec.encodings(column);
     const bool takes_lists = encoding.type() == pb::ColumnEncoding::LIST ||

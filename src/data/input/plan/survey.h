@@ -28,13 +28,15 @@ struct InputSurvey {
   std::vector<FileText> texts;  // One for each file.
   ArchiveIndexes indexes;       // Those of `surveyed`, until PlanInput enters its job's.
   std::shared_ptr<const SurveyIndexes> surveyed;  // Null if it needed none.
-  Rows sample;                         // Some thousands of rows, from places all over the input.
+  Rows sample;         // Some thousands of rows, from places all over the input.
+  Rows larger_sample;  // Empty unless TakeLargerSample has found `sample` too small.
   std::vector<ColumnProfile> columns;  // One for each of the spec's.
   // The sampled places differ so much in their labels that file order would spoil training.
   bool sorted_by_label = false;
   bool is_cheap = false;  // See SchemaHints::cheap_sample.
 
   uint64_t text_bytes() const;
+  const Rows& largest_sample() const { return larger_sample.size() > 0 ? larger_sample : sample; }
   // Whether a sample needs an index to reach all of the file. An unopened one is judged by its
   // kind.
   bool SeemsLargeArchive(size_t file) const;
@@ -50,5 +52,9 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         const pb::InputSpec& spec,
                                         Labels labels = Labels::kRequired,
                                         const SchemaHints& hints = {});
+
+// For an estimate of how many ids the input has. Rare ids hardly recur in a few thousand rows, and
+// long rows make the usual sample smaller still. So this one is measured in rows, and not in bytes.
+absl::Status TakeLargerSample(InputSurvey& survey);
 
 }  // namespace nightjar

@@ -33,10 +33,18 @@ pb::InputSpec ReadPassingColumns(pb::InputSpec spec,
   return spec;
 }
 
-pb::InputSpec WithIdColumns(pb::InputSpec spec, const Names& ids) {
-  for (const std::string& name : ids) {
-    spec.mutable_encodings(AddTextColumn(name, /*optional=*/false, spec))->set_of_id(true);
-  }
+pb::InputSpec WithIdColumns(pb::InputSpec spec, const Names& ids,
+                            pb::InputSummary::IdHashes hashes) {
+  const auto add = [&](bool by_first_hash) {
+    for (const std::string& name : ids) {
+      pb::ColumnEncoding& id =
+          *spec.mutable_encodings(AddTextColumn(name, /*optional=*/false, spec));
+      id.set_of_id(true);
+      id.set_first_id_hash(by_first_hash);
+    }
+  };
+  if (hashes != pb::InputSummary::FIRST) add(false);
+  if (hashes != pb::InputSummary::SECOND) add(true);
   return spec;
 }
 
@@ -60,21 +68,23 @@ Names IdColumns(const pb::InputSpec& spec) {
 }
 
 TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound,
-                               const Names& ids, std::unique_ptr<OddNumbers> odd_numbers)
+                               const Names& ids, pb::InputSummary::IdHashes hashes,
+                               std::unique_ptr<OddNumbers> odd_numbers)
     : bound_(bound),
       spec_(spec),
       hasher_(spec),
       odd_numbers_(std::move(odd_numbers)),
-      source_(WithIdColumns(ReadPassingColumns(spec, passing_), ids), std::move(split),
+      source_(WithIdColumns(ReadPassingColumns(spec, passing_), ids, hashes), std::move(split),
               Labels::kRequired, odd_numbers_.get()),
-      ids_(ids.size()) {}
+      ids_(ids.size() * (hashes == pb::InputSummary::BOTH ? 2 : 1)) {}
 
 TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound)
-    : TallyingReader(spec, std::move(split), bound, {}, nullptr) {}
+    : TallyingReader(spec, std::move(split), bound, {}, pb::InputSummary::SECOND, nullptr) {}
 
 TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split,
                                const pb::InputSummary& inputs)
     : TallyingReader(spec, std::move(split), inputs.sample_bound(), IdColumns(spec),
+                     inputs.id_hashes(),
                      inputs.sample_bound() == 0 ? nullptr : OddNumbers::For(spec)) {
   click_bound_ = inputs.click_bound();
   null_words_.emplace(spec);
@@ -120,7 +130,10 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
     }
     if (piece.totals.count == 0) touched_.push_back(origin.piece);
     Add(std::span(hashes_).subspan(row - first, end - row), piece, tallies);
-    if (!ids_.empty()) AddIds(IdFileKey(piece.totals.file), row, end, tallies);
+    if (!ids_.empty()) AddIds(piece.totals.file, IdTally::kOwn, row, end, tallies);
+    if (std::ssize(ids_) > spec_.id_size()) {
+      AddIds(piece.totals.file, IdTally::kFirstHash, row, end, tallies);
+    }
     if (BareHashes* const bare = piece.bare) {
       if (bare->of_read.empty()) bare->hasher.Hash(rows, first, bare->of_read);
       tallies.Add(
@@ -161,14 +174,17 @@ absl::StatusOr<uint64_t> TallyingReader::ReadWithIds(uint64_t records, Rows& row
   return read;
 }
 
-void TallyingReader::AddIds(uint64_t file, size_t begin, size_t end, Tallies& tallies) const {
-  Tally totals{.file = file, .count = end - begin};
+void TallyingReader::AddIds(uint64_t file, IdTally tally, size_t begin, size_t end,
+                            Tallies& tallies) const {
+  const size_t count = spec_.id_size();
+  const std::span columns = std::span(ids_).subspan(static_cast<size_t>(tally) * count, count);
+  Tally totals{.file = IdFileKey(file, tally), .count = end - begin};
   for (size_t row = begin; row < end; ++row) {
     uint64_t id = 0;
-    for (const std::vector<Feature>& column : ids_) id = HashWord(id, column[row]);
+    for (const std::vector<Feature>& column : columns) id = HashWord(id, column[row]);
     id = std::max<uint64_t>(id, 1);  // 0 stands for the totals.
     totals.sum += id;
-    if (id < bound_) tallies.Add({file, id, 1});
+    if (id < bound_) tallies.Add({totals.file, id, 1});
   }
   tallies.Add(totals);
 }

@@ -24,7 +24,11 @@ uint64_t FileKey(std::string_view url);  // For Tally::file.
 // Likewise, for the totals of its rows without the columns that come from key=value folders.
 inline uint64_t BareFileKey(uint64_t file_key) { return ~file_key; }
 // Likewise, for the totals and the sample of its rows' ids.
-inline uint64_t IdFileKey(uint64_t file_key) { return file_key + 1; }
+// A job that asks for both hashes of ids (see encode/row_id.h) has the first as a further tally.
+enum class IdTally : uint8_t { kOwn, kFirstHash };
+inline uint64_t IdFileKey(uint64_t file_key, IdTally tally) {
+  return file_key + 1 + static_cast<uint64_t>(tally);
+}
 
 // The columns of --id, in the order in which they are hashed, whatever order the user gave.
 Names IdColumns(const pb::InputSpec& spec);
@@ -66,10 +70,10 @@ class TallyingReader {
   };
 
   TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound, const Names& ids,
-                 std::unique_ptr<OddNumbers> odd_numbers);
+                 pb::InputSummary::IdHashes hashes, std::unique_ptr<OddNumbers> odd_numbers);
 
   absl::StatusOr<uint64_t> ReadWithIds(uint64_t records, Rows& rows);
-  void AddIds(uint64_t file, size_t begin, size_t end, Tallies& tallies) const;
+  void AddIds(uint64_t file, IdTally tally, size_t begin, size_t end, Tallies& tallies) const;
 
   BareHashes* BareHashesFor(std::string_view url);
 
@@ -90,6 +94,7 @@ class TallyingReader {
   std::unique_ptr<OddNumbers> odd_numbers_;          // Only for training rows.
   SplitReader source_;
   // The columns of --id, which `source_` reads after the plain ones and callers never see.
+  // They come once for each IdTally.
   std::vector<std::vector<Feature>> ids_;
   std::vector<uint64_t> hashes_;
   std::vector<uint64_t> keys_;

@@ -312,6 +312,21 @@ std::vector<uint32_t> OrderOfColumns(const NameIndex& all, const SchemaHints& hi
   return order;
 }
 
+// A label, a weight or an id keeps the unit of its first durations, as a feature does.
+void NoteUnitsOfTargets(const NameIndex& all, const std::vector<Presence>& presence,
+                        const pb::InputSpec* previous, pb::InputSpec& spec) {
+  Names names = TargetNames(spec);
+  names.insert(names.end(), spec.id().begin(), spec.id().end());
+  for (const std::string& name : names) {
+    const std::optional<uint32_t> place = name.empty() ? std::nullopt : all.Find(name);
+    if (!place) continue;
+    const bool is_known = previous != nullptr && previous->duration_ticks().contains(name);
+    const int64_t ticks =
+        is_known ? previous->duration_ticks().at(name) : presence[*place].duration_ticks;
+    if (ticks > 0) (*spec.mutable_duration_ticks())[name] = ticks;
+  }
+}
+
 absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& hints,
                             pb::InputSpec& spec) {
   NJ_ASSIGN_OR_RETURN(const std::vector<Header> headers, ReadHeaders(files, spec, hints));
@@ -353,6 +368,7 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
 
   auto folders = ValuesOfFolders(files);
   const std::vector<Presence> presence = FindPresence(all.names(), headers);
+  NoteUnitsOfTargets(all, presence, hints.previous, spec);
   for (const uint32_t place : OrderOfColumns(all, hints)) {
     const std::string& name = all.names()[place];
     if (left_out.contains(place) || (!spec.features().empty() && !chosen.contains(place))) {
@@ -361,6 +377,7 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
     }
     bool optional = !presence[place].in_every_file;
     bool dropout = false;
+    bool needed_to_score = optional;
     if (!presence[place].is_field) {
       const bool known = hints.previous && std::ranges::count(hints.previous->columns(), name) > 0;
       const bool varies = folders[name].size() > 1;
@@ -374,8 +391,10 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
       dropout = is_time && hints.infers_types;
       // A custom model has no average to give a row without its hour. A scored date is new anyway,
       // so it may be left out, unless its weekday has a level.
-      optional |= dropout || (is_time && !hints.has_day_levels &&
-                              std::ranges::all_of(folders[name], NamesDate));
+      const bool may_be_lacked = dropout || (is_time && !hints.has_day_levels &&
+                                             std::ranges::all_of(folders[name], NamesDate));
+      optional |= may_be_lacked;
+      needed_to_score &= !may_be_lacked;
     }
     const bool is_vector = vectors.contains(place);
     NJ_RETURN_IF_ERROR(FollowStoredType(name, presence[place].types,
@@ -384,6 +403,7 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
     // So that the sample may read Parquet's lists.
     if (is_vector) spec.mutable_encodings()->rbegin()->set_type(pb::ColumnEncoding::VECTOR);
     spec.mutable_encodings()->rbegin()->set_dropout(dropout);
+    spec.mutable_encodings()->rbegin()->set_needed_to_score(needed_to_score);
     spec.mutable_encodings()->rbegin()->set_duration_ticks(presence[place].duration_ticks);
     // Writers of text spell a float in many ways, such as 1e-05, 1e-5 and 0.00001.
     if (presence[place].has_reals && !hints.keeps_texts)

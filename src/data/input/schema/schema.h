@@ -17,6 +17,7 @@ struct SchemaHints {
   bool keeps_texts = false;     // A category of floats is its text too, as the user's code expects.
   bool parquet = false;         // The user has said that every file is.
   bool keeps_places = false;    // Of the columns of `previous`, for a worker that knows them so.
+  bool finds_by_name = false;   // With `keeps_places`: they must stay, but may move after all.
   bool tags_items = false;      // The user names each list's matrix.
   bool has_day_levels = false;  // The model can learn a weekday from nights of one day each.
   bool cheap_sample = false;    // The heads of archives and remote row groups will do.
@@ -32,6 +33,7 @@ struct ColumnProfile {
   std::vector<Feature> items;     // Of all the lists of a LIST column, with their repeats.
   size_t plain_vector_width = 0;  // Of a category or list in training files: see vector_shapes.h.
   OtherReadings other_readings;   // Only of scored files.
+  std::vector<std::string> odd_spellings;  // Likewise: see FindOddSpellings.
 };
 
 // Gives the spec one column for each feature of the training files, as yet without a type.

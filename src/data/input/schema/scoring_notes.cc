@@ -1,11 +1,28 @@
 #include "data/input/schema/scoring_notes.h"
 
 #include "data/input/encode/column_encoder.h"
+#include "data/input/encode/date_layouts.h"
 #include "data/input/encode/null_words.h"
+#include "data/input/encode/timestamps.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/absent_columns.h"
+#include "data/input/schema/spelling.h"
 
 namespace nightjar {
+namespace {
+
+// A declared column of times may count seconds from the start of a log.
+bool LacksTimesOf1970(std::span<const std::string> values, const pb::ColumnEncoding& encoding) {
+  bool has_times = false;
+  for (const std::string& text : values) {
+    const std::optional<CalendarTime> moment = ParseTimestamp(text, encoding.digits());
+    if (moment && moment->year == 1970 && ParseNumber(text, kMaxBucketedNumber) > 0) return false;
+    has_times |= moment.has_value();
+  }
+  return has_times;
+}
+
+}  // namespace
 
 void NoteForScorers(const TextSample& sample, const pb::InputSpec* previous, pb::InputSpec& spec) {
   // A column without a type inherits no encoding, and yet keeps its weights.
@@ -16,8 +33,15 @@ void NoteForScorers(const TextSample& sample, const pb::InputSpec* previous, pb:
   std::map<std::string, size_t> first_of_source;
   for (size_t column = 0; pb::ColumnEncoding & encoding : *spec.mutable_encodings()) {
     const size_t first = first_of_source.try_emplace(encoding.source(), column++).first->second;
+    if (encoding.type() == pb::ColumnEncoding::HOUR ||
+        encoding.type() == pb::ColumnEncoding::WEEKDAY) {
+      encoding.set_lacks_1970(encoding.declared() &&
+                              LacksTimesOf1970(sample.columns[first], encoding));
+    }
     const bool is_list = encoding.type() == pb::ColumnEncoding::LIST;
     if (!is_list && encoding.type() != pb::ColumnEncoding::CATEGORY) continue;
+    encoding.set_date_layouts(
+        WithLayoutsOf(ValuesOrItems(sample.columns[first], encoding), encoding.date_layouts()));
     const ColumnEncoder encoder("", encoding);
     uint32_t seen = encoding.seen_null_words() | seen_before[encoding.source()];
     const auto note_item = [&](std::string_view item) {

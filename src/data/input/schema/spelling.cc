@@ -13,6 +13,7 @@
 #include <functional>
 #include <set>
 
+#include "data/input/encode/date_layouts.h"
 #include "data/input/encode/learnt_spelling.h"
 #include "data/input/encode/other_spellings.h"
 #include "data/input/encode/released_spellings.h"
@@ -195,6 +196,11 @@ Respelt FindRespelt(Values values, const ColumnEncoding& encoding) {
     if (has_flags || !Varies(values)) return {};
     return {FindCommon(values, std::not_fn(IsMissingNumber)), "as true or false"};
   }
+  const auto is_other_date = [&](const std::string& text) {
+    return IsDateInOtherLayout(text, encoding.date_layouts());
+  };
+  if (const std::string* date = FindCommon(values, is_other_date))
+    return {date, "in another spelling"};
   if (LearntPlainDigits(encoding)) return FindRespeltDigits(values, encoding);
   if (encoding.spelling() == ColumnEncoding::UUID) {
     return {FindCommon(values, IsOtherUuid), "as UUIDs in lower case with dashes"};
@@ -363,6 +369,15 @@ bool HasOnlyDecimalPoints(Values values) {
   };
   return std::ranges::any_of(values, has_decimal_point) &&
          FindComma(values, ColumnEncoding::UNCLEAR) != ColumnEncoding::DECIMAL;
+}
+
+std::vector<std::string> FindOddSpellings(Values column, const pb::ColumnEncoding& encoding) {
+  if (!encoding.has_date_layouts() || !HasLearntSpelling(encoding) ||
+      std::ssize(column) >= 5 * kFewestRows)
+    return {};
+  std::vector<std::string> values = ValuesOrItems(column, encoding);
+  std::erase_if(values, [&](const std::string& text) { return !MayBeRespelt(text, encoding); });
+  return values;
 }
 
 OtherReadings FindOtherReadings(Values column, const pb::ColumnEncoding& encoding) {

@@ -40,6 +40,11 @@ void NoteSpelling(std::span<const std::string> values, pb::ColumnEncoding& encod
 // are merely new pass.
 absl::Status CheckSpelling(std::span<const std::string> column, const pb::ColumnEncoding& encoding);
 
+// CheckSpelling needs ten values to tell. Of a smaller file, these are the values that the model's
+// weights must judge one by one: see serving/predict/spelling_check.h.
+std::vector<std::string> FindOddSpellings(std::span<const std::string> column,
+                                          const pb::ColumnEncoding& encoding);
+
 // Values of a scored file that may stand for other texts: 2.000 for 2000, or 2134 for a code that
 // training had as 02134. Only the model's weights can tell: see serving/predict/other_readings.h.
 using OtherReadings = std::map<std::string, std::string>;

@@ -179,8 +179,9 @@ absl::Status ChooseEncodingsOfFeatures(TextSample& sample, const SchemaHints& hi
                             std::ranges::count(hints.previous->unused_columns(), folder.source) > 0;
     if (named.contains(folder.source) || (repeated == Repeated::kInPart && !was_unused)) {
       // Some training files may lie outside the folders.
-      spec.mutable_encodings(column)->set_optional(std::ranges::count(sample.columns[column], "") >
-                                                   0);
+      pb::ColumnEncoding& encoding = *spec.mutable_encodings(column);
+      encoding.set_optional(std::ranges::count(sample.columns[column], "") > 0);
+      encoding.set_needed_to_score(encoding.optional());
       continue;
     }
     spec.add_unused_columns(spec.columns(column));

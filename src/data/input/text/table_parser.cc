@@ -626,7 +626,9 @@ class TableParser : public Parser {
   void Keep(std::optional<Feature> feature, const ColumnEncoder& encoder, uint32_t field,
             size_t row, Features features) {
     features[row] = feature.value_or(0);
-    if (!feature) Reject(row, encoder.Fault(Value(row, field)));
+    if (feature) return;
+    const std::string_view text = Value(row, field);
+    encoder.IsFatal(text) ? Stop(row, encoder.Fault(text)) : Reject(row, encoder.Fault(text));
   }
 
   void AppendItems(const FileLayout& layout, Rows& rows) {

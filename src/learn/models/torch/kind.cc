@@ -118,10 +118,11 @@ void SettleModuleSeries(const ModelRequest& request, uint64_t seed, pb::ModuleSp
 // The sampled ids of the table's columns, without the items of lists.
 Rows SampleOfTable(const InputSurvey& input, const pb::ModuleTable& table) {
   const NameIndex columns({input.spec.columns().begin(), input.spec.columns().end()});
-  Rows sample{.labels = input.sample.labels};
+  const Rows& all = input.largest_sample();
+  Rows sample{.labels = all.labels};
   for (const std::string& name : table.columns()) {
     const uint32_t place = columns.Find(name).value_or(UINT32_MAX);
-    if (place < input.sample.columns.size()) sample.columns.push_back(input.sample.columns[place]);
+    if (place < all.columns.size()) sample.columns.push_back(all.columns[place]);
   }
   return sample;
 }
