@@ -17,8 +17,10 @@ size_t MostIdsOfLot(const pb::JobSpec& job) {
   size_t room = kMaxStepBytes * job.servers();
   for (const pb::MatrixSpec& matrix : job.matrices()) {
     const size_t row_bytes = sizeof(Key) + matrix.width() * ValueBytes(Encoding::kBfloat16);
-    if (IsEmbedding(matrix)) id_bytes = std::max(id_bytes, row_bytes);
-    room -= std::min(room, matrix.rows() * row_bytes);
+    if (IsEmbedding(matrix) || job.model() == pb::JobSpec::FM)
+      id_bytes = std::max(id_bytes, row_bytes);
+    // A network pulls its dense matrices whole.
+    if (job.model() != pb::JobSpec::FM) room -= std::min(room, matrix.rows() * row_bytes);
   }
   return id_bytes == 0 ? 0 : room / 2 / id_bytes + 1;
 }
@@ -26,13 +28,20 @@ size_t MostIdsOfLot(const pb::JobSpec& job) {
 }  // namespace
 
 LotRoom::LotRoom(const pb::JobSpec& job)
-    : most_ids_(MostIdsOfLot(job)), chunk_rows_(most_ids_ > 0 ? kFirstChunkRows : kChunkRows) {}
+    : most_ids_(MostIdsOfLot(job)),
+      step_rows_(job.model() == pb::JobSpec::FM ? job.step_rows() : 0),
+      chunk_rows_(most_ids_ > 0 && step_rows_ == 0 ? kFirstChunkRows : kChunkRows) {}
 
 void LotRoom::Add(const Rows& rows) {
   if (most_ids_ == 0) return;
+  const size_t ids_of_row = rows.columns.size() + rows.features.size() / rows.size() + 1;
+  // A usual step of `fm` would fit even if all its ids differed, so it is spared the sampling.
+  if (step_rows_ > 0 && ids_of_row * step_rows_ < most_ids_) {
+    unsampled_ += ids_of_row * rows.size();
+    return;
+  }
   for (const std::vector<Feature>& column : rows.columns) Sample(column);
   Sample(rows.features);
-  const size_t ids_of_row = rows.columns.size() + rows.features.size() / rows.size() + 1;
   chunk_rows_ = std::clamp<size_t>(most_ids_ / kFewestChunksOfFullLot / ids_of_row, 1, kChunkRows);
 }
 

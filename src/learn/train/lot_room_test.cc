@@ -34,6 +34,26 @@ TEST(LotRoom, EndsALotWellWithinOnePullWhateverTheRows) {
   }
 }
 
+TEST(LotRoom, OnlyALargeStepOfFactorsEndsEarly) {
+  for (const uint32_t rank : {16, 256}) {
+    pb::JobSpec job;
+    job.set_model(pb::JobSpec::FM);
+    job.set_servers(2);
+    job.set_step_rows(20'480);
+    job.add_matrices()->set_rows(4'000'000'000);
+    job.add_matrices()->set_width(rank);
+    size_t ids = 0;
+    for (LotRoom room(job); !room.full() && ids < 40 * size_t{job.step_rows()};) {
+      Rows rows;
+      rows.labels.resize(room.chunk_rows());
+      while (rows.features.size() < rows.size() * 40) rows.features.push_back(ids++);
+      room.Add(rows);
+    }
+    EXPECT_EQ(ids == 40 * size_t{job.step_rows()}, rank == 16);
+    EXPECT_LT(ids / 2 * rank * sizeof(uint16_t), kMaxStepBytes * 2 / 3);
+  }
+}
+
 TEST(LotRoom, RepeatedIdsTakeNoRoom) { EXPECT_GE(IdsOfLot(257, 300, 40'000, 1 << 22), 1 << 22); }
 
 }  // namespace
