@@ -16,7 +16,7 @@ constexpr Duration kTimeToFindRoom = 2 * kSurveyInterval;
 constexpr Duration kTimeToPause = 2 * kSurveyInterval;
 // The pause outlasts the notice by this much, since the servers take a moment to end.
 constexpr Duration kTimeToLeave = 2 * kSurveyInterval;
-// The pause begins at most this long before the notice ends, so that it stays within the promise.
+// A pause that begins this long before the notice ends stays within the promise.
 constexpr Duration kEarliestPause = kPromise - 2 * kTimeToLeave;
 
 uint64_t StepsSaved(const pb::MasterState& state) {
@@ -70,7 +70,7 @@ LastCut::Need LastCut::ReviewShard(ShardId shard) {
     return Need::kNothing;
   }
   // The need only rises, unless a replica turns out to have a longer notice.
-  if (left > kEarliestPause + kTimeToLeave) risk.need = std::min(risk.need, Need::kSavePoint);
+  if (left > EarliestPause() + kTimeToLeave) risk.need = std::min(risk.need, Need::kSavePoint);
   // A notice that is too short for a copy and then a cut gets both at once.
   if (now - risk.since >= kTimeToFindRoom || left <= kStallLimit)
     risk.need = std::max(risk.need, Judge(shard, left));
@@ -83,8 +83,8 @@ bool LastCut::MastersAreAboutToGo() const {
   const Duration left = last->notice_ends - cluster_.clock.now();
   // Each report shifts the notice's end a little, and that must not lift the pause.
   if (cluster_.draft.pause() == kPauseForNotice)
-    return left > -kTimeToLeave && left <= kEarliestPause + kTimeToLeave;
-  return left > Duration{} && left <= kEarliestPause &&
+    return left > -kTimeToLeave && left <= EarliestPause() + kTimeToLeave;
+  return left > Duration{} && left <= EarliestPause() &&
          (cluster_.clock.Since(last->draining_since) >= kTimeToFindRoom || left <= kStallLimit);
 }
 
@@ -98,9 +98,14 @@ LastCut::Need LastCut::Judge(ShardId shard, Duration left) const {
     if (needed && 2 * *needed < left && left > kOneFault) return Need::kNothing;
     may_be_copied |= !needed;
   }
-  if (left <= kEarliestPause) return Need::kPause;
+  if (left <= EarliestPause()) return Need::kPause;
   // A cut that is begun just before the pause would only delay the one that follows.
-  return may_be_copied || left <= kEarliestPause + kOneFault ? Need::kNothing : Need::kSavePoint;
+  return may_be_copied || left <= EarliestPause() + kOneFault ? Need::kNothing : Need::kSavePoint;
+}
+
+// Where a save point takes longer than the promise allows, steps matter more than the stall.
+Duration LastCut::EarliestPause() const {
+  return std::max(kEarliestPause, took_ * 3 / 2 + kTimeToPause);
 }
 
 bool LastCut::IsUnmet() const {
@@ -121,6 +126,23 @@ bool LastCut::IsDue() const {
   if (!IsUnmet() || cluster_.clock.Since(ordered_.ordered) < kSurveyInterval) return false;
   return need_ != Need::kPause || resizer_.AllTasksHavePaused() ||
          cluster_.clock.Since(need_since_) >= kTimeToPause;
+}
+
+bool LastCut::ShouldStartOver() const {
+  if (need_ != Need::kPause || ordered_.ordered >= need_since_ || !IsDue() ||
+      StepsSaved(cluster_.draft) <= ordered_.steps) {
+    return false;
+  }
+  const Moment now = cluster_.clock.now();
+  const MachineView* for_masters = LastMachineForMasters(cluster_);
+  Moment ends = for_masters != nullptr ? for_masters->notice_ends : Moment::max();
+  for (const auto& [shard, risk] : risks_) ends = std::min(ends, risk.ends);
+  return std::max(took_, now - ordered_.ordered) < ends - now;
+}
+
+void LastCut::OnCutSaved() {
+  saved_ = ordered_;
+  if (need_ != Need::kPause) took_ = cluster_.clock.Since(ordered_.ordered);
 }
 
 void LastCut::OnCutOrdered() { ordered_ = {cluster_.clock.now(), StepsSaved(cluster_.draft)}; }

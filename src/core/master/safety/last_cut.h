@@ -27,7 +27,9 @@ class LastCut {
   bool IsDue() const;
   // Every cut counts, whatever it was begun for.
   void OnCutOrdered();
-  void OnCutSaved() { saved_ = ordered_; }
+  void OnCutSaved();
+  // The cut under way began before the pause, and lacks steps. There is time to begin again.
+  bool ShouldStartOver() const;
 
  private:
   enum class Need : uint8_t {
@@ -47,6 +49,7 @@ class LastCut {
     uint64_t steps = 0;
   };
 
+  Duration EarliestPause() const;
   bool IsUnmet() const;
   Need ReviewShard(ShardId shard);
   bool MastersAreAboutToGo() const;
@@ -60,6 +63,7 @@ class LastCut {
   Moment need_since_{};
   Contents ordered_;
   Contents saved_;
+  Duration took_{};  // The last save point that was made outside a pause.
 };
 
 }  // namespace nightjar
