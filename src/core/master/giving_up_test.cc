@@ -67,6 +67,24 @@ TEST(GivingUp, TheSilenceOfMostMachinesGetsFiveMinutes) {
   EXPECT_TRUE(cluster.IsContinued());
 }
 
+TEST(GivingUp, MachinesThatComeBackDoNotShortenTheWaitForTheOthers) {
+  for (const bool is_new_master : {false, true}) {
+    ContinuableCluster cluster;
+    for (size_t machine = 0; machine < 10; ++machine) {
+      if (machine != cluster.Worker(0).machine) cluster.Freeze(machine);
+    }
+    cluster.Run(100s);
+    for (size_t machine = 0; machine < 10; ++machine) {
+      if (std::ranges::count(cluster.ring, machine) == 0) cluster.Freeze(machine, false);
+    }
+    if (is_new_master) {
+      cluster.StopMaster();
+      cluster.StartMaster();
+    }
+    EXPECT_NEAR(cluster.SecondsUntilFailure(), 202, 3);
+  }
+}
+
 TEST(GivingUp, ANewMasterGoesOnWithTheWaitUnlessTheJobWasResumed) {
   for (const bool resumed : {false, true}) {
     ContinuableCluster cluster;

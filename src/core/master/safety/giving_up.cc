@@ -14,12 +14,19 @@ namespace {
 
 constexpr Duration kLongestSearch = 45s;  // For the save point, in storage that does not answer.
 
+// More machines report, apart from these, than these are. They must be sorted.
+template <typename Machines>
+bool AreOutnumbered(const Cluster& cluster, const Machines& these) {
+  int64_t others = 0;
+  for (MachineId id = 0; id < cluster.machines.size(); ++id)
+    others += cluster.Responsive(cluster.machines[id]) && !std::ranges::binary_search(these, id);
+  return others > std::ssize(these);
+}
+
 // When most machines fall silent together, the cause is more likely a power cut or the network than
 // their loss.
 bool MostMachinesReport(const Cluster& cluster, ShardId shard) {
-  const auto reports = [&](const MachineView& machine) { return cluster.Responsive(machine); };
-  return std::ranges::count_if(cluster.machines, reports) >
-         std::ssize(MachinesSilentWith(cluster, shard));
+  return AreOutnumbered(cluster, MachinesSilentWith(cluster, shard));
 }
 
 // A continuation redoes the training from the newest save point up to the loss.
@@ -52,6 +59,18 @@ bool AwaitsStorage(const Cluster& cluster) {
   return !search.unanswered_since || cluster.clock.Since(*search.unanswered_since) < kLongestSearch;
 }
 
+// A job that has opened has steps that its base lacks. A disk that has not been read may hold them,
+// and is awaited as for any lost shard.
+bool AwaitsUnreadDisk(const Cluster& cluster, ShardId shard) {
+  const ShardView& view = cluster.shards[shard];
+  const auto is_unread = [&](const pb::ReplicaDisk& disk) {
+    return !AtHome(cluster, disk) || !view.lack_base.contains(disk.server());
+  };
+  return cluster.draft.opened() &&
+         std::ranges::any_of(cluster.shard(shard).in_sync_disks(), is_unread) &&
+         cluster.clock.Since(view.last_present) < PatienceWithLostShard(cluster, shard);
+}
+
 // One machine may see other storage than the rest, so two servers must have failed to read the
 // part. Any other that reports may yet load it, or have a checkpoint of its own.
 std::optional<std::string> FindDamageToBase(const Cluster& cluster, ShardId shard) {
@@ -59,7 +78,8 @@ std::optional<std::string> FindDamageToBase(const Cluster& cluster, ShardId shar
   const auto may_have_data = [&](ServerId id) {
     return !lack_base.contains(id) && cluster.Responsive(cluster.servers[id]);
   };
-  if (lack_base.size() < 2 || std::ranges::any_of(cluster.map.ServersOf(shard), may_have_data)) {
+  if (lack_base.size() < 2 || std::ranges::any_of(cluster.map.ServersOf(shard), may_have_data) ||
+      AwaitsUnreadDisk(cluster, shard)) {
     return std::nullopt;
   }
   return lack_base.begin()->second;
@@ -119,16 +139,28 @@ bool MayFallBack(const Cluster& cluster) {
   return cluster.continuation.has_fallback && !cluster.draft.opened();
 }
 
+// Each server of some shard has been replaced as hung, as when storage is away.
+bool LoadingHangs(const Cluster& cluster) {
+  const auto has_hung = [&](ServerId id) { return cluster.attempt(Slot::Server(id)).stalls() > 0; };
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    if (std::ranges::all_of(cluster.map.ServersOf(shard), has_hung)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::vector<MachineId> MachinesSilentWith(const Cluster& cluster, ShardId shard) {
   const Moment before_loss = cluster.shards[shard].last_present - kPromise;
   const auto& known = cluster.shard(shard).silent_machines();
   const auto& disks = cluster.shard(shard).in_sync_disks();
+  // After a power cut, the first machines to come back must not shorten the wait for the others.
+  const bool were_most = !AreOutnumbered(cluster, known);
   std::vector<MachineId> silent;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     const MachineView& machine = cluster.machines[id];
-    if (cluster.Responsive(machine)) continue;
+    if (cluster.Responsive(machine) && !(were_most && std::ranges::binary_search(known, id)))
+      continue;
     const bool has_disk = std::ranges::count(disks, id, &pb::ReplicaDisk::machine) > 0;
     if (has_disk || cluster.HasWork(machine) ||
         (machine.heard && machine.last_heard >= before_loss) ||
@@ -179,6 +211,10 @@ void FailOrFallBack(StateEditor& state, const std::string& cause) {
 
 bool ReviewBase(StateEditor& state) {
   const Cluster& cluster = state.view();
+  if (MayFallBack(cluster) && cluster.draft.base_failure().empty() && LoadingHangs(cluster)) {
+    FailOrFallBack(state, "the new servers get nowhere with loading the save point");
+    return false;
+  }
   for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
     if (!cluster.draft.base_failure().empty()) break;
     if (const auto damage = FindDamageToBase(cluster, shard)) state.LoseBase(*damage);

@@ -10,7 +10,8 @@
 namespace nightjar {
 
 // The job's machines that do not report, in order, without those that had left it before the shard
-// went down. Every machine that the shard waits for is among them.
+// went down. Every machine that the shard waits for is among them. If they were most of the
+// machines, those that have come back stay listed.
 std::vector<MachineId> MachinesSilentWith(const Cluster& cluster, ShardId shard);
 
 // How long the shard's machines may stay silent before a continuation takes over.

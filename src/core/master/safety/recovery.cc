@@ -296,8 +296,12 @@ void EndWaitIfDue(StateEditor& state, ShardId shard) {
   // machines that this master has never heard, the wait of the masters before it counts too.
   const bool heard_one = census.away_for && *census.away_for < cluster.clock.now();
   const Duration all_away_for = heard_one ? std::min(waited, *census.away_for) : waited;
+  // A new master has yet to hear most machines, so it adds none to the silent ones.
+  const auto& known = cluster.shard(shard).silent_machines();
   state.NoteShardAwaited(shard, census.has_arrival ? Duration{} : all_away_for,
-                         MachinesSilentWith(cluster, shard));
+                         cluster.clock.now() < kStallLimit
+                             ? std::vector<MachineId>(known.begin(), known.end())
+                             : MachinesSilentWith(cluster, shard));
   if (census.has_arrival) return;
   // This master may be the deaf one, so it first lets another machine have a turn. And however long
   // its predecessors have waited, it listens for a while itself.
