@@ -7,3 +7,5 @@
 **Fix.** A category that the module neither embeds nor crosses may become the event time. That counts as a change of type, so nights are compared across it as across any other. A module finds columns by name, so they must stay, but may move.
 
 **Test.** `tests/bugs/modules/cross-blocks-event-time.py`, which failed before.
+
+**Left.** A custom worker does know its columns by place, so its series with a cross still cannot gain a column: `tests/bugs/columns/cross-keeps-worker-from-gaining-column.py`. Every reader relies on crosses coming last. The cure would be a stored order in which the client library shows the columns. We did not build it, and the refusal now names `--ignore`.

@@ -85,7 +85,7 @@ void AddIndexed(const py::object& array, TextColumn& column) {
 }
 
 void AddLists(const py::object& array, TextColumn& column) {
-  TextColumn items = column.Blank();
+  TextColumn items = column.ForItems();
   AddValues(array.attr("flatten")(), items);
   const py::object lengths =
       py::module_::import("pyarrow.compute").attr("list_value_length")(array);

@@ -130,7 +130,7 @@ void AddRareObject(const py::object& value, TextColumn& column) {
   }
   if (type == "UUID") return column.AddUuid(std::string(py::str(value)));
   // These have one spelling, which is also the one that a writer of logs gives them.
-  if (type == "Interval" || type == "IPv4Address" || type == "IPv6Address") {
+  if (type == "Interval" || type.starts_with("IPv4") || type.starts_with("IPv6")) {
     return column.AddText(std::string(py::str(value)));
   }
   if (is_scalar && AddNumpy(value, column)) return;
@@ -143,7 +143,7 @@ void AddRareObject(const py::object& value, TextColumn& column) {
   if (!py::isinstance<py::iterable>(value)) {
     column.Refuse("holds a value of the type " + type + ". Convert it to a string or a number");
   }
-  TextColumn items = column.Blank();
+  TextColumn items = column.ForItems();
   AddValues(value, items);
   column.AddList(items, 0, items.size());
 }

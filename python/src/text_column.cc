@@ -56,8 +56,15 @@ void TextColumn::AddDuration(double seconds) {
   AddText(std::isnan(seconds) ? "" : absl::StrFormat("PT%.9fS", seconds));
 }
 
-void TextColumn::AddList(const TextColumn& items, size_t begin, size_t end) {
+TextColumn TextColumn::ForItems() const {
   ThrowIfError(CheckTakesLists(*encoding_));
+  if (holds_items_) Refuse("holds lists within lists");
+  TextColumn items(*encoding_);
+  items.holds_items_ = true;
+  return items;
+}
+
+void TextColumn::AddList(const TextColumn& items, size_t begin, size_t end) {
   std::string list;
   for (size_t item = begin; item < end; ++item)
     AppendPackedItem(WithoutPadding(items[item]), list, EmptyItemOf(*encoding_));

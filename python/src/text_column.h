@@ -35,14 +35,14 @@ class TextColumn {
   // Adds one row, which lists the values of `items` from `begin` up to `end`.
   void AddList(const TextColumn& items, size_t begin, size_t end);
 
-  // An empty column, for the items of this one's lists or for its dictionary.
+  // An empty column, for this one's dictionary.
   TextColumn Blank() const {
-    constexpr int kDeepest = 8;  // A list that holds itself would overflow the stack.
-    if (depth_ == kDeepest) Refuse("holds lists within lists");
-    TextColumn inner(*encoding_);
-    inner.depth_ = depth_ + 1;
-    return inner;
+    TextColumn entries(*encoding_);
+    entries.holds_items_ = holds_items_;
+    return entries;
   }
+  // An empty column, for the items of this one's lists. Refuses lists where none belong.
+  TextColumn ForItems() const;
 
   // Call before adding 16-bit floats.
   void CheckHalves() const;
@@ -52,7 +52,7 @@ class TextColumn {
 
  private:
   const pb::ColumnEncoding* encoding_;
-  int depth_ = 0;
+  bool holds_items_ = false;
   Bytes text_;
   std::vector<size_t> starts_{0};
 };

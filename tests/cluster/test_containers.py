@@ -53,6 +53,13 @@ for value in object(), plain, named, unreadable, fractions.Fraction(1, 2), 3j, l
             assert name in str(error), error
         else:
             raise AssertionError(f"{name} took {value!r}")
+for nested in np.array(histories)[:, :, None], torch.tensor(histories)[:, None], [histories] * 3:
+    try:
+        score(history=nested)
+    except nightjar.Error as error:
+        assert "lists within lists" in str(error), error
+    else:
+        raise AssertionError(f"history took {nested!r}")
 
 one = {"ad": ads[:1], "price": prices[:1], "history": histories[:1]}
 assert score(**one, slot=np.arange(4)) == expected[:1] * 4

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "base/percent.h"
 #include "io/blob/expiry.h"
 #include "io/blob/kept_heads.h"
 #include "io/blob/parallel.h"
@@ -104,10 +105,25 @@ absl::Status CheckUnchanged(std::span<const BlobInfo> blobs, size_t most_connect
 }
 
 void SortNaturally(std::vector<BlobInfo>& blobs) {
-  const auto precedes = [](const BlobInfo& a, const BlobInfo& b) {
-    return IsNaturallyBefore(a.url, b.url);
+  // A web server escapes names, but they must come in the same order as from its disk.
+  const auto is_escaped = [](const BlobInfo& blob) {
+    return IsWebUrl(blob.url) && blob.url.find('%') != std::string::npos;
   };
-  if (!std::ranges::is_sorted(blobs, precedes)) std::ranges::sort(blobs, precedes);
+  if (std::ranges::none_of(blobs, is_escaped)) {
+    if (std::ranges::is_sorted(blobs, IsNaturallyBefore, &BlobInfo::url)) return;
+    std::ranges::sort(blobs, IsNaturallyBefore, &BlobInfo::url);
+    return;
+  }
+  using NamedBlob = std::pair<std::string, BlobInfo>;
+  std::vector<NamedBlob> named;
+  named.reserve(blobs.size());
+  for (BlobInfo& blob : blobs) {
+    std::string name = is_escaped(blob) ? PercentDecoded(blob.url) : blob.url;
+    named.emplace_back(std::move(name), std::move(blob));
+  }
+  std::ranges::stable_sort(named, IsNaturallyBefore, &NamedBlob::first);
+  std::ranges::transform(named, blobs.begin(),
+                         [](NamedBlob& one) { return std::move(one.second); });
 }
 
 absl::StatusOr<BlobListing> ListWithHidden(const std::string& url, const std::string& start) {

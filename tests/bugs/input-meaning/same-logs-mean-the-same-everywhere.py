@@ -92,6 +92,19 @@ def levels_follow_folders():
             yield f"{form} gave the level {own:.2f}, and the plainest form {levels[0]:.2f}"
 
 
+def files_keep_their_order():
+    """A web server escapes these names, and `predict` must print their rows as it does from a disk."""
+    names = ["a b", "a-b", "a.b", "a=b", "a1", "a:b", "a_b", "aä", "a~b"]
+    paths = set()
+    for place in "disk", "web", "s3":
+        for number, name in enumerate(names[:1] if rig.CONTROL else names):
+            frame = pd.DataFrame({"site": [f"s{number}"], "user": "u1"})
+            paths.add(deliver(place, f"order/{name}", frame, False))
+    printed = {path: tuple(scores("days0", path)) for path in paths}
+    if len(set(printed.values())) > 1:
+        yield f"the rows came in different orders: {printed}"
+
+
 def times_are_moments():
     """A night is trained in one form. Every form is then the same night, and scores alike."""
     frame = pd.DataFrame(impressions(31, range(24), 200, seed=SEED))  # Europe's clocks change.
@@ -186,5 +199,6 @@ def amounts_are_numbers():
             yield f"{form}: {fault}"
 
 
-faults = [*levels_follow_folders(), *times_are_moments(), *amounts_are_numbers()]
+faults = [*levels_follow_folders(), *files_keep_their_order()]
+faults += [*times_are_moments(), *amounts_are_numbers()]
 rig.conclude(faults, f"{len(faults)} forms differ: {'; '.join(faults)}")

@@ -158,7 +158,10 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       const bool implausible = moment && moment->year == 1970 &&
                                (!encoding_.declared() || encoding_.lacks_1970()) &&
                                ParseNumber(text, kMaxBucketedNumber) > 0;
-      if (!moment || implausible) return EncodeMisfit(text);
+      // 2024091618 is an hour, or a Unix time in 2034. Only logs with Unix times settle that.
+      const bool is_unclear = encoding_.lacks_1970() && !encoding_.has_numbers() &&
+                              MayBeHourOrUnixTime(text, encoding_.digits());
+      if (!moment || implausible || is_unclear) return EncodeMisfit(text);
       if (encoding_.reads_literals() && !encoding_.declared() && !IsPlausible(*moment))
         return empty_;
       if (keeps_days_ && moment->weekday && IsPlausible(*moment)) return moment->date;

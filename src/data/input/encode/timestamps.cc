@@ -235,6 +235,12 @@ std::optional<CalendarTime> ParseTimestamp(std::string_view text,
   return ParseCompact(text, digits == pb::ColumnEncoding::YYYYMMDD);
 }
 
+bool MayBeHourOrUnixTime(std::string_view text, pb::ColumnEncoding::Digits digits) {
+  if (text.size() != 10 || digits == pb::ColumnEncoding::YYYYMMDD || !text.starts_with("20"))
+    return false;
+  return ParseCompact(text, /*has_century=*/true).has_value();
+}
+
 std::optional<int> ParseZone(std::string_view text, absl::CivilMinute time) {
   Take(text, ' ');
   const bool universal = TakePrefix(text, "UTC") || TakePrefix(text, "GMT") || Take(text, 'Z');

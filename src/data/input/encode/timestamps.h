@@ -28,6 +28,9 @@ inline bool IsPlausible(const CalendarTime& moment) {
 std::optional<CalendarTime> ParseTimestamp(std::string_view text,
                                            pb::ColumnEncoding::Digits digits);
 
+// Whether `digits` reads it as a Unix time, although it also spells a date and an hour.
+bool MayBeHourOrUnixTime(std::string_view text, pb::ColumnEncoding::Digits digits);
+
 // How many minutes the zone after a written time is ahead of UTC, if that is a zone: Z, +01:00, or
 // Europe/Berlin. An offset counts, whatever name follows it. An abbreviation by itself gives 0,
 // since IST or CST may be any of several zones.

@@ -11,15 +11,20 @@
 namespace nightjar {
 namespace {
 
-// A declared column of times may count seconds from the start of a log.
-bool LacksTimesOf1970(std::span<const std::string> values, const pb::ColumnEncoding& encoding) {
+// Notes which numbers the column has had as times. A declared one may count seconds from the start
+// of a log, and so lie in 1970.
+void NoteNumbersAmongTimes(std::span<const std::string> values, pb::ColumnEncoding& encoding) {
   bool has_times = false;
+  bool has_1970 = false;
   for (const std::string& text : values) {
     const std::optional<CalendarTime> moment = ParseTimestamp(text, encoding.digits());
-    if (moment && moment->year == 1970 && ParseNumber(text, kMaxBucketedNumber) > 0) return false;
-    has_times |= moment.has_value();
+    if (!moment) continue;
+    has_times = true;
+    if (!(ParseNumber(text, kMaxBucketedNumber) > 0)) continue;
+    has_1970 |= moment->year == 1970;
+    if (!MayBeHourOrUnixTime(text, encoding.digits())) encoding.set_has_numbers(true);
   }
-  return has_times;
+  if (has_times) encoding.set_lacks_1970(!has_1970);
 }
 
 }  // namespace
@@ -35,8 +40,7 @@ void NoteForScorers(const TextSample& sample, const pb::InputSpec* previous, pb:
     const size_t first = first_of_source.try_emplace(encoding.source(), column++).first->second;
     if (encoding.type() == pb::ColumnEncoding::HOUR ||
         encoding.type() == pb::ColumnEncoding::WEEKDAY) {
-      encoding.set_lacks_1970(encoding.declared() &&
-                              LacksTimesOf1970(sample.columns[first], encoding));
+      NoteNumbersAmongTimes(sample.columns[first], encoding);
     }
     const bool is_list = encoding.type() == pb::ColumnEncoding::LIST;
     if (!is_list && encoding.type() != pb::ColumnEncoding::CATEGORY) continue;
