@@ -44,4 +44,6 @@ An item or a number *tells* a column of the table if that column explains nine t
 
 That left one day at 0.92 or 0.93. The oldest rows leave the probe first, so after a week it had no row of its first day. A probe with entries now spares the newest twelve rows of each weekday.
 
-**Left.** An item that only some of Saturday's rows have is not found. Nor would a module's Unix time be, once the probe spans two weeks, so a module with `Numbers` is [still refused the table](module-levels.md#raw-numbers-were-taken-out).
+**A number that only grows.** In a young series each weekday is one date, so the days since launch seemed to tell the weekday. That took a first Monday from 1.03 to 1.37. Such a number is now left alone if it has risen or fallen on five days running, which gives 1.05. We first demanded only two days. A sine then counted on some nights and not on others, and a series that began on a Thursday was 13% off. With five, that series is right on the days that it has had. But the growing number is then swapped on its first Sunday, which gives 1.33 where it gave 1.21. A weekday's number from 0 to 6 has the same rows as the days since launch in a first week from Monday, and is up to 12% off in the second.
+
+**Left.** A plain column of numbers is not swapped, so the hour of the week put `lr` at 1.27. An item that only some of Saturday's rows have is not found. Nor would a module's Unix time be, once the probe spans two weeks, so a module with `Numbers` is [still refused the table](module-levels.md#raw-numbers-were-taken-out).

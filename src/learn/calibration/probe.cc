@@ -72,6 +72,21 @@ double GoldenDraw(size_t number) {
   return std::fmod(static_cast<double>(number + 1) * std::numbers::phi, 1);
 }
 
+// From its third week on, a series' probe has several dates of some weekdays.
+YoungWeek YoungWeekOf(const pb::LevelTable& table) {
+  constexpr int kDaysOfYoungSeries = 13;
+  constexpr int kWeekdayOfDayZero = 4;
+  const pb::TablePlan& plan = table.plan();
+  const std::optional<int> column = CellTimes(table, plan).planned().weekdays;
+  const int first = table.cells().empty() ? plan.day() : table.cells(0).day();
+  if (!column || plan.day() - first >= kDaysOfYoungSeries) return {};
+  YoungWeek week{.place = plan.places(*column)};
+  const auto& values = table.columns(static_cast<int>(plan.columns(*column))).values();
+  for (int day = plan.day() + 1; week.weekdays.size() < 7; ++day)
+    week.weekdays.push_back(values[(day + kWeekdayOfDayZero) % 7].feature());
+  return week;
+}
+
 // Scores sets of rows, and returns the level of each.
 class ProbeScorer {
  public:
@@ -199,8 +214,8 @@ pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
   // The effects of the table's columns are measured apart, so they must be no part of the renewal.
   // The rows before and after it therefore get the same values, or a single one if their numbers
   // differ or their entries tell the value. A new probe has no rows from before.
-  const TellingEntries telling(all,
-                               {plan.places().data(), static_cast<size_t>(plan.places_size())});
+  const TellingEntries telling(all, {plan.places().data(), static_cast<size_t>(plan.places_size())},
+                               YoungWeekOf(table));
   Rows before = RowsFrom(all, 0, std::ssize(renewed.labels) - table.probe().growth());
   if (before.size() == 0) before = renewed;
   Rows after = renewed;

@@ -12,6 +12,17 @@ namespace {
 
 size_t FirstEntryOf(const Rows& rows, size_t row) { return row == 0 ? 0 : rows.row_ends[row - 1]; }
 
+// Whether each day's number is a step further from the first. A weekly wave can do that for four.
+bool IsTrend(std::span<const double> numbers) {
+  constexpr double kLeastShareOfStep = 0.01;
+  if (numbers.size() <= 4) return false;
+  const double way = numbers.back() - numbers.front();
+  const auto stays = [&](double one, double next) {
+    return (next - one) * way <= kLeastShareOfStep * way * way;
+  };
+  return std::ranges::adjacent_find(numbers, stays) == numbers.end();
+}
+
 // The variance of some numbers, and how much of it lies within their groups.
 class GroupedVariance {
  public:
@@ -42,7 +53,9 @@ class GroupedVariance {
 
 }  // namespace
 
-TellingEntries::TellingEntries(const Rows& rows, std::span<const uint32_t> places) : rows_(rows) {
+TellingEntries::TellingEntries(const Rows& rows, std::span<const uint32_t> places,
+                               const YoungWeek& week)
+    : rows_(rows) {
   if (rows.features.empty()) return;
   absl::flat_hash_set<uint64_t> seen;
   for (size_t row = 0; row < rows.size(); ++row) {
@@ -52,10 +65,11 @@ TellingEntries::TellingEntries(const Rows& rows, std::span<const uint32_t> place
       hash = HashWord(hash, rows.features[at] ^ std::bit_cast<uint32_t>(rows.values[at]));
     if (seen.insert(hash).second) distinct_.push_back(row);
   }
-  for (const uint32_t place : places) FindTelling(place);
+  for (const uint32_t place : places)
+    FindTelling(place, place == week.place ? week.weekdays : std::span<const Feature>());
 }
 
-void TellingEntries::FindTelling(uint32_t place) {
+void TellingEntries::FindTelling(uint32_t place, std::span<const Feature> days_in_order) {
   constexpr double kFewestRows = 8;
   struct Sums {
     double rows = 0;
@@ -88,7 +102,11 @@ void TellingEntries::FindTelling(uint32_t place) {
       const double having = by_value.contains(value) ? by_value.at(value).rows : 0;
       presence.AddGroup(size, having, having);
     }
-    if (presence.IsExplainedByGroups() || numbers.IsExplainedByGroups())
+    std::vector<double> means;
+    for (const Feature day : days_in_order) {
+      if (by_value.contains(day)) means.push_back(by_value.at(day).numbers / by_value.at(day).rows);
+    }
+    if (presence.IsExplainedByGroups() || (numbers.IsExplainedByGroups() && !IsTrend(means)))
       telling_.try_emplace(entry, Telling{place, presence.IsExplainedByGroups()});
   }
 }

@@ -14,11 +14,18 @@
 
 namespace nightjar {
 
+// In a young series each weekday is a single date, so a number that only grows, such as a time,
+// seems to tell the weekday too. The order of the days shows it up.
+struct YoungWeek {
+  uint32_t place = 0;             // Of the weekday's column.
+  std::vector<Feature> weekdays;  // The latest comes last. Empty if the series is not young.
+};
+
 class TellingEntries {
  public:
   // `places` are the table's columns in `rows`, which must outlive it. An entry that tells several
   // columns belongs to the first, so that its effect counts once.
-  TellingEntries(const Rows& rows, std::span<const uint32_t> places);
+  TellingEntries(const Rows& rows, std::span<const uint32_t> places, const YoungWeek& week = {});
 
   bool Tell(uint32_t place) const;
 
@@ -31,7 +38,7 @@ class TellingEntries {
     bool by_presence;  // Otherwise by its number.
   };
 
-  void FindTelling(uint32_t place);
+  void FindTelling(uint32_t place, std::span<const Feature> days_in_order);
   const Telling* Find(Feature entry, uint32_t place) const;
 
   const Rows& rows_;

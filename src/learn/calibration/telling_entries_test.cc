@@ -54,6 +54,17 @@ TEST(TellingEntries, CountForOneColumnOnly) {
   EXPECT_FALSE(telling.Tell(1));
 }
 
+TEST(TellingEntries, ANumberThatHasOnlyGrownInAYoungSeriesTellsNothing) {
+  const Rows week = RowsOfWeek(true);
+  const auto first_number_under = [&](const YoungWeek& order) {
+    Rows given = week;
+    TellingEntries(week, std::span(kBothColumns).subspan(0, 1), order).GiveValue(0, 5, given);
+    return given.values[1];
+  };
+  EXPECT_EQ(first_number_under({0, {0, 1, 2, 3, 4, 5, 6}}), 0);
+  EXPECT_EQ(first_number_under({0, {1, 2, 3, 4, 5, 6, 0}}), 5);
+}
+
 TEST(TellingEntries, NeitherChanceNorCopiesOfAHeavyRowTell) {
   Rows rows = RowsOfWeek(false);
   for (int copy = 0; copy < 50; ++copy) {
