@@ -30,3 +30,10 @@ A model that had not written commit 2f1ae892 read every test that it changed or 
 ## The count of reasons in `test_every_label_is_judged_wherever_it_stands`
 
 It counted the words "and the previous model's is" in all that the command printed, and demanded one for each label. One run on a busy machine printed them six times for three labels, while the refused version's record had each once. We did not trace the second printing. The test now counts within the last `worse:` line, and still demands exactly one for each label. It also checks the levels of its first night now, and runs with a module too.
+
+## Shuffled columns are now refused before training
+
+| Test | It demanded | It demands |
+| --- | --- | --- |
+| `gate/shuffled-columns-pass.py` | A refusal, or a loss at most 2% higher | A refusal |
+| `test_shuffled_columns_are_refused_without_held_out_rows` | Exit 3 for `worse` | Exit 2 for `slices`, and with `--accept slices` the same as before |

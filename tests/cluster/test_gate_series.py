@@ -96,7 +96,8 @@ def test_shuffled_columns_are_refused_without_held_out_rows(lab):
     assert train(lab, data=write(site.day(0), lab.folder / "first.csv"), init="model")[0] == 0
     check, spoil = FAULTS["two columns shuffled"]
     data = write(spoil(site.day(1)), lab.folder / "second.csv")
-    assert train(lab, data=data, init="model")[:2] == (3, [check])
+    assert train(lab, data=data, init="model")[:2] == (2, ["slices"])
+    assert train(lab, data=data, init="model", accept="slices")[:2] == (3, [check])
 
 
 def test_a_night_without_init_does_not_end_a_series(lab):

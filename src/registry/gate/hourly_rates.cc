@@ -191,13 +191,12 @@ std::string DescribeClickRate(const OddHours& odd) {
                          NameOfHours(odd.hours), 100 * odd.rate, 100 * odd.usual);
 }
 
-void KeepOnlySlicesOfHours(const pb::InputSpec& spec, pb::Night& job) {
-  std::string kept;
+void KeepOnlySlicesOfHours(const pb::InputSpec& spec, std::string kept, pb::Night& job) {
   for (const pb::HourCount& clock : job.hours()) {
     const std::optional<int> place = PlaceOfClock(spec, clock);
-    if (place && !std::has_single_bit(job.job_hours())) {
-      kept += SlicesOfColumn(job.slices().tallies(), ColumnKey(spec, *place));
-    }
+    if (!place || std::has_single_bit(job.job_hours())) continue;
+    const uint32_t key = ColumnKey(spec, *place);
+    if (SlicesOfColumn(kept, key).empty()) kept += SlicesOfColumn(job.slices().tallies(), key);
   }
   job.clear_slices();
   if (!kept.empty()) job.mutable_slices()->set_tallies(kept);

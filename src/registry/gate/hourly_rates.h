@@ -31,7 +31,8 @@ std::string NameOfHours(uint32_t hours);
 // The reason for a refusal.
 std::string DescribeClickRate(const OddHours& odd);
 
-// Drops the slices of a job that is too old for slices.h, except those that tell its hours apart.
-void KeepOnlySlicesOfHours(const pb::InputSpec& spec, pb::Night& job);
+// Drops the slices of a job that is too old for slices.h, except the tallies in `kept` and those
+// that tell its hours apart.
+void KeepOnlySlicesOfHours(const pb::InputSpec& spec, std::string kept, pb::Night& job);
 
 }  // namespace nightjar

@@ -61,4 +61,23 @@ double LiftOfPartitions(const pb::InputSpec& spec, const std::string& url,
   return strongest;
 }
 
+std::vector<std::string> SlicesToKeepOfPartitions(const pb::InputSpec& spec, const Nights& jobs) {
+  constexpr size_t kMostPartitions = 32;
+  constexpr int kMostJobsAgo = 7 * 24;
+  std::map<uint32_t, std::pair<size_t, int>> fullest;  // By column: its values, and their job.
+  for (int job = std::max(jobs.size() - kMostJobsAgo, 0); job < jobs.size(); ++job) {
+    for (const auto& [key, column] : UnpackSlices(jobs[job].slices()))
+      fullest[key] = std::max(fullest[key], {column.values.size(), job});
+  }
+  std::vector<std::string> kept(jobs.size());
+  for (int column = 0; column < std::min(PlainColumns(spec), spec.encodings_size()); ++column) {
+    const uint32_t key = ColumnKey(spec, column);
+    const auto [values, job] = fullest[key];
+    const bool is_category = spec.encodings(column).type() == pb::ColumnEncoding::CATEGORY;
+    if (is_category && values > 1 && values <= kMostPartitions)
+      kept[job] += SlicesOfColumn(jobs[job].slices().tallies(), key);
+  }
+  return kept;
+}
+
 }  // namespace nightjar

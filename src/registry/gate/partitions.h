@@ -3,6 +3,7 @@
 #pragma once
 
 #include "job/job.pb.h"
+#include "registry/gate/series.h"
 
 namespace nightjar {
 
@@ -11,5 +12,11 @@ namespace nightjar {
 // that of any of its files, and `plan` has its slices.
 double LiftOfPartitions(const pb::InputSpec& spec, const std::string& url,
                         const pb::GatePlan& plan);
+
+// Old jobs lose their slices. But where partitions now come in separate jobs, only an old job shows
+// them side by side, until the series has seen each hour of each alone. So this returns the tallies
+// that each job must keep: for each column of few values, those of the latest job that had the
+// most.
+std::vector<std::string> SlicesToKeepOfPartitions(const pb::InputSpec& spec, const Nights& jobs);
 
 }  // namespace nightjar

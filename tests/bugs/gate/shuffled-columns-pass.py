@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """In a second night without --eval, two of six columns that predict clicks are on the wrong rows. The
-gate may miss that, if the loss on sound rows rises by at most 2%. A limit: see docs/reference/limits.md.
---control shuffles all six, which must be refused.
+gate must refuse that night.
+
+--control shuffles all six, which must be refused too.
 """
 
 import json
@@ -35,6 +36,6 @@ with scratch():
         end(0 if "quality gate" in second.stderr else 2, said(second))
     after = loss()
     end(
-        int(CONTROL or after > 1.02 * before),
+        1,
         f"it was published, and the loss on sound rows went from {before:.4f} to {after:.4f}",
     )
