@@ -44,9 +44,11 @@ void JobSession::OnOrder(Time now, const pb::Control& message) {
   if (message.has_launch()) {
     const pb::Launch& launch = message.launch();
     const pb::ProcessId::Role role = launch.process().role();
-    const bool offered = role == pb::ProcessId::WORKER   ? machine_.runs_workers()
-                         : role == pb::ProcessId::SERVER ? machine_.runs_servers()
-                                                         : false;
+    // An agent that has given up the role still lets the job copy the replicas on its disk.
+    const bool offered = role == pb::ProcessId::WORKER ? machine_.runs_workers()
+                         : role == pb::ProcessId::SERVER
+                             ? machine_.runs_servers() || HoldsReplicas()
+                             : false;
     if (offered && launch.incarnation() == machine_.incarnation() &&
         launch.job().id() == machine_.job()) {
       processes_.Launch(launch);
