@@ -67,7 +67,8 @@ def test_no_hour_may_have_the_rate_of_another(lab, has_times):
     for hour in range(24, 24 + 9):
         site.trains([hour])
     assert "in the hour 9, " in site.refuses([24 + 9], clicks=0.5)
-    assert "in the hours 9-11, " in site.refuses(range(24 + 9, 24 + 12), clicks=0.5)
+    said = site.refuses(range(24 + 9, 24 + 12), clicks=0.5)
+    assert all(f"in the hour {hour}, " in said for hour in (9, 10, 11))
     for hour in 9, 10, 11, 13:
         site.write(24 + hour)
     assert "in the hour 12, " in site.refuses([24 + 12], clicks=0.5)

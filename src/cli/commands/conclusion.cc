@@ -23,11 +23,19 @@ absl::Status LeaveModelUnchanged(const JobOptions& options) {
   return options.no_publish ? CheckNoRefusalAwaitsPromotion(options.out) : absl::OkStatus();
 }
 
+void PrintReport(const JobRequest& request, const Manifest& version) {
+  if (request.ending == nullptr) {
+    std::cout << version.text;
+  } else {
+    request.ending->report = version.text;
+  }
+}
+
 absl::Status ConcludeHeld(const JobRequest& request, const pb::JobSpec& job) {
   NJ_RETURN_IF_ERROR(CheckHolder(job.out(), job.init() == job.out() ? job.init_job() : ""));
   std::cerr << "The model already holds these files' rows, so it is unchanged. To train on them "
                "again, add --accept overlap.\n";
-  return ConcludeWithoutTraining(request);
+  return ConcludeWithoutTraining(request, job.init_job());
 }
 
 absl::Status ConcludeSuccess(const JobRequest& request, const pb::JobSpec& job,
@@ -45,7 +53,7 @@ absl::Status ConcludeSuccess(const JobRequest& request, const pb::JobSpec& job,
   if (job.no_publish() && result.is_in_model())
     NJ_RETURN_IF_ERROR(LeaveModelUnchanged(request.job));
   if (request.json) {
-    if (request.is_last_job) std::cout << result.version.text;
+    PrintReport(request, result.version);
   } else {
     AnnounceSkippedLines(job, outcome);
     AnnounceResult(job, result, request.replayed);
@@ -103,11 +111,12 @@ Conclusion Conclude(const JobRequest& request, const pb::JobSpec& job,
   return {absl::UnknownError("the job failed: " + why)};
 }
 
-absl::Status ConcludeWithoutTraining(const JobRequest& request) {
+absl::Status ConcludeWithoutTraining(const JobRequest& request, const std::string& holder) {
   NJ_RETURN_IF_ERROR(LeaveModelUnchanged(request.job));
-  if (!request.json || !request.is_last_job) return absl::OkStatus();
+  if (request.ending != nullptr) request.ending->holder = holder;
+  if (!request.json) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(request.job.out));
-  std::cout << current.text;
+  PrintReport(request, current);
   return absl::OkStatus();
 }
 

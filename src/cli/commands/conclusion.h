@@ -15,7 +15,7 @@ struct Conclusion {
 Conclusion Conclude(const JobRequest& request, const pb::JobSpec& job,
                     const pb::JobStatus& outcome);
 
-// For a request whose input the current model already holds.
-absl::Status ConcludeWithoutTraining(const JobRequest& request);
+// For a request whose input the current model already holds, as the model of `holder` did.
+absl::Status ConcludeWithoutTraining(const JobRequest& request, const std::string& holder);
 
 }  // namespace nightjar

@@ -12,7 +12,8 @@
 #include "cli/roles/spawn.h"
 #include "cli/submit/option_table.h"
 #include "cluster/store/job_store.h"
-#include "io/blob/blob.h"
+#include "data/input/plan/listing.h"
+#include "io/blob/parallel.h"
 #include "io/os/logins.h"
 #include "registry/model_io/fingerprint.h"
 #include "registry/model_io/input_history.h"
@@ -120,12 +121,34 @@ std::string ValueToPassOn(const std::string& option, const std::string& value) {
   return absl::FormatTime(absl::RFC3339_full, absl::FromUnixMillis(deadline), absl::UTCTimeZone());
 }
 
+// The night's paths that still exist. A job of --only-new has one for each of its files.
+absl::StatusOr<std::vector<std::string>> PathsLeft(const ReplayOptions& options,
+                                                   const pb::TrainedNight& night) {
+  std::vector<std::string> paths(night.data().begin(), night.data().end());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(paths.size(), [&](size_t i) {
+    const absl::Status listed = ListGrowingInput({paths[i]}).status();
+    if (absl::IsNotFound(listed)) paths[i].clear();
+    return IsTransient(listed) ? listed : absl::OkStatus();
+  }));
+  const auto gone = std::ranges::find(paths, "");
+  if (gone != paths.end() && std::ranges::count(options.shortened, night.job()) == 0) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        night.data(static_cast<int>(gone - paths.begin())), ", which job ", night.job(),
+        " trained, has gone, so the current model stays. Bring it back or, to go on without its "
+        "rows, add --fewer-files ",
+        night.job()));
+  }
+  std::erase(paths, "");
+  return paths;
+}
+
 // Returns the candidate.
 absl::StatusOr<Manifest> TrainAgain(const ReplayOptions& options, const Manifest& parent,
-                                    const pb::TrainedNight& night) {
+                                    const pb::TrainedNight& night,
+                                    const std::vector<std::string>& paths) {
   std::vector<std::string> words{"train", "--replayed", "--out=" + WithLogin(options.model),
                                  "--init=" + WithLogin(VersionUrl(options.model, parent.number))};
-  for (const std::string& path : night.data()) words.push_back("--data=" + path);
+  for (const std::string& path : paths) words.push_back("--data=" + path);
   words.insert(words.end(), night.arguments().begin(), night.arguments().end());
   for (const auto& [name, value] : options.fallbacks) {
     const std::string start = absl::StrCat("--", name, "=");
@@ -154,7 +177,7 @@ absl::StatusOr<Manifest> TrainAgain(const ReplayOptions& options, const Manifest
       continue;
     }
     NJ_ASSIGN_OR_RETURN(const auto history, ReadInputHistory(options.model, version));
-    if (HaveSamePaths(*NightsOf(history).back(), night)) return version;
+    if (std::ranges::equal(NightsOf(history).back()->data(), paths)) return version;
   }
   return absl::FailedPreconditionError("the night left no candidate; run the command again");
 }
@@ -345,10 +368,19 @@ absl::Status Replay(const ReplayOptions& options, int64_t deadline_unix_ms) {
   NJ_ASSIGN_OR_RETURN(Manifest latest, ReadManifest(VersionUrl(options.model, options.version)));
   NJ_ASSIGN_OR_RETURN(const Manifest last, FindLastVersion(options.model, current, latest));
   NJ_ASSIGN_OR_RETURN(const pb::InputHistory history, ReadInputHistory(options.model, last));
-  NJ_ASSIGN_OR_RETURN(const NightList nights, NightsAfter(options, latest, history));
+  NJ_ASSIGN_OR_RETURN(NightList nights, NightsAfter(options, latest, history));
+  std::map<const pb::TrainedNight*, std::vector<std::string>> paths;
+  for (const pb::TrainedNight* night : nights) {
+    NJ_ASSIGN_OR_RETURN(paths[night], PathsLeft(options, *night));
+  }
+  std::erase_if(nights, [&](const pb::TrainedNight* night) { return paths[night].empty(); });
+  if (nights.empty()) {
+    return absl::InvalidArgumentError(absl::StrCat("no file is left of the nights after version ",
+                                                   options.version, ", so roll back to it"));
+  }
   for (size_t done = 0; const pb::TrainedNight* night : nights) {
     absl::FPrintF(stderr, "Night %d of %d: %s\n", ++done, nights.size(), night->data(0));
-    NJ_ASSIGN_OR_RETURN(latest, TrainAgain(options, latest, *night));
+    NJ_ASSIGN_OR_RETURN(latest, TrainAgain(options, latest, *night, paths[night]));
     NJ_RETURN_IF_ERROR(CheckNoNewOverlap(options, std::span(nights).first(done), latest));
     const auto last_reader =
         std::find_if(history.nights().rbegin(), history.nights().rend(),

@@ -180,7 +180,9 @@ absl::Status TrainOnAgents(const JobRequest& request, TrainGuard& guard) {
                       JobStore::Open(request.store, secret, request.store_access));
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, std::nullopt));
   AnnounceJob(submission);
-  if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
+  if (submission.kind == Submission::kHeld) {
+    return ConcludeWithoutTraining(request, submission.job.id());
+  }
   std::string job = submission.job.id();
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store), submission.job, job, nullptr, guard));
@@ -198,7 +200,9 @@ absl::Status RunInFolder(const JobRequest& request, const StateFolder& folder, T
   NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(folder.store_url(), secret));
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, folder));
   AnnounceJob(submission);
-  if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
+  if (submission.kind == Submission::kHeld) {
+    return ConcludeWithoutTraining(request, submission.job.id());
+  }
   has_job = true;
   std::string job = submission.job.id();
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
@@ -259,10 +263,12 @@ absl::Status TrainLocally(const JobRequest& request, TrainGuard& guard) {
 absl::Status Train(const JobRequest& request, TrainGuard& guard) {
   const auto train = [&](const JobRequest& job) {
     absl::Status result = job.store.empty() ? TrainLocally(job, guard) : TrainOnAgents(job, guard);
-    if (!job.is_last_job) guard.OnJobEnded();
+    if (job.ending != nullptr) guard.OnJobEnded();
     return result;
   };
-  absl::Status result = request.job.only_new ? TrainNewFiles(request, train) : train(request);
+  // `replay` has chosen the files of a job of --only-new.
+  absl::Status result =
+      request.job.only_new && !request.replayed ? TrainNewFiles(request, train) : train(request);
   if (request.json) std::cout << RefusalReport(result).value_or("");
   return result;
 }

@@ -1,4 +1,7 @@
-// `train --only-new`, which runs a job for each group of cli/submit/new_files.h.
+// `train --only-new`, which divides the files of cli/submit/new_files.h into jobs.
+//
+// Deliveries share a job only if each looks sound by itself. Any other gets a job of its own, so
+// that a bad one neither passes among good ones nor holds them up.
 #pragma once
 
 #include <absl/functional/function_ref.h>

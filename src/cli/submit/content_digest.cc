@@ -5,8 +5,10 @@
 
 #include <algorithm>
 
+#include "data/input/encode/raw_numbers.h"
 #include "data/input/read/tallying_reader.h"
 #include "io/blob/parallel.h"
+#include "registry/model_io/file_details.h"
 #include "registry/model_io/fingerprint.h"
 #include "registry/model_io/id_prints.h"
 
@@ -33,20 +35,26 @@ absl::StatusOr<std::string> SampleBytes(const BlobInfo& file, bool is_first) {
   return bytes;
 }
 
-// What a night has recorded of the rows of its file `index`, and of their ids if `spec` has the
-// same.
+// What a night has recorded of the rows of its file `index`, and of their ids and their details
+// if `spec` reads the same.
 uint64_t RecordedDigest(const pb::TrainedNight& night, int index, const pb::InputSpec& spec) {
   const bool has_ids = HasSameIds(night, spec) && index < night.ids().file_digests_size();
-  return night.file_digests(index) + (has_ids ? night.ids().file_digests(index) : 0);
+  const bool has_details = night.detail_columns() == DetailHasher(spec).columns_digest();
+  return night.file_digests(index) + (has_ids ? night.ids().file_digests(index) : 0) +
+         (has_details ? DetailsOfFile(night, index) : 0);
 }
 
 struct RowsDigest {
-  std::array<uint64_t, 3>
-      values;            // As RecordedDigest gives them: without ids, and with either hash.
+  // As RecordedDigest gives them: without ids, and with either hash.
+  std::array<uint64_t, 3> values;
   uint64_t damaged = 0;  // Records that are no part of them.
+  uint64_t details = 0;  // What RecordedDigest may add to any.
 
   bool IsAmong(const std::vector<uint64_t>& recorded) const {
-    return std::ranges::find_first_of(recorded, values) != recorded.end();
+    const auto equals = [&](uint64_t one, uint64_t value) {
+      return one == value || one == value + details;
+    };
+    return std::ranges::find_first_of(recorded, values, equals) != recorded.end();
   }
 };
 
@@ -67,7 +75,8 @@ absl::StatusOr<RowsDigest> DigestRowsOf(const BlobInfo& file, const pb::InputSpe
     return of_rows + night.ids().file_digests(0);
   };
   return RowsDigest{{of_rows, with_ids(IdTally::kOwn), with_ids(IdTally::kFirstHash)},
-                    records - prints.rows()};
+                    records - prints.rows(),
+                    static_cast<uint64_t>(tallies.TotalsOf(DetailFileKey(FileKey(file.url))).sum)};
 }
 
 // On S3, a file's version is itself a digest.
@@ -93,6 +102,17 @@ uint64_t DigestOfInodes(const std::vector<Inode>& inodes) {
   return XXH3_64bits(inodes.data(), inodes.size() * sizeof(Inode)) | 1;
 }
 
+// The way to read `spec` that gives the details which the night's workers read.
+std::optional<pb::InputSpec> WithDetailsOf(const pb::TrainedNight& night, const pb::InputSpec& spec,
+                                           const pb::ModuleSpec& module) {
+  if (!HasFileDetails(night)) return std::nullopt;
+  for (const pb::InputSpec& way :
+       {WithLabelsOf(module, spec), WithLabelsOf(module, WithRawNumbers(spec)), spec}) {
+    if (DetailHasher(way).columns_digest() == night.detail_columns()) return way;
+  }
+  return std::nullopt;
+}
+
 enum class FileMatch : uint8_t {
   kRepeated,  // A night has trained it.
   kChanged,   // It has since grown, or been corrected.
@@ -108,7 +128,7 @@ struct TrainedFile {
   absl::StatusOr<FileMatch> Match(const BlobInfo& file, const pb::InputSpec& spec) const {
     if (untouched) return FileMatch::kRepeated;
     if (digests.empty()) return FileMatch::kUnproven;
-    NJ_ASSIGN_OR_RETURN(const RowsDigest digest, DigestRowsOf(file, spec));
+    NJ_ASSIGN_OR_RETURN(const RowsDigest digest, DigestRowsOf(file, WithFurtherLabels(spec)));
     if (digest.IsAmong(digests)) return FileMatch::kRepeated;
     return comparable ? FileMatch::kChanged : FileMatch::kUnproven;
   }
@@ -127,6 +147,7 @@ std::vector<TrainedFile> FindTrainedFiles(const NightList& nights, const InputSu
     indexes[IdentifyFile(input.files[i])] = i;
   }
   const pb::Fingerprint tonight = EmptyPrint(input.spec);
+  const pb::InputSpec spec = WithFurtherLabels(input.spec);
   for (const pb::TrainedNight* night : nights) {
     std::vector<size_t> own;
     std::vector<Inode> own_inodes;
@@ -136,7 +157,7 @@ std::vector<TrainedFile> FindTrainedFiles(const NightList& nights, const InputSu
       own.push_back(found->second);
       own_inodes.push_back(inodes[found->second]);
       if (i >= night->file_digests_size()) continue;
-      trained[found->second].digests.push_back(RecordedDigest(*night, i, input.spec));
+      trained[found->second].digests.push_back(RecordedDigest(*night, i, spec));
       trained[found->second].comparable |= IsHashedAlike(night->rows(), tonight);
     }
     if (night->inodes() == 0 || night->inodes() != DigestOfInodes(own_inodes)) continue;
@@ -158,7 +179,58 @@ absl::StatusOr<uint64_t> DigestContent(std::span<const BlobInfo> files) {
   return XXH3_64bits(digests.data(), digests.size() * sizeof(uint64_t)) | 1;
 }
 
+absl::StatusOr<uint64_t> DigestBytes(const BlobInfo& file) {
+  NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(file));
+  std::string block(1 << 20, '\0');
+  for (uint64_t digest = 0;;) {
+    NJ_ASSIGN_OR_RETURN(const size_t length, ReadFully(*reader, block));
+    if (length == 0) return digest;
+    digest = XXH3_64bits_withSeed(block.data(), length, digest);
+  }
+}
+
 uint64_t DigestInodes(std::span<const BlobInfo> files) { return DigestOfInodes(InodesOf(files)); }
+
+std::vector<uint32_t> StampInodes(std::span<const BlobInfo> files) {
+  std::vector<uint32_t> stamps;
+  for (const Inode& inode : InodesOf(files)) stamps.push_back(DigestOfInodes({inode}));
+  return stamps;
+}
+
+absl::StatusOr<FileComparison> CompareWithTrained(const BlobInfo& file,
+                                                  const pb::TrainedNight& night, int index,
+                                                  pb::InputSpec spec,
+                                                  const pb::ModuleSpec& module) {
+  const auto unknown = [](std::string doubt) {
+    return FileComparison{FileComparison::kUnknown, std::move(doubt)};
+  };
+  if (index >= night.file_digests_size()) return unknown("an earlier release recorded no rows");
+  const bool is_own_spec = IsHashedAlike(night.rows(), EmptyPrint(spec));
+  if (!is_own_spec) {
+    // An empty column adds nothing to a row's hash, so later columns may well be lacking.
+    for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) encoding.set_optional(true);
+  }
+  if (!HasSameIds(night, spec)) spec.clear_id();
+  const std::optional<pb::InputSpec> exact = WithDetailsOf(night, spec, module);
+  const pb::InputSpec read = exact.value_or(WithLabelsOf(module, spec));
+  const absl::StatusOr<RowsDigest> digest = DigestRowsOf(file, read);
+  if (IsTransient(digest.status())) return digest.status();
+  if (absl::IsDataLoss(digest.status())) return FileComparison{FileComparison::kChanged};
+  if (!digest.ok()) return unknown(std::string(digest.status().message()));
+  if (!digest->IsAmong({RecordedDigest(night, index, read)})) {
+    return is_own_spec ? FileComparison{FileComparison::kChanged}
+                       : unknown("the columns of the series have changed");
+  }
+  // The file may have grown by lines that cannot be read.
+  if (digest->damaged > DamagedLinesOfFile(night, index)) {
+    return HasFileDetails(night) ? FileComparison{FileComparison::kChanged}
+                                 : unknown("an earlier release did not count their damaged lines");
+  }
+  const bool has_labels = std::ranges::any_of(read.encodings(), &pb::ColumnEncoding::raw_number);
+  if (!exact && HasFileDetails(night)) return unknown("the labels of the series have changed");
+  if (!exact && has_labels) return unknown("an earlier release recorded only their first label");
+  return FileComparison{FileComparison::kSame};
+}
 
 absl::Status ProveUnchanged(const NightList& nights, const InputSurvey& input, KnownFiles& known) {
   const std::vector<TrainedFile> trained = FindTrainedFiles(nights, input);
@@ -176,23 +248,21 @@ absl::Status ProveUnchanged(const NightList& nights, const InputSurvey& input, K
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input,
-                                    const BlobInfo* former) {
+absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input) {
+  const pb::InputSpec spec = WithFurtherLabels(input.spec);
   absl::flat_hash_map<uint64_t, std::vector<uint64_t>> by_place;
   const uint64_t columns = RowHasher(input.spec).columns_digest();
   for (const pb::TrainedNight* night : nights) {
     if (night->rows().columns() != columns) continue;
     for (int i = 0; i < std::min(night->files_size(), night->file_digests_size()); ++i) {
-      by_place[PlaceOfFile(night->files(i))].push_back(RecordedDigest(*night, i, input.spec));
+      by_place[PlaceOfFile(night->files(i))].push_back(RecordedDigest(*night, i, spec));
     }
   }
-  const auto place = [&](const BlobInfo& file) {
-    return PlaceOfFile(IdentifyFile(former != nullptr ? *former : file));
-  };
+  const auto place = [](const BlobInfo& file) { return PlaceOfFile(IdentifyFile(file)); };
   const auto is_known = [&](const BlobInfo& file) { return by_place.contains(place(file)); };
   if (!std::ranges::all_of(input.files, is_known)) return false;
   for (const BlobInfo& file : input.files) {
-    NJ_ASSIGN_OR_RETURN(const RowsDigest digest, DigestRowsOf(file, input.spec));
+    NJ_ASSIGN_OR_RETURN(const RowsDigest digest, DigestRowsOf(file, spec));
     // The file may have grown by lines that cannot be read.
     if (digest.damaged > 0 || !digest.IsAmong(by_place.at(place(file)))) return false;
   }

@@ -380,7 +380,7 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
   for (pb::AbsentColumn& column : *train.spec.mutable_absent()) {
     if (!IsAbsent(column.name(), previous.input())) column.set_left_with_overlap(overlaps);
   }
-  if (train.estimated_rows == 0) return absl::InvalidArgumentError("--data holds no rows");
+  if (train.estimated_rows == 0) return absl::InvalidArgumentError(kDataHoldsNoRows);
   if (options.eval.empty()) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(eval, SurveyInput(options.eval, train.spec));
   if (eval.estimated_rows > 0) NJ_RETURN_IF_ERROR(CheckHasLabels(eval));

@@ -12,6 +12,8 @@ std::vector<OptionInfo> InputOptions();
 // Refuses options that the format has no use for.
 absl::Status CheckInputOptions(const pb::InputSpec& input);
 
+inline constexpr char kDataHoldsNoRows[] = "--data holds no rows";
+
 // Surveys --data, under the schema of --init if there is one, and then --eval if there is any.
 absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, InputSurvey& eval);
 

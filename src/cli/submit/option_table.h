@@ -15,6 +15,12 @@
 
 namespace nightjar {
 
+// What a job that succeeds leaves for its command.
+struct JobEnding {
+  std::string report;  // What --json would print.
+  std::string holder;  // The job of the model that already had the rows, if nothing was trained.
+};
+
 // A job's options, and the cluster that is to run it.
 struct JobRequest {
   JobOptions job;
@@ -43,8 +49,8 @@ struct JobRequest {
   bool fresh = false;
   bool keep_code = false;
   bool json = false;
-  bool is_last_job = true;  // Of its command. Under `json`, only that one prints its report.
-  bool replayed = false;    // `replay` runs it, and publishes the candidate itself.
+  JobEnding* ending = nullptr;  // For a command that runs several jobs.
+  bool replayed = false;        // `replay` runs it, and publishes the candidate itself.
   std::map<std::string, std::string> given;  // The options that make this job the job it is.
   std::map<std::string, std::vector<std::string>> values;  // The same, each value by itself.
 };

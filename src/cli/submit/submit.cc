@@ -9,6 +9,7 @@
 #include "cli/submit/input_options.h"
 #include "cli/submit/job_identity.h"
 #include "cli/submit/job_result.h"
+#include "cli/submit/known_models.h"
 #include "cli/submit/learning_settings.h"
 #include "cli/submit/module_constants.h"
 #include "cli/submit/offer.h"
@@ -43,10 +44,6 @@
 
 namespace nightjar {
 namespace {
-
-constexpr KnownModels kKnownModels = {
-    .score_type = [](const pb::JobSpec& job) { return KindOf(job.model()).traits().score; },
-    .accepts = [](const pb::JobSpec& job) { return KindOf(job.model()).Accepts(job); }};
 
 constexpr Duration kQueueLookInterval = 300ms;
 constexpr int kStoreTries = 10;  // About a minute. After that, the address is probably wrong.

@@ -8,6 +8,7 @@
 
 #include "cli/submit/content_digest.h"
 #include "cli/submit/paths.h"
+#include "cli/submit/trained_files.h"
 #include "data/input/read/tallying_reader.h"
 #include "learn/models/model_kind.h"
 #include "registry/gate/empty_folders.h"
@@ -65,7 +66,7 @@ bool CanBeReplayed(const JobOptions& options) {
 // For `replay`, which trains each night as a candidate.
 void RecordArguments(const JobRequest& request, pb::TrainedNight& night) {
   for (const auto& [name, values] : request.values) {
-    if (IsAboutPublishing(name) || name == "data" || name == "only-new" || name == "keep") continue;
+    if (IsAboutPublishing(name) || name == "data" || name == "keep") continue;
     for (const std::string& value : values) {
       if (name == "accept" && value == "overlap") continue;
       night.add_arguments(absl::StrCat("--", name, "=", name == "eval" ? PublicUrl(value) : value));
@@ -104,6 +105,10 @@ absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const
   night.set_inodes(DigestInodes(train.files));
   for (const std::string& path : options.data) night.add_data(PublicUrl(path));
   for (const BlobInfo& file : train.files) night.add_files(IdentifyFile(file));
+  const std::vector<uint32_t> inodes = StampInodes(train.files);
+  if (std::ranges::any_of(inodes, std::identity())) {
+    night.mutable_file_inodes()->Assign(inodes.begin(), inodes.end());
+  }
   for (const std::string& name : IdColumns(train.spec)) night.mutable_ids()->add_columns(name);
   if (CanBeReplayed(options)) RecordArguments(request, night);
   night.set_accepts_overlap(AcceptsOverlap(options));
@@ -135,6 +140,16 @@ absl::StatusOr<KnownFiles> NightlyInput::FindIn(NightList nights) const {
 
 absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindFinished() const {
   const JobOptions& options = request_->job;
+  if (options.only_new && !request_->replayed && parent_) {
+    // --accept overlap is for files that have changed, and not for those that another command has
+    // trained while this one waited for its turn.
+    const TrainedFiles trained(history_, *parent_);
+    for (int i = 0; const BlobInfo& file : train_->files) {
+      const uint32_t inode = night_.file_inodes().empty() ? 0 : night_.file_inodes(i++);
+      if (!trained.HasUntouched(file, inode)) continue;
+      return absl::InvalidArgumentError("another command has trained " + PublicUrl(file.url));
+    }
+  }
   if (train_->estimated_rows == 0 || AcceptsOverlap(options)) return std::nullopt;
   NJ_ASSIGN_OR_RETURN(std::optional<pb::JobSpec> finished, FindSameJobInOut());
   if (finished) return finished;

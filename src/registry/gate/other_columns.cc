@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "data/input/encode/raw_numbers.h"
 #include "data/input/plan/planner.h"
 #include "data/input/read/tallying_reader.h"
 #include "io/blob/parallel.h"
@@ -132,8 +133,11 @@ void AdaptToFiles(const InputSurvey& input, pb::Split& split) {
 void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonight,
                          pb::InputHistory& history) {
   // A column's first type keeps the hashes, but only the spec can show that to later jobs.
-  const bool is_same =
-      KeepsHashes(parent, tonight) && IsHashedAlike(EmptyPrint(parent), EmptyPrint(tonight));
+  const auto details = [](const pb::InputSpec& spec) {
+    return DetailHasher(WithFurtherLabels(spec)).columns_digest();
+  };
+  const bool is_same = KeepsHashes(parent, tonight) && details(parent) == details(tonight) &&
+                       IsHashedAlike(EmptyPrint(parent), EmptyPrint(tonight));
   if (is_same || history.nights().empty()) return;
   pb::TrainedNight& last = *history.mutable_nights()->rbegin();
   if (last.rows().digest() != 0) last.set_input(parent.SerializeAsString());
@@ -147,7 +151,7 @@ absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input,
     const int index = static_cast<int>(nights.size()) - 1;
     pb::TrainedNight& night = *history.mutable_nights(index);
     const bool is_recent = history.nights_size() - index <= kFullySampledNights;
-    if (!is_recent && night.input().empty()) continue;
+    if (night.is_input_given_up() || (!is_recent && night.input().empty())) continue;
     NightList without_ids = nights;
     std::erase_if(without_ids, [&](const auto* one) { return HasSameIds(*one, input.spec); });
     if (without_ids.empty()) break;
@@ -167,7 +171,8 @@ absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input,
           {"rows of the model's earlier nights would go unnoticed from now on, since these files "
            "cannot be read as those were",
            spec, LackingColumns(spec, input.spec), absl::StrCat(": ", prints.status().message())});
-      night.set_input(kGivenUp);
+      if (night.input().empty()) night.set_input(kGivenUp);
+      night.set_is_input_given_up(true);
     } else if (const InputPrints::Shared shared = prints->FindIn(without_ids); shared.any()) {
       found.known = KnownFiles{.some = shared.files};
       break;

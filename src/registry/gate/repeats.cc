@@ -15,6 +15,7 @@
 #include "registry/model_io/checked_file.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/export.h"
+#include "registry/model_io/file_details.h"
 #include "registry/model_io/fingerprint.h"
 #include "registry/model_io/id_prints.h"
 #include "registry/model_io/metrics.h"
@@ -85,6 +86,7 @@ class RepeatJudge {
       return absl::OkStatus();
     }
     prints.StoreIn(tonight_);
+    if (counts_agree_) StoreFileDetails(tallies, files, epochs, tonight_);
     // A file without tallies may have been read under an older release, and so need not be empty.
     if (!counts_agree_) std::ranges::replace(*tonight_.mutable_file_digests(), 0U, kUnknownDigest);
     if (!job_.input().id().empty()) {
@@ -220,7 +222,14 @@ class RepeatJudge {
   }
 
   void CheckOverlap(const InputPrints& prints, std::span<const BlobInfo> files) {
-    const InputPrints::Shared shared = FindShared(prints, earlier_);
+    InputPrints::Shared shared = FindShared(prints, earlier_);
+    // The model has these rows, but with other labels or dates.
+    if (shared.all) {
+      if (std::vector<size_t> corrected = FindCorrectedFiles(tonight_, earlier_);
+          !corrected.empty()) {
+        shared = {.files = corrected, .partly = corrected};
+      }
+    }
     // A fingerprint that may be partial can refuse a night, but must not skip it.
     if (shared.all && counts_agree_ && job_.init() == job_.out()) return verdict_.set_held(true);
     const auto refuse = [&](const std::string& model, const NightList& nights,

@@ -76,13 +76,17 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
       ThinSample(earlier, 256);
       earlier.mutable_rows()->clear_click_bound();
       earlier.mutable_rows()->clear_clicks();
-      earlier.clear_input();
+      if (!earlier.input().empty()) earlier.set_is_input_given_up(true);
     }
     listed += earlier.files_size();
     if (listed <= most_listed) continue;
     earlier.clear_files();
     earlier.clear_file_digests();
     earlier.clear_bare_digests();
+    earlier.clear_file_inodes();
+    earlier.clear_file_rows();
+    earlier.clear_damaged_lines();
+    earlier.clear_detail_digests();
     if (earlier.has_ids()) earlier.mutable_ids()->clear_file_digests();
   }
   *history.add_nights() = std::move(night);

@@ -1,17 +1,12 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. Under --only-new, the hourly command misses three runs. One of the four hours that have
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. Under --only-new, the hourly command misses three runs. One of the four hours that have
 arrived meanwhile has lost most of its clicks. By itself that hour is refused. Now the next run trains all four
 as one job, publishes it and exits 0, and the model predicts far too few clicks.
 
 It breaks the promise of docs/reference/growing-folders.md that a bad hour "cannot pass the gate among good
 ones", and that of docs/reference/gate.md that a job which has lost clicks is refused.
-
-The cause is in DivideIntoJobs (src/cli/submit/new_files.cc), which makes one job of all that has arrived.
-The gate judges that job's total click rate, and has no slice for a file.
-
-The cure to try is to compare the click rates of a job's files, or of its hours, and to note those that
-stand out as refused.
 
 --control: no run is missed.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL. Under --only-new, an hour without traffic whose writer leaves a file with only a
+"""A fixed bug, as its tester described it.
+
+FALSE REFUSAL. Under --only-new, an hour without traffic whose writer leaves a file with only a
 header makes that run and every later one exit 2 with "--data holds no rows". No --accept lifts it.
 The guide has operators alert on exit code 2, so the alert never clears. The same file is taken
 without a word if it happens to arrive together with another one.
@@ -8,12 +9,6 @@ without a word if it happens to arrive together with another one.
 docs/your-logs.md tells writers to do just that: "For an hour without rows, write a file with only a
 header or a blank line." It breaks the promises of docs/reference/growing-folders.md that a run
 exits 0 if there is nothing to train, and that a refusal can be ended with an --accept.
-
-The cause is in FindNewFiles (src/cli/submit/new_files.cc), which passes over only files of 0 bytes.
-SurveyJobInput (src/cli/submit/input_options.cc) then refuses the job. TrainNewFiles notes the file
-in MODEL/_refused, from where it is always tried alone, and so is always refused again.
-
-The cure to try: under --only-new, treat a job whose files hold no rows as nothing new.
 
 --control gives that hour rows."""
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL. Under --only-new, an hour's file with only a header makes every later run exit 2.
+"""A fixed bug, as its tester described it.
+
+FALSE REFUSAL. Under --only-new, an hour's file with only a header makes every later run exit 2.
 
 The manual says: "For an hour without rows, write a file with only a header", and Spark writes a
 Parquet file without rows by itself. If such a file is all that is new, the run exits 2 with "--data
@@ -9,12 +10,6 @@ file alone again, and exits 2, which the guide says to alert on. No --accept lif
 `all`, and there is nothing to mend. Real refusals then hide behind an alert that is always on.
 
 It breaks O1, that a run exits 0 if there is nothing to train, and the advice of docs/your-logs.md.
-
-The cause is FindNewFiles in src/cli/submit/new_files.cc, which passes over only files without
-bytes. TrainNewFiles in src/cli/commands/train_new_files.cc takes the planner's "no rows" for a
-refusal, and from then on keeps the file apart from those that have rows.
-
-I would count a job whose files hold no rows as nothing new, and never note it as refused.
 
 --control gives that hour some rows.
 """

@@ -1,5 +1,7 @@
 #!/usr/bin/python3
-"""FALSE REFUSAL. The hourly recipe of docs/nightly.md is followed word for word, on a machine where
+"""A fixed bug, as its tester described it.
+
+FALSE REFUSAL. The hourly recipe of docs/nightly.md is followed word for word, on a machine where
 /srv/clicks is a link to a data disk. The base is trained in that folder with `nightjar train
 clicks.toml`, and cron runs `nightjar train /srv/clicks/clicks.toml`. The first cron run takes every
 trained file for new, and refuses them all as repeats along with the new hour. That hour is never
@@ -8,13 +10,6 @@ trained, and every later run reads the whole history again and exits 2.
 It breaks the promise of docs/reference/growing-folders.md that --only-new takes the files that the
 model has not had. The job file and its `data` never changed. Steps 4 and 6 of the recipe mix the
 two forms of the command again.
-
-The cause: a relative path starts from getcwd, which resolves links, while an absolute one keeps
-them. IdentifyFile (src/registry/model_io/input_history.cc) hashes the path as it is spelt, and
-TrainedFiles::SpellingsOf (src/cli/submit/new_files.cc) tries other spellings only on web servers.
-
-The cure to try: let SpellingsOf also try a local file under each night's own spelling of its folder,
-or resolve the links in a job file's folder.
 
 --control makes /srv/clicks a real folder."""
 

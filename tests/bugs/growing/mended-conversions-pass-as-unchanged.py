@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. A trained file whose conversions were mended is taken for unchanged, so the model
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. A trained file whose conversions were mended is taken for unchanged, so the model
 keeps the wrong labels and nobody is told.
 
 A series has the labels click and conversion. A day is trained while a fifth of its conversions have
@@ -11,13 +12,6 @@ mended in the same files, it exits 2, names them, and points to `replay`.
 It breaks O2: a trained file with other rows makes the run exit 2, and only one with "the same rows"
 is left out (docs/reference/growing-folders.md). Labels that come late are the usual reason for
 which logs of conversions are rewritten.
-
-The cause is IsHashed in src/data/input/read/row_hasher.cc. It leaves out every raw_number column,
-and HashRows adds only the first label, so a file's digest has none of the further labels.
-HasTrainedRows in src/cli/submit/content_digest.cc then finds the old digest in the new file.
-
-I would add the further labels to the digest of each file. The sample that finds repeated rows can
-go on ignoring them.
 
 --control mends one click as well, which is noticed.
 """

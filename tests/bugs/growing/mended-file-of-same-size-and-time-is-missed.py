@@ -1,17 +1,12 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. Under --only-new, an hour's labels are corrected after it was trained. A label has one digit, so
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. Under --only-new, an hour's labels are corrected after it was trained. A label has one digit, so
 the file keeps its size, and its writer gives each file the time of its hour. Every later run says that no new
 files have arrived and exits 0, so the model keeps the wrong labels and nobody is told.
 
 It breaks the promise of docs/reference/growing-folders.md that a trained file with other rows makes the run exit
 2. The page calls this a limit, but on a local disk the new file has another inode and another time of change.
-
-The cause is in TrainedFiles::Has (src/cli/submit/new_files.cc), which knows a file by IdentifyFile alone: its
-place, size and time of modification.
-
-The cure to try is to read a local file again, as a touched one is, if its time of change is later than the job
-that trained it.
 
 --control: the corrected file has a new time.
 """

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. A team runs the hourly and nightly cron lines of docs/nightly.md. Five hours of a day have
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. A team runs the hourly and nightly cron lines of docs/nightly.md. Five hours of a day have
 lost most of their clicks, and the hourly job refuses them, run after run. At night the nightly job trains them
 among the day's other hours, and the second line puts that model in the live one's place. From then on every
 hourly run exits 0, so the alert stops although nobody has mended or accepted anything, and both models have
@@ -9,13 +10,6 @@ learnt the wrong labels for good.
 It breaks the promises of docs/reference/growing-folders.md that a refused hour "cannot pass the gate among
 good ones", and that each run exits 2 or 3 until its files are mended, removed or accepted. The guide only
 asks the operator to mend such files before the night.
-
-The cause is in DivideIntoJobs (src/cli/submit/new_files.cc), which reads MODEL/_refused only if --init and
---out are one folder, and the nightly folder has no such note. Nothing compares the note of --out with the
-files that a model from another --init has had.
-
-The cure to try is to refuse to publish in a folder a model that holds files which that folder's note lists,
-unless they have changed since or the check is accepted.
 
 --control: the hours are mended before the night.
 """

@@ -1,5 +1,7 @@
 #!/usr/bin/python3
-"""WRONG ANSWER. Under --only-new, three hours lose half their clicks, and the gate refuses each of
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. Under --only-new, three hours lose half their clicks, and the gate refuses each of
 them. The operator mends the first. The next run publishes all three and exits 0, although two are as
 bad as when they were refused and nobody gave --accept. The model then predicts about 0.7 of the
 next day's clicks. Once the second hour is mended too, it counts as a changed file, and every run
@@ -7,13 +9,6 @@ exits 2.
 
 It breaks the promise of docs/reference/growing-folders.md that a refused hour "cannot pass the gate
 among good ones", and that each run exits 2 or 3 until its files are mended, removed or accepted.
-
-The cause: MODEL/_refused is one list for all refused jobs. DivideIntoJobs
-(src/cli/submit/new_files.cc) and TrainNewFiles (src/cli/commands/train_new_files.cc) try all of it
-as one job, in which sound files dilute the fault of the others.
-
-The cure to try: note each refused job's files as a group, with their identities. Try each group by
-itself, and take a file that has changed since out of its group.
 
 --control mends nothing."""
 

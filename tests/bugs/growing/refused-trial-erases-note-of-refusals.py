@@ -1,20 +1,13 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. Under --only-new, the gate refuses an hour that has lost half its clicks. Somebody then
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. Under --only-new, the gate refuses an hour that has lost half its clicks. Somebody then
 tries the job's command on another folder of logs with --no-publish, and that trial is refused. The next
 hourly run trains the bad hour together with the new one, publishes both and exits 0. Nobody has mended or
 accepted anything.
 
 It breaks the promises of docs/reference/growing-folders.md that a refused hour "cannot pass the gate among
 good ones", and that each run exits 2 or 3 until its files are mended, removed or accepted.
-
-The cause is in TrainNewFiles (src/cli/commands/train_new_files.cc). After any refusal it writes
-MODEL/_refused anew, from this command's own files. But under --no-publish or another --init, DivideIntoJobs
-(src/cli/submit/new_files.cc) has not read that note, and it never keeps the files of another --data. So the
-trial replaces the note with its own files.
-
-The cure to try is to write the note only where it was read, and to keep its lines for files that lie outside
-this command's --data.
 
 --control: no trial is run.
 """

@@ -1,18 +1,12 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL. An --only-new job has trained a bad file beside a sound one. The operator removes
+"""A fixed bug, as its tester described it.
+
+FALSE REFUSAL. An --only-new job has trained a bad file beside a sound one. The operator removes
 the bad file and runs `replay`. It exits 1 with "No such file or directory" and names no job, and it
 does the same with --fewer-files JOB.
 
 It breaks the promise of docs/reference/versions.md: "If some of a night's files have gone, `replay`
 exits 2 and names the job. --fewer-files JOB trains that night without them."
-
-The cause: TrainNewFiles (src/cli/commands/train_new_files.cc) makes each chosen file a --data of its
-own. TrainAgain (src/cli/commands/replay_command.cc) passes all of those on, so `train` fails as it
-lists them, before CheckNoFileHasGone is reached. --fewer-files works only for folders and patterns.
-
-The cure to try: let TrainAgain leave out the paths that are gone, if others remain, and let
-CheckNoFileHasGone judge the result.
 
 --control trains that hour by its folder's name, without --only-new."""
 

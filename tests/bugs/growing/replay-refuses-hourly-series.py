@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL. `replay` refuses a series of --only-new jobs that has a catch-up of a few hours,
+"""A fixed bug, as its tester described it.
+
+FALSE REFUSAL. `replay` refuses a series of --only-new jobs that has a catch-up of a few hours,
 although that job's files are unchanged and passed the gate when they were first trained. A job of
 one small late file is refused too. So after a corrected hour, the remedy that the refusal and the
 manual name fails, and the hourly command goes on exiting 2 without training anything.
@@ -8,13 +9,6 @@ manual name fails, and the hourly command goes on exiting 2 without training any
 It breaks the promise of docs/reference/versions.md that `replay` "trains each later night again,
 with the options that it had", and the advice in docs/reference/growing-folders.md for a trained
 file that has other rows.
-
-The cause is in RecordArguments (src/cli/submit/trained_once.cc), which leaves `only-new` out of a
-night's arguments. GatePlan.only_new is therefore false in the replay, and the checks `volume` and
-`hours`, which were off for the job, now judge it as a whole night.
-
-The cure to try: record in TrainedNight that the job had --only-new, and set GatePlan.only_new for
-its replay.
 
 --control misses no run, so that each job has one hour."""
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""STALL. One truncated gzip file in a growing folder stops the training of all later hours for good.
+"""A fixed bug, as its tester described it.
+
+STALL. One truncated gzip file in a growing folder stops the training of all later hours for good.
 
 A logger that is killed leaves its hour's .csv.gz without an end. From then on, every run of
 `train --only-new` exits 1 and trains nothing, although sound hours keep arriving. The file is never
@@ -10,13 +11,6 @@ listed in MODEL/_refused. The guide tells the operator to alert on exit codes 2 
 It breaks O6 and O9: a bad hour holds up no later ones, and the guide's cron line keeps the model an
 hour behind (docs/reference/growing-folders.md, and step 5 of docs/nightly.md). A Parquet file that
 lost its footer in the same way, and a file with too many torn lines, do let the later hours pass.
-
-The cause is in src/cli/commands/train_new_files.cc. TrainNewFiles sets files aside only after exit
-code 2 or 3, and a damaged file ends its job with a DataLoss status, which is exit code 1. So the
-next run puts the same file into one job with all new ones, and fails on it again.
-
-I would treat a file that is damaged for good as a refused one: note that file in _refused, train
-the others, and exit 2 with its name.
 
 The script accepts a run that trains the later hours, or one that exits 2 or 3 and names the file.
 --control leaves the archive whole.

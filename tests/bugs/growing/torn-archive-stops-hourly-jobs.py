@@ -1,18 +1,12 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""STALL. Under --only-new, one hour whose gzip file was cut short stops all training for good, and
+"""A fixed bug, as its tester described it.
+
+STALL. Under --only-new, one hour whose gzip file was cut short stops all training for good, and
 every run exits 1. The sound hours that arrive later are never trained. The guide tells operators to
 alert on exit codes 2 and 3 only, since "the others heal at the next run".
 
 It breaks the promise of docs/reference/growing-folders.md that "a bad hour holds up no others", and
 step 5 of the hourly recipe in docs/nightly.md.
-
-The cause is in TrainNewFiles (src/cli/commands/train_new_files.cc). Only exit codes 2 and 3 put a
-job's files into MODEL/_refused. A damaged file fails with DataLoss, which is exit code 1, so it
-stays among the new files, and each later run fails on it together with all that has arrived since.
-
-The cure to try: when a job fails for a damaged input file, note that file as refused, train the
-others, and exit 2.
 
 --control leaves the archive whole."""
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL. Under --only-new, a trained file that was only touched stops all training, if the
+"""A fixed bug, as its tester described it.
+
+FALSE REFUSAL. Under --only-new, a trained file that was only touched stops all training, if the
 series has gained a column since, or if the file has one damaged line.
 
 The file's bytes are the same, and only its time is new, as after a copy without -t or a restore
@@ -9,14 +10,6 @@ the new hours. The message advises `replay` or --accept overlap, which would tra
 
 It breaks O2: a merely touched file changes nothing (docs/reference/growing-folders.md: "A trained
 file has another time, but the same rows: it is left out").
-
-The cause is HasTrainedRows in src/cli/submit/content_digest.cc. It reads the file with the columns
-of the newest job and skips every night that had others, and it gives up if any line is damaged,
-though that line was damaged in training too. TrainedFiles::PastOf in src/cli/submit/new_files.cc
-takes each such "cannot tell" for "other rows".
-
-I would record a digest of each file's bytes, or read the file with its own night's columns and
-record the number of its damaged lines.
 
 The script tries both cases. --control touches a sound file of a series whose columns stay the same.
 """

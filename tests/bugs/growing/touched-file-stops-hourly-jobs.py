@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""FALSE REFUSAL. Under --only-new, a trained file that has a new time and the very same bytes is
+"""A fixed bug, as its tester described it.
+
+FALSE REFUSAL. Under --only-new, a trained file that has a new time and the very same bytes is
 called changed if the logs have gained a column since it was trained, or if it has one damaged line.
 Every run then exits 2 and trains nothing, not even the new hours. Restoring the logs from a backup,
 or `rsync` without -t, gives files new times.
@@ -8,14 +9,6 @@ or `rsync` without -t, gives files new times.
 It breaks the promise of docs/reference/growing-folders.md: "A trained file has another time, but
 the same rows: it is left out." The message is untrue too, and its first remedies are to train the
 rows twice or to replay.
-
-The cause is in TrainedFiles::PastOf (src/cli/submit/new_files.cc), which takes every answer of
-HasTrainedRows (src/cli/submit/content_digest.cc) but "yes" for "other rows". That function reads
-the file with the latest version's columns, passes over each night that had other columns, and says
-no for any file with a damaged line, even one that was skipped when the file was trained.
-
-The cure to try: read the file as its own night did, and record each file's number of damaged lines
-or a digest of its bytes.
 
 --control leaves the times alone."""
 

@@ -1,5 +1,7 @@
 #!/usr/bin/python3
-"""UNTRUE STATEMENT. The hourly logs are on a share that /etc/fstab lists. It is not mounted after a reboot.
+"""A fixed bug, as its tester described it.
+
+UNTRUE STATEMENT. The hourly logs are on a share that /etc/fstab lists. It is not mounted after a reboot.
 Each run of the --only-new command then says "No new files have arrived" and exits 0, while hours arrive and
 the model ages. The guide tells operators to alert on exit codes. Without --only-new, the same empty folder is
 refused.
@@ -7,12 +9,6 @@ refused.
 It breaks the promise of docs/reference/growing-folders.md that a run trains all that has arrived, and that of
 docs/your-logs.md that an empty folder is refused unless its writer marked it. The guide calls this a limit, but
 the two cases differ: the folder is a mount point with nothing mounted, and every trained file has gone at once.
-
-The cause is in FindNewFiles (src/cli/submit/new_files.cc), which takes an empty listing for one without new
-files, and in ConcludeNothingNew (src/cli/commands/train_new_files.cc).
-
-The cure to try is to exit 2 if the folder is wholly empty although the last job had files there, unless
---may-be-empty names it. At the least, refuse a folder that /etc/fstab lists and that is not mounted.
 
 --control: the share is mounted. Needs root.
 """

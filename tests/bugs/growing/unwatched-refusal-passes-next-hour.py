@@ -1,19 +1,13 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. An hourly --only-new job runs on agents, and its command is ended, as by Ctrl-C, a
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. An hourly --only-new job runs on agents, and its command is ended, as by Ctrl-C, a
 lost terminal or a reboot of the cron machine. The job goes on, and the gate refuses its hour, which
 has lost half its clicks. The next run trains that hour together with the one that has arrived since,
 publishes both and exits 0. So no command ever reports the refusal.
 
 It breaks the promises of docs/reference/growing-folders.md that a refused hour "cannot pass the gate
 among good ones", and that each run exits 2 or 3 until it is mended, removed or accepted.
-
-The cause: only a command that sees the refusal writes MODEL/_refused (TrainNewFiles in
-src/cli/commands/train_new_files.cc). FilesOfUnfinishedJob (src/cli/submit/new_files.cc) gives up a
-job once it has a version, even a refused one, so its files count as newly arrived.
-
-The cure to try: let DivideIntoJobs also take as refused the files in the lists of inputs of the
-folder's refused versions.
 
 --control lets the command see its job to the end."""
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""WRONG ANSWER. Under --only-new, a trained file has changed, and the operator runs the command once
+"""A fixed bug, as its tester described it.
+
+WRONG ANSWER. Under --only-new, a trained file has changed, and the operator runs the command once
 with --accept overlap to train that file again, as the manual offers. If another run is training a
 new hour just then, the operator's run waits for it, and then trains that hour a second time too. Both
 exit 0. The same happens whenever two runs overlap in a series whose job file accepts `overlap`.
@@ -8,13 +9,6 @@ exit 0. The same happens whenever two runs overlap in a series whose job file ac
 It breaks the promises of docs/reference/growing-folders.md that --only-new takes only the files that
 the model has not had, and that a run which waits for another "then trains the rest". There,
 --accept overlap is said to train the changed file again, and no other.
-
-The cause is in TrainNewFiles (src/cli/commands/train_new_files.cc). It chooses its files before it
-waits, and relies on the checks of repeats to refuse a choice that has gone stale. --accept overlap
-switches those checks off (NightlyInput::FindFinished in src/cli/submit/trained_once.cc).
-
-The cure to try: choose the files again once the command has its turn, or whenever the --init model
-is no longer the one that they were chosen for.
 
 --control starts the second run after the first has ended."""
 

@@ -21,7 +21,8 @@ namespace {
 constexpr auto kStillTime = 2s;
 constexpr auto kLongestWrite = 24h;
 constexpr size_t kRecentFolders = 24;
-constexpr char kNoFooter[] = "it has no Parquet footer";
+constexpr const char* kNoFooter = "it has no Parquet footer";
+constexpr const char* kMarked = "its writer has marked it as unfinished";
 
 using Folders = absl::flat_hash_set<std::string_view>;
 
@@ -108,7 +109,7 @@ absl::StatusOr<std::vector<UnfinishedFile>> TakeOutUnfinished(const BlobListing&
   for (const BlobInfo& file : files) {
     const char* sign = nullptr;
     if (awaiting.contains(FolderOfFile(file.url))) sign = "its folder has no _SUCCESS";
-    if (marks.SayUnfinished(file.url)) sign = "its writer has marked it as unfinished";
+    if (marks.SayUnfinished(file.url)) sign = kMarked;
     waits = waits || (sign == nullptr && MayBeGrowing(file));
     signs.push_back(sign);
   }
@@ -122,7 +123,9 @@ absl::StatusOr<std::vector<UnfinishedFile>> TakeOutUnfinished(const BlobListing&
   std::vector<UnfinishedFile> unfinished;
   for (size_t i = 0; BlobInfo & file : std::exchange(files, {})) {
     if (const char* sign = signs[i++]) {
-      const bool is_abandoned = std::string_view(sign) == kNoFooter && IsOld(file, recent);
+      const bool is_abandoned =
+          (std::string_view(sign) == kNoFooter || std::string_view(sign) == kMarked) &&
+          IsOld(file, recent);
       unfinished.push_back({std::move(file.url), sign, is_abandoned});
     } else {
       files.push_back(std::move(file));

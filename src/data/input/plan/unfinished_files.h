@@ -9,7 +9,7 @@ namespace nightjar {
 struct UnfinishedFile {
   std::string url;
   std::string sign;  // For the user, such as "a program has it open for writing".
-  // A Parquet file that lacks its footer after about a day has lost its writer.
+  // A file that has its writer's mark or lacks its footer after about a day has lost that writer.
   bool is_abandoned = false;
 };
 

@@ -10,6 +10,10 @@
 
 namespace nightjar {
 
+// Which column gives the date may change from job to job. So dates leave these bits alone, in a
+// hash, in a sum of hashes and in `columns_digest`.
+constexpr uint64_t kUndatedDetailBits = UINT32_MAX;
+
 // Stored histories hold these hashes.
 class DetailHasher {
  public:
@@ -24,7 +28,7 @@ class DetailHasher {
 
  private:
   std::vector<std::pair<int, uint64_t>> raw_;  // The place and the seed of each raw column.
-  bool has_days_;
+  bool has_days_ = false;
   uint64_t columns_digest_ = 0;
 };
 

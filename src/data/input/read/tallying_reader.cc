@@ -101,6 +101,7 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
   for (const DamagedRecord& record : source_.damaged()) {
     if (bound_ != 0 && record.lost_weight) tallies.Add({.file = kUnweighedLines, .count = 1});
   }
+  if (bound_ != 0) AddDamagedLines(first, tallies);
   if (odd_numbers_) odd_numbers_->MoveTo(tallies);
   if (rows.size() == first) return read;
   hasher_.Hash(rows, first, hashes_);
@@ -110,6 +111,7 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
     std::ranges::fill(std::span(rows.columns[column]).subspan(first), empty);
   }
   if (bound_ == 0) return read;
+  if (detail_hasher_.columns_digest() != 0) detail_hasher_.Hash(rows, first, hashes_, details_);
   if (!watched_.empty()) AddWatched(tallies);
   if (null_words_) null_words_->Count(rows, first, tallies);
 
@@ -133,6 +135,11 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
     if (!ids_.empty()) AddIds(piece.totals.file, IdTally::kOwn, row, end, tallies);
     if (std::ssize(ids_) > spec_.id_size()) {
       AddIds(piece.totals.file, IdTally::kFirstHash, row, end, tallies);
+    }
+    if (!details_.empty()) {
+      Tally totals{DetailFileKey(piece.totals.file), 0, end - row, detail_hasher_.columns_digest()};
+      for (size_t i = row; i < end; ++i) totals.sum += details_[i - first];
+      tallies.Add(totals);
     }
     if (BareHashes* const bare = piece.bare) {
       if (bare->of_read.empty()) bare->hasher.Hash(rows, first, bare->of_read);
@@ -187,6 +194,19 @@ void TallyingReader::AddIds(uint64_t file, IdTally tally, size_t begin, size_t e
     if (id < bound_) tallies.Add({totals.file, id, 1});
   }
   tallies.Add(totals);
+}
+
+void TallyingReader::AddDamagedLines(size_t first, Tallies& tallies) const {
+  std::span<const DamagedRecord> damaged = source_.damaged();
+  size_t end = first;
+  for (const Origin& origin : source_.origins()) {
+    if (damaged.empty()) return;
+    uint64_t lines = 0;
+    for (end += origin.records; !damaged.empty() && damaged[0].before_row < end; --end, ++lines) {
+      damaged = damaged.subspan(1);
+    }
+    if (lines > 0) tallies.Add({DamagedFileKey(FileKey(origin.piece->url())), 0, lines});
+  }
 }
 
 void TallyingReader::AddKeyedRows(const Rows& rows, size_t first, Tallies& tallies) {

@@ -10,6 +10,7 @@
 #include "data/input/encode/column_names.h"
 #include "data/input/encode/odd_numbers.h"
 #include "data/input/read/null_word_counter.h"
+#include "data/input/read/row_details.h"
 #include "data/input/read/row_hasher.h"
 #include "data/input/read/split_reader.h"
 #include "job/tallies.h"
@@ -29,6 +30,10 @@ enum class IdTally : uint8_t { kOwn, kFirstHash };
 inline uint64_t IdFileKey(uint64_t file_key, IdTally tally) {
   return file_key + 1 + static_cast<uint64_t>(tally);
 }
+// Likewise, for the totals of its rows' details, whose `variety` is DetailHasher::columns_digest.
+inline uint64_t DetailFileKey(uint64_t file_key) { return file_key - 1; }
+// Likewise, for the count of its damaged lines.
+inline uint64_t DamagedFileKey(uint64_t file_key) { return file_key - 2; }
 
 // The columns of --id, in the order in which they are hashed, whatever order the user gave.
 Names IdColumns(const pb::InputSpec& spec);
@@ -75,6 +80,8 @@ class TallyingReader {
   absl::StatusOr<uint64_t> ReadWithIds(uint64_t records, Rows& rows);
   void AddIds(uint64_t file, IdTally tally, size_t begin, size_t end, Tallies& tallies) const;
 
+  void AddDamagedLines(size_t first, Tallies& tallies) const;
+
   BareHashes* BareHashesFor(std::string_view url);
 
   void Add(std::span<const uint64_t> hashes, PieceState& piece, Tallies& tallies) const;
@@ -89,6 +96,7 @@ class TallyingReader {
   std::vector<std::pair<uint32_t, Feature>> passing_;  // Columns to empty after hashing.
   pb::InputSpec spec_;
   RowHasher hasher_;
+  DetailHasher detail_hasher_{spec_};
   std::optional<NullWordCounter> null_words_;        // For training rows.
   std::map<Names, std::optional<BareHashes>> bare_;  // By the keys of a file's folders.
   std::unique_ptr<OddNumbers> odd_numbers_;          // Only for training rows.
@@ -97,6 +105,7 @@ class TallyingReader {
   // They come once for each IdTally.
   std::vector<std::vector<Feature>> ids_;
   std::vector<uint64_t> hashes_;
+  std::vector<uint64_t> details_;  // Empty if the rows have none.
   std::vector<uint64_t> keys_;
   absl::flat_hash_map<const pb::Piece*, PieceState> pieces_;
   std::vector<const pb::Piece*> touched_;  // By this Read.
