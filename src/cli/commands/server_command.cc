@@ -77,7 +77,7 @@ ServerSetup SetupFor(const pb::Assignment& assignment, std::string address, Read
           },
       .export_part = std::bind_front(ExportShard, job, self, source),
       .create_part = std::bind_front(CreateSavePart, job),
-      .open_part = std::bind_front(OpenSavePart, job),
+      .open_part = std::bind_front(OpenSavePart, job, launch.job().base().resizes()),
       .free_disk_bytes = std::bind_front(FreeBytesIn, assignment.state_dir()),
       .check_out = std::bind_front(CheckOutIsMounted, job),
       .storage_progress = [] { return CurrentStorageProgress().last; },

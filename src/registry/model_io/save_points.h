@@ -20,7 +20,9 @@ absl::Status CheckOutIsMounted(const pb::JobSpec& job);
 absl::StatusOr<std::unique_ptr<AppendFile>> CreateSavePart(const pb::JobSpec& job, uint32_t number,
                                                            ShardId shard);
 // It waits out outages, and so do the part's reads. `job` must outlive the result.
-absl::StatusOr<StoredPart> OpenSavePart(const pb::JobSpec& job, uint32_t number, ShardId shard);
+// `resizes` says whether the job began with a resize.
+absl::StatusOr<StoredPart> OpenSavePart(const pb::JobSpec& job, bool resizes, uint32_t number,
+                                        ShardId shard);
 
 absl::Status WriteSaveManifest(const pb::JobSpec& job, const pb::SavePointManifest& manifest);
 // DataLoss if it is damaged, or that of another save point.

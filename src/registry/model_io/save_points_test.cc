@@ -21,7 +21,7 @@ TEST(SavePoints, AMissingFileIsLostOnlyWhereTheJobsOtherFilesAre) {
   const auto codes = [&] {
     return std::array{FindSavePointFiles(job, save_point).code(),
                       ReadSaveManifest(job, save_point).status().code(),
-                      OpenSavePart(job, save_point.number(), 0).status().code()};
+                      OpenSavePart(job, /*resizes=*/false, save_point.number(), 0).status().code()};
   };
 
   EXPECT_THAT(codes(), testing::Each(absl::StatusCode::kFailedPrecondition));

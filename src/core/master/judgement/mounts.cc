@@ -6,23 +6,21 @@ namespace nightjar {
 namespace {
 
 // Storage may refuse the whole job, and each try is a copy of a server.
-constexpr int kMostMachinesWithoutOut = 6;
+constexpr size_t kMostAttemptsWithoutOut = 6;
 
 std::optional<Move> ChooseUntriedMachine(const Arrangement& arrangement, ServerChooser& chooser,
                                          ShardId shard) {
   const Cluster& cluster = arrangement.cluster();
   const ServerId server = std::ranges::max(cluster.map.ServersOf(shard));
-  const auto was_tried = [&](const MachineView& machine) {
-    return machine.server_without_out == server;
-  };
-  if (std::ranges::count_if(cluster.machines, was_tried) >= kMostMachinesWithoutOut ||
+  const auto& tried = cluster.observed.attempts_without_out;
+  if ((tried.contains(server) && tried.at(server).size() >= kMostAttemptsWithoutOut) ||
       arrangement.ReplicasWithout(server) < std::min(2U, cluster.job.replicas() - 1)) {
     return std::nullopt;
   }
   const Slot slot = Slot::Server(server);
   const PeerSites peers(arrangement, server);
   const auto to = chooser.Best(server, peers, [&](MachineId id, Occupancy) {
-    return !cluster.machines[id].server_without_out && !peers.Excludes(id) &&
+    return !cluster.machines[id].lacked_out && !peers.Excludes(id) &&
            TakesHealthyWork(cluster, id, slot);
   });
   return to ? std::optional(Move{slot, to}) : std::nullopt;

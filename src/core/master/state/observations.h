@@ -89,7 +89,7 @@ struct MachineView : Contact {
   bool ran_worker = false;     // One has reported from here to this master.
   bool start_was_cut = false;  // One was cut off as it started, and none has trained here since.
   bool trained = false;        // As in MachineState.
-  std::optional<ServerId> server_without_out;  // The last one here, under this agent's incarnation.
+  bool lacked_out = false;     // A server here could not use --out, under this agent's incarnation.
   std::optional<Moment> found_slow;
   struct LateCopy {
     Moment seen;
@@ -249,6 +249,7 @@ struct Observations {
   std::vector<Moment> task_advanced;  // When each was last seen to save a step, in any attempt.
   std::map<TaskIndex, std::pair<uint64_t, uint64_t>> task_places;  // Saved split and record.
   std::set<TaskIndex> ticking_tasks;  // Without input: by its last report, it only ticked clocks.
+  std::map<ServerId, std::set<AttemptNumber>> attempts_without_out;
   // When a worker last failed on a machine where none had trained.
   std::optional<Moment> unproven_machine_failed;
   std::set<MachineId> unordered_trials;  // Their agents have yet to hear of a doubted link.

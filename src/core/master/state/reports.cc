@@ -274,7 +274,7 @@ void Reports::NoteMachine(MachineId id, pb::AgentReport report) {
     machine.has_new_agent = true;
     machine.heard = false;
     machine.health = {};
-    machine.server_without_out.reset();
+    machine.lacked_out = false;
     state_.SetTrained(id, false);  // It may have come back without a mount.
   }
   if (report.notice_ms() > 0)
@@ -423,7 +423,8 @@ void Reports::OnServer(ServerId id, pb::ServerReport report) {
   NoteDiskWait(id, report);
   if (const pb::AttemptState& attempt = cluster_.server(id).attempt();
       report.lacks_out() && attempt.has_machine()) {
-    observed_.machines[attempt.machine()].server_without_out = id;
+    observed_.machines[attempt.machine()].lacked_out = true;
+    observed_.attempts_without_out[id].insert(attempt.number());
   }
   server.report = std::move(report);
   for (const ShardId shard : cluster_.map.ShardsOf(id)) {
