@@ -9,3 +9,5 @@
 **Fix.** That rule is gone: a submission spares whatever the current version needs. `train` and `promote` remove the copies once a version that wants none is current. If the command dies first, its repeat or the next night does.
 
 **Tests.** `tests/bugs/versions/refused-night-deletes-kept-ratings.py`. `test_refits.py` still demands that `--keep-ratings no` leaves no copy when the command ends.
+
+**The first fix brought a leak,** which a new tester found. The latest refused version is kept for ever, and could be promoted, so its ratings outlasted `--keep-ratings no`. A current version that wants none now ends the claims of all earlier ones (`refused-night-keeps-unwanted-ratings.py`).

@@ -22,3 +22,5 @@
 **Cost.** A job that starts from nothing, in a folder that is full, reads one whole version before it publishes. That was not timed at full size.
 
 **Tests.** `tests/bugs/versions/rotten-version-pushes-out-sound-one.py`, and `VersionsTest.AFlippedBitInAnyKeptVersionPushesOutNoSoundOne`.
+
+**The first fix brought a worse bug,** which a new tester found. A bad block in an old version looked like an outage, so the publication waited and failed, night after night. Now such a version neither counts nor goes, and the night publishes (`bad-block-in-old-version-stops-every-night.py`).

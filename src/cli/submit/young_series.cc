@@ -47,10 +47,13 @@ bool IsRefitDue(const pb::InputHistory& history, const pb::JobSpec& job) {
 // the current version and of those that may yet be promoted, and the jobs that are under way.
 absl::StatusOr<std::set<std::string>> JobsInUse(const std::string& model) {
   NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(model));
+  // A version that wants no ratings ends the claims of all that came before it, refused ones too.
+  const Manifest* current = folder.current();
+  const uint32_t first = current != nullptr && !WantsRatings(current->job()) ? current->number : 0;
   std::set<std::string> jobs;
   for (const auto& [number, version] : folder.versions()) {
     const bool may_go_on = &version == folder.current() || AwaitsPromotion(folder.StateOf(version));
-    if (!may_go_on || !WantsRatings(version.job())) continue;
+    if (!may_go_on || number < first || !WantsRatings(version.job())) continue;
     const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(model, version);
     if (IsTransient(history.status())) return history.status();
     if (!history.ok()) continue;  // No job can start from a version without its list.

@@ -21,7 +21,7 @@ void KeepRatingsOfYoungSeries(const pb::InputHistory& history, const InputSurvey
                               const pb::JobSpec& job);
 
 // For a folder in which a version has just become current. If no refit of that version is to come,
-// it removes the copies, but for those of candidates and of jobs under way.
+// it removes the copies, but for those of later jobs.
 void RemoveRatingsOfOldSeries(const std::string& model);
 
 }  // namespace nightjar

@@ -42,7 +42,7 @@ absl::Status Pruner::Read(const std::string& folder, const Manifest& version) {
     const auto known = read_.find(file(i).url);
     verdicts[i] = known != read_.end() ? known->second
                                        : VerifyPart(folder, parts[i / 2].part, kPartKinds[i % 2]);
-    return IsTransient(verdicts[i]) ? verdicts[i] : absl::OkStatus();
+    return absl::OkStatus();
   }));
   absl::Status status;
   for (size_t i = 0; i < verdicts.size(); ++i) {
@@ -66,8 +66,14 @@ absl::Status Pruner::DropOldVersions(const ModelFolder& folder, const Manifest& 
     }
     absl::Status status = Read(folder.url(), version);
     keeps_sound_one |= status.ok();
+    // An outage and a bad block look alike. Such a version neither counts nor goes, and it stops no
+    // publication.
+    if (IsTransient(status)) {
+      held.insert(version.job().id());
+      return absl::DataLossError(status.message());
+    }
     // A file that storage has archived cannot be read, but it is not damaged.
-    return absl::IsDataLoss(status) || IsTransient(status) ? status : absl::OkStatus();
+    return absl::IsDataLoss(status) ? status : absl::OkStatus();
   };
   size_t length = 0;
   uint32_t whole = 0;

@@ -111,8 +111,8 @@ class LiveModel::ForkHandlers {
 
   void Announce() {
     ++announced_;
-    if (own_refresh.model != nullptr) return;  // Two modules that fork would wait for each other.
-    while (IsAnyRefreshing()) std::this_thread::sleep_for(1ms);
+    const std::lock_guard lock(mutex_);
+    for (LiveModel* model : models_) model->EndRefresh();
   }
   void Withdraw() { --announced_; }
   bool IsAnnounced() const { return announced_ > 0; }
@@ -125,14 +125,6 @@ class LiveModel::ForkHandlers {
                               Get().Unlock();
                             },
                             [] { Get().ResumeInChild(); }) == 0);
-  }
-
-  bool IsAnyRefreshing() {
-    const std::lock_guard lock(mutex_);
-    return std::ranges::any_of(models_, [](LiveModel* model) {
-      const std::unique_lock paused = model->EndRefresh();
-      return model->is_refreshing_;
-    });
   }
 
   void Lock() {

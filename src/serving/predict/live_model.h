@@ -65,7 +65,8 @@ class LiveModel {
   absl::StatusOr<MatrixId> PlaceOf(const Model& version, MatrixId number);
 
   // For a caller that will hold a lock of its own while it forks, such as Python's GIL. The first
-  // waits for every model's refresh to end. None starts again until the parent calls the second.
+  // waits until forks may pass every model's refresh. None starts until the parent calls the
+  // second.
   static void AnnounceFork();
   static void EndFork();
 
