@@ -47,3 +47,14 @@ That left one day at 0.92 or 0.93. The oldest rows leave the probe first, so aft
 **A number that only grows.** In a young series each weekday is one date, so the days since launch seemed to tell the weekday. That took a first Monday from 1.03 to 1.37. Such a number is now left alone if it has risen or fallen on five days running, which gives 1.05. We first demanded only two days. A sine then counted on some nights and not on others, and a series that began on a Thursday was 13% off. With five, that series is right on the days that it has had. But the growing number is then swapped on its first Sunday, which gives 1.33 where it gave 1.21. A weekday's number from 0 to 6 has the same rows as the days since launch in a first week from Monday, and is up to 12% off in the second.
 
 **Left.** A plain column of numbers is not swapped, so the hour of the week put `lr` at 1.27. An item that only some of Saturday's rows have is not found. Nor would a module's Unix time be, once the probe spans two weeks, so a module with `Numbers` is [still refused the table](module-levels.md#raw-numbers-were-taken-out).
+
+## Cost
+
+Three weighted nights of 150,000 rows, with a time and a list, were trained three times by each program in turn. The machine was too busy for the times to show 2%.
+
+| Model | Next day's loss, before | After | CPU-seconds, before | After |
+| --- | --- | --- | --- | --- |
+| `lr` | 0.19863 to 0.19864 | 0.19863 | 5.9 to 6.1 | 5.6 to 6.0 |
+| `deep` | 0.19842 to 0.19844 | 0.19844 to 0.19848 | 8.1 to 9.8 | 8.9 to 9.4 |
+
+Four series that no script has kept every day within 4%: one of weight 100 that 2f8793e8 began, one whose list came and went in jobs of 300 rows, one of `deep` that lost its list on a first Saturday, and one whose list told the weekday in jobs of four hours.

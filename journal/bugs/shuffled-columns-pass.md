@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/gate/shuffled-columns-pass.py`.
 
-**Cost.** A sound night on which a column of ids stops predicting for the first time needs `--accept slices:COLUMN`.
+**Cost.** A sound night on which a column of ids stops predicting for the first time needs `--accept slices:COLUMN`. The gate refused none of 80 sound nights of `bench/gate_months.py --seeds 2000 2010 --nights 8`.
