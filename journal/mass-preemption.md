@@ -146,3 +146,18 @@ That gains nothing while a server can run in only one place, since moving it end
 
 Only the last row is better. It needs a shard to have more members than `--replicas` for a while, and a server to have two live attempts. Both change the master's state, placement and the proofs of recovery.
 Such a ring now ends in a [continuation](continuations.md), and no longer needs a person.
+
+## Where a lone shard breaks the promise
+
+The first promise allows no acknowledgement until a second machine has the shard. So the survivor of a ring must first send its three shards through its one link, and the stall is the verdict and launch, about 3 s, plus that copy. [The wait for room](bugs/lone-shard-waits-for-room.md) is gone.
+
+| What limits the copy | Snapshots of one server that fit in the other 27 s |
+| --- | --: |
+| A link of 1 Gbit/s | 3.4 GB |
+| A joiner's disk of 170 MB/s, which writes two of the three shards | 6.9 GB |
+| The real machines that stalled for 17 s with 3.5 GB in memory, less the 5 s for room: 3.5 GB in about 9 s | About 10 GB in memory |
+| A link of 10 Gbit/s | 34 GB |
+
+These are calculated, and the third is scaled from one run. We did not measure at 8 GB. With `--replicas 2` a server has two shards, and one lost machine is enough.
+
+This is no limit of every design. A replica that first holds only the log could acknowledge at once, if recovery could later join it to a paused machine's disk. That was judged over a week's work, and without the join it loses updates. So `large-shard-rebuild-unbounded` stays open: its 48 MB need 48 s at 8 Mbit/s.

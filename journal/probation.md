@@ -46,7 +46,7 @@ A primary first hands over, and is dropped in a later epoch.
 ## What it costs
 
 A shard runs on two replicas for as long as its third is too slow and no machine is free. If one of the two is then lost, the job waits for a copy over the slow link,
-where it used to go on at that link's pace. A second very slow server in the same ring, or beyond the quarter, still holds the job up.
+where it used to go on at that link's pace. A second very slow server in the same ring [holds the job up](bugs/second-slow-server-stalls-ring.md) if no other machine has room, and so does one beyond the quarter.
 
 ## Measured
 

@@ -2,6 +2,8 @@
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "core/master/fake_cluster.h"
 
 namespace nightjar {
@@ -66,6 +68,33 @@ TEST_F(DecisionLogTest, BlamesNoDiskForAWithdrawalAndNoJoinerForAHold) {
   EXPECT_THAT(lines, HasSubstr("its replicas have reported, and may commit"));
   EXPECT_THAT(lines, HasSubstr("server 2 was taken out"));
   EXPECT_THAT(lines, testing::Not(ContainsRegex("lost its replica|waited too long")));
+}
+
+TEST_F(DecisionLogTest, NamesTheRuleThatPutAServerOnProbation) {
+  for (const bool holds_commits : {true, false}) {
+    RunningCluster cluster({.servers = 3});
+    const pb::Member slow = cluster.Config(0).in_sync(1);
+    cluster.edit = [&](pb::Control& message) {
+      if (!message.has_server_report()) return;
+      for (pb::ReplicaReport& replica : *message.mutable_server_report()->mutable_replicas()) {
+        if (replica.shard() != 0 || !replica.serving()) continue;
+        *replica.mutable_too_slow() = slow;
+        if (!holds_commits) continue;
+        *replica.add_lagging() = slow;
+        replica.set_commit_wait_ms(4200);
+      }
+    };
+    cluster.Run(3s);
+    // The shard that it led gives the same grounds.
+    EXPECT_THAT(TakeLines(),
+                ContainsRegex(std::string("shard 1, .*: server 1 is put on probation, since ") +
+                              (holds_commits ? "shard 0 keeps waiting for it alone, now for 4.2 s"
+                                             : "it keeps losing ground on the log of shard 0")));
+
+    cluster.Exit(cluster.Server(1), SIGKILL);
+    cluster.Run(3s);
+    EXPECT_THAT(TakeLines(), HasSubstr("since it succeeds a slow server on the same machine"));
+  }
 }
 
 TEST_F(DecisionLogTest, SaysWhatItWaitsFor) {

@@ -200,8 +200,7 @@ TEST(Placement, TwoServersWithOnePeerEachLeaveAMachineThatATaskNeeds) {
   EXPECT_EQ(cluster.Replaced(), 3);
 }
 
-// Open, and expected to fail: see tests/sim/cluster/CMakeLists.txt.
-TEST(Placement, DISABLED_MachinesThatWakeOneByOneDoNotHoldUpANewMaster) {
+TEST(Placement, MachinesThatWakeOneByOneDoNotHoldUpANewMaster) {
   RunningCluster cluster({.workers = 60, .servers = 3, .machines = 130});
   std::deque<size_t> asleep;
   for (TaskIndex id = 0; id < 60; ++id) asleep.push_back(cluster.Worker(id).machine);

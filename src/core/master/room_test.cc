@@ -133,6 +133,31 @@ TEST(Room, ARebootJustAfterAMoveForASpareIsNotHeldAgainstTheMachine) {
   EXPECT_EQ(cluster.Status().degraded_shards(), 0);
 }
 
+// A shard that is down to one replica commits nothing, so every second of waiting is a stall.
+TEST(Room, AShardThatCannotCommitGetsRoomAsSoonAsItsLossIsKnown) {
+  for (const bool must_displace : {false, true}) {
+    SCOPED_TRACE(must_displace);
+    TightCluster cluster(1);
+    if (must_displace) {
+      cluster.AddMachineForWorkers();
+    } else {
+      // This one has room for the rows of today, but not for those that the job plans to have.
+      cluster.edit = [](pb::Control& message) {
+        if (!message.has_server_report()) return;
+        for (pb::ReplicaReport& replica : *message.mutable_server_report()->mutable_replicas())
+          replica.add_tables()->set_bytes(1000);
+      };
+      pb::AgentReport& small = cluster.AddMachine().report;
+      small.set_runs_workers(false);
+      small.set_disk_bytes(Needs(cluster.setup.job).server_disk / 2);
+    }
+    cluster.Run(3s);
+    for (const size_t id : {0, 1}) cluster.Freeze(id);
+    ASSERT_LT(cluster.RunUntil([&] { return cluster.Config(0).in_sync_size() == 1; }), 5s);
+    EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).in_sync_size() == 2; }), 500ms);
+  }
+}
+
 // The task has a machine of its own, and a third replica has the only other room for it.
 class TaskBesideSpare : public TightCluster {
  public:

@@ -7,6 +7,8 @@ set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BIN
 add_open_test(simulation UnevenDisks.DISABLED_KeepThePromise StallOnUnevenDisks)
 add_open_test(simulation ThinLink.DISABLED_AJoinerCatchesUp CatchesUpOnThinLink)
 add_open_test(simulation SlowSteps.DISABLED_ALongRunCostsNoWorker MovedForSlowSteps)
+add_open_test(simulation TwoSlowServers.DISABLED_ThatAreEquallySlowFromTheStartAreMoved SlowdownByTwoServers)
+add_open_test(simulation TwoSlowServers.DISABLED_TheSlowerTakesTheOthersPlaceOnProbation longest_stall)
 
 if(NIGHTJAR_SANITIZE)
   add_test(NAME simulation COMMAND simulate --seeds 150)
@@ -51,9 +53,6 @@ else()
   add_test(NAME simulation_slow_repair_open COMMAND simulation_test --gtest_also_run_disabled_tests
                                                     --gtest_filter=SlowRepair.DISABLED_*)
   set_tests_properties(simulation_slow_repair_open PROPERTIES PASS_REGULAR_EXPRESSION kPromise)
-  add_test(NAME master_waking_machines_open COMMAND master_test --gtest_also_run_disabled_tests
-                                                    --gtest_filter=Placement.DISABLED_MachinesThatWake*)
-  set_tests_properties(master_waking_machines_open PROPERTIES PASS_REGULAR_EXPRESSION "cluster.Running")
   function(add_open_seed seed failure)
     add_test(NAME simulation_${seed}_open COMMAND simulate --weather lasting --seed ${seed} ${ARGN})
     set_tests_properties(simulation_${seed}_open PROPERTIES PASS_REGULAR_EXPRESSION "fails ${failure}")

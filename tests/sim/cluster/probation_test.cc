@@ -127,6 +127,59 @@ TEST(Probation, LeavesEveryShardTwoReplicas) {
   EXPECT_EQ(job.fewest_in_sync, 2);
 }
 
+// Slows two servers of one ring, `gap` apart, and returns how much longer steps take a minute
+// later.
+double SlowdownByTwoServers(JobWithSlowLinks& job, uint64_t first, Duration gap, uint64_t second) {
+  const Duration usual = job.TimeUntilAllSave(20);
+  job.SlowMachineOf(1, first);
+  job.Run(gap);
+  job.SlowMachineOf(2, second);
+  job.Run(2 * kPromise);
+  return 1.0 * job.TimeUntilAllSave(20) / usual;
+}
+
+// The job has either a free machine, or another ring whose machines have room. The audit checks
+// that no healthy server is replaced.
+TEST(TwoSlowServers, OneMovesAndTheJobDoesWithoutTheOther) {
+  for (const StallShape& shape :
+       {StallShape{.spare_server_machines = 1}, StallShape{.servers = 6}}) {
+    for (const uint64_t first : {kTrickle, 5 * kTrickle, kNarrow}) {
+      for (const Duration gap : {0s, 10s, 40s}) {
+        SCOPED_TRACE(absl::StrCat(shape.servers, " servers, ", first, " B/s, ", gap / 1s, " s"));
+        JobWithSlowLinks job(shape);
+        const uint64_t second = first == kNarrow ? kTrickle : first;
+        EXPECT_LT(SlowdownByTwoServers(job, first, gap, second), 2);
+        EXPECT_LT(job.longest_stall, kPromise);
+        EXPECT_EQ(job.fewest_in_sync, 2);
+      }
+    }
+  }
+}
+
+TEST(TwoSlowServers, TheSecondDoesNotMoveToTheMachineThatTheFirstHasLeft) {
+  JobWithSlowLinks job({.spare_server_machines = 1});
+  EXPECT_LT(SlowdownByTwoServers(job, kNarrow, 10s, kNarrow), 2);
+  EXPECT_EQ(job.status().attempts_replaced(), 1);
+}
+
+TEST(TwoSlowServers, ThatARingOfThreeMachinesNeedsCostNoReplacement) {
+  JobWithSlowLinks job({});
+  SlowdownByTwoServers(job, kNarrow, 40s, kTrickle);
+  EXPECT_EQ(job.status().attempts_replaced(), 0);
+}
+
+// These two are open, and expected to fail: see CMakeLists.txt.
+TEST(TwoSlowServers, DISABLED_ThatAreEquallySlowFromTheStartAreMoved) {
+  JobWithSlowLinks job({.spare_server_machines = 2});
+  EXPECT_LT(SlowdownByTwoServers(job, kNarrow, 0s, kNarrow), 2);
+}
+
+TEST(TwoSlowServers, DISABLED_TheSlowerTakesTheOthersPlaceOnProbation) {
+  JobWithSlowLinks job({});
+  SlowdownByTwoServers(job, kNarrow, 40s, kTrickle);
+  EXPECT_LT(job.longest_stall, kPromise);
+}
+
 TEST(Probation, CostsNoReplicaIfAPeersDiskIsAsSlow) {
   JobWithSlowLinks job({.servers = 4});
   for (const ServerId id : {1, 2}) {

@@ -249,8 +249,10 @@ bool Liveness::LostWithAnother(const MachineView& machine) const {
 Duration Liveness::SilenceOf(Slot slot, const Contact& contact, bool corroborated) const {
   // A new master gets through its machines one after another, and this one's turn may yet come.
   // Servers miss its workers meanwhile, if those wait for a placement. A server's peers have no
-  // such cause to miss it.
-  const bool may_be_next = !contact.heard && !(slot.is_server() && corroborated);
+  // such cause to miss it. But machines that wake from a pause one by one look like such a queue,
+  // so a missed worker is excused only while its successor could still keep the promise.
+  const bool is_needed = corroborated && (slot.is_server() || cluster_.clock.now() >= kSeriesLimit);
+  const bool may_be_next = !contact.heard && !is_needed;
   const Moment excused =
       std::max(may_be_next ? last_arrival_ : Moment{}, corroborated ? Moment{} : deaf_until_);
   return std::min(cluster_.Silence(contact), cluster_.clock.Since(excused));

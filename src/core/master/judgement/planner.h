@@ -19,8 +19,8 @@
 
 namespace nightjar {
 
-// Nothing makes way for a slot before it has had no machine for this long, since its last one may
-// only be restarting.
+// Nothing makes way for a task or a third replica before it has had no machine for this long, since
+// its last one may only be restarting.
 constexpr Duration kWaitForRoom = kStallLimit;
 
 // How much a plan may do. Each includes those before it.

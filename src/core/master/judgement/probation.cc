@@ -1,5 +1,7 @@
 #include "core/master/judgement/probation.h"
 
+#include <absl/strings/str_format.h>
+
 #include <algorithm>
 
 #include "core/master/judgement/placement.h"
@@ -11,6 +13,8 @@ namespace {
 
 // Time for a new connection, and for three of the periods in which a primary measures a backup.
 constexpr Duration kLongestProbation = kPromise / 2;
+// Shorter than the period in which a server can pass its probation.
+constexpr Duration kLongCommitWait = kOverdueWrite;
 
 bool IsOnProbationIn(const Cluster& cluster, ShardId shard, ServerId server) {
   return Contains(cluster.config(shard).on_probation(), cluster.Newest(server));
@@ -60,16 +64,25 @@ bool IsExcusedByCopy(const Cluster& cluster, ServerId server, const pb::ReplicaR
          std::ranges::any_of(cluster.map.ShardsOf(server), joins);
 }
 
-bool WasFoundTooSlow(const Cluster& cluster, ServerId server) {
-  if (SucceedsSlowServer(cluster, server)) return true;
+// The rule by which the server is too slow for its shards, in words for the log.
+std::optional<std::string> WhyTooSlow(const Cluster& cluster, ServerId server) {
+  if (SucceedsSlowServer(cluster, server)) return "it succeeds a slow server on the same machine";
   const std::optional<Moment>& set_pace = cluster.servers[server].found_too_slow;
-  if (set_pace && cluster.clock.Since(*set_pace) < kSurveyInterval) return true;
-  return std::ranges::any_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+  if (set_pace && cluster.clock.Since(*set_pace) < kSurveyInterval)
+    return "the job would be over four times as fast without it";
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
     const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
-    return report != nullptr && report->has_too_slow() &&
-           report->too_slow() == cluster.Newest(server) && !PeerIsAsSlow(cluster, server) &&
-           !IsExcusedByCopy(cluster, server, *report);
-  });
+    if (report == nullptr || !report->has_too_slow() ||
+        report->too_slow() != cluster.Newest(server) || PeerIsAsSlow(cluster, server) ||
+        IsExcusedByCopy(cluster, server, *report)) {
+      continue;
+    }
+    if (!Contains(report->lagging(), cluster.Newest(server)))
+      return absl::StrFormat("it keeps losing ground on the log of shard %d", shard.value());
+    return absl::StrFormat("shard %d keeps waiting for it alone, now for %.1f s", shard.value(),
+                           Seconds(Millis(report->commit_wait_ms())));
+  }
+  return std::nullopt;
 }
 
 // The replicas other than the server's whose machines have no notice.
@@ -109,6 +122,11 @@ bool IsNearProbation(const Cluster& cluster, const Laggard& laggard) {
          MakesProgress(cluster, slot.id, kSlowLimit / 3);
 }
 
+bool IsTooSlowButNeeded(const Cluster& cluster, ServerId server) {
+  return !IsOnProbation(cluster, server) && cluster.ReplicasWithout(server) < 2 &&
+         WhyTooSlow(cluster, server);
+}
+
 bool MayGoOnProbation(const Cluster& cluster, ServerId server) {
   const auto can_spare_it = [&](ShardId shard) {
     return cluster.ReplicasWithout(server, shard) >= 2;
@@ -123,33 +141,52 @@ bool MayGoOnProbation(const Cluster& cluster, ServerId server) {
          LeavesFewShardsShort(cluster, server);
 }
 
-bool BelongsOnProbation(const Cluster& cluster, ShardId shard, const pb::Member& member,
-                        const Members& in_sync) {
+std::optional<std::string> GroundsForProbation(const Cluster& cluster, ShardId shard,
+                                               const pb::Member& member, const Members& in_sync) {
   const ServerId server = member.server();
-  if (OthersThatStay(cluster, in_sync, server) < 2) return false;
-  if (IsOnProbationIn(cluster, shard, server)) return HasYetToPass(cluster, server);
+  if (OthersThatStay(cluster, in_sync, server) < 2) return std::nullopt;
+  // The grounds on which one shard did without the server hold for its other shards too.
+  std::optional<std::string> grounds;
+  if (HasYetToPass(cluster, server)) grounds = cluster.servers[server].probation_grounds;
+  if (IsOnProbationIn(cluster, shard, server)) return grounds;
   // A primary first hands its shard over: see ChoosePrimary.
   if (member == cluster.config(shard).primary() || cluster.ReportInEpoch(shard) == nullptr)
-    return false;
-  return (HasYetToPass(cluster, server) || WasFoundTooSlow(cluster, server)) &&
-         cluster.OthersInSync(server, shard) >= 2 && MayGoOnProbation(cluster, server);
+    return std::nullopt;
+  if (!grounds) grounds = WhyTooSlow(cluster, server);
+  const bool can_be_spared =
+      grounds && cluster.OthersInSync(server, shard) >= 2 && MayGoOnProbation(cluster, server);
+  return can_be_spared ? grounds : std::nullopt;
 }
 
-std::optional<MachineId> MoveAfterProbation(const Cluster& cluster, ServerId server) {
+std::optional<Decision> MoveAfterProbation(const Cluster& cluster, ServerId server) {
+  // Without a third replica in sync, a shard cannot do without a second slow server. And a job that
+  // crawls is easy to keep up with, so the probation would end although the server is still slow.
+  const auto stands_still = [&](ShardId shard) {
+    const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
+    return IsOnProbationIn(cluster, shard, server) && report != nullptr &&
+           std::min(Millis(report->commit_wait_ms()),
+                    cluster.clock.Since(cluster.shards[shard].changed)) >= kLongCommitWait;
+  };
   const auto has_lasted = [&](ShardId shard) {
     return IsOnProbationIn(cluster, shard, server) &&
            cluster.clock.Since(cluster.shards[shard].changed) >= kLongestProbation;
   };
-  if (std::ranges::none_of(cluster.map.ShardsOf(server), has_lasted) ||
+  const bool is_urgent = std::ranges::any_of(cluster.map.ShardsOf(server), stands_still);
+  if ((!is_urgent && std::ranges::none_of(cluster.map.ShardsOf(server), has_lasted)) ||
       cluster.ReplicasWithout(server) < 2) {
     return std::nullopt;
   }
   // A server that has stopped altogether is for Progress to judge.
-  if (!MakesProgress(cluster, server, kStallLimit)) return std::nullopt;
+  if (!is_urgent && !MakesProgress(cluster, server, kStallLimit)) return std::nullopt;
+  const Verdict verdict{pb::Replacement::SLOW,
+                        is_urgent ? "it could not keep up with the job, and nor can a peer"
+                                  : "it could not keep up with the job"};
   const Slot slot = Slot::Server(server);
   for (const MachineId spare : SpareMachines(cluster, slot)) {
-    if (TakesHealthyWork(cluster, spare, slot)) return spare;
+    if (TakesHealthyWork(cluster, spare, slot)) return Decision{verdict, spare};
   }
+  // The job stands still, so even a machine that has another ring's server is better than this one.
+  if (is_urgent && HasMachineForHealthyWork(cluster, slot)) return Decision{verdict};
   return std::nullopt;
 }
 

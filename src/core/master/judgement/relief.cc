@@ -132,10 +132,11 @@ std::optional<Relief> ChooseRelief(const Cluster& cluster, const Laggard& laggar
       !slot.is_server() || (servers_are_whole && cluster.ReplicasWithout(slot.id) >= 2);
   auto spares = may_move ? SpareMachines(cluster, slot) : std::vector<MachineId>();
   // A machine that was found slow may have recovered. It is tried only if it was no worse than
-  // this.
+  // this. Shares cannot tell apart two machines that each cost most of the job's speed.
   std::erase_if(spares, [&](MachineId id) {
     const MachineView& spare = cluster.machines[id];
-    return FoundSlow(cluster, spare) && (!laggard.severe() || laggard.share < spare.slow_share);
+    return FoundSlow(cluster, spare) && (!laggard.severe() || laggard.share < spare.slow_share ||
+                                         (slot.is_server() && spare.slow_server));
   });
   const auto spare = spares.empty() ? std::nullopt : std::optional(spares[0]);
   if (!slot.is_server()) return spare ? std::optional(Relief{spare}) : std::nullopt;

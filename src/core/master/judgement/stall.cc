@@ -55,6 +55,12 @@ std::optional<Stall> FollowerStall(const Cluster& cluster, const pb::ReplicaRepo
   if (!cluster.Responsive(primary) || disk_waits(primary) || disk_waits(own) ||
       Millis(own.report.load_wait_ms()) > cluster.clock.overdue())
     return std::nullopt;
+  // The follower has the entry, so its answer is queued on the primary's slow link.
+  const pb::ReplicaReport* replica = cluster.ReplicaOf(report.shard(), follower.server());
+  if (primary.report.link_is_slow() && replica != nullptr &&
+      replica->last().index() > report.committed()) {
+    return std::nullopt;
+  }
   Duration lasted{};
   if (Contains(report.lagging(), follower)) {
     lasted = std::min(Millis(report.commit_wait_ms()) - ArrivedFor(report, follower),

@@ -75,7 +75,8 @@ std::string ExplainChange(const Cluster& cluster, const pb::ShardConfig& before,
   for (const pb::Member& member : now.joining()) {
     const bool on_probation = Contains(now.on_probation(), member);
     if (on_probation != Contains(before.on_probation(), member)) {
-      note(member, on_probation ? "is too slow, and is put on probation" : "ends its probation");
+      const std::string& grounds = cluster.servers[member.server()].probation_grounds;
+      note(member, on_probation ? "is put on probation, since " + grounds : "ends its probation");
     } else if (Contains(before.in_sync(), member)) {
       note(member, "held commits up, and must catch up");
     }

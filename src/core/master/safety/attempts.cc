@@ -178,10 +178,12 @@ void Attempts::WatchProbation(ServerId id) {
   const std::optional<Laggard>& laggard = pace_.laggard();
   const bool is_near = laggard && laggard->who.slot == slot && IsNearProbation(cluster_, *laggard);
   if (is_near || IsOnProbation(cluster_, id)) state_.NoteSlowServer(id);
-  const std::optional<MachineId> spare = MoveAfterProbation(cluster_, id);
-  if (!spare) return;
+  // The mark makes it hand over its leads, so that its shards' joiners get a quick source.
+  if (IsTooSlowButNeeded(cluster_, id)) state_.NoteSlowMachine(cluster_.attempt(slot).machine(), 1);
+  const std::optional<Decision> move = MoveAfterProbation(cluster_, id);
+  if (!move) return;
   state_.NoteSlowMachine(cluster_.attempt(slot).machine(), 1);
-  Apply(slot, Decision{{pb::Replacement::SLOW, "it could not keep up with the job"}, spare});
+  Apply(slot, *move);
 }
 
 void Attempts::LeaveSlowMachine() {
@@ -268,8 +270,10 @@ PlanScope Attempts::ChooseScope() {
   if (gathering_) return PlanScope::kPlaceServers;
   if (!cluster_.StoreIsTrusted()) return PlanScope::kPlaceTasks;
   const auto has_just_waited = [&](Slot slot) {
-    const Moment due = cluster_.view(slot).last_heard + kWaitForRoom;
-    return due > surveyed_ && due <= cluster_.clock.now() && IsHomeless(cluster_.attempt(slot));
+    if (!IsHomeless(cluster_.attempt(slot))) return false;
+    const bool stops_shard = slot.is_server() && !CanSpare(cluster_, slot.id);
+    const Moment due = cluster_.view(slot).last_heard + (stops_shard ? Duration{} : kWaitForRoom);
+    return due > surveyed_ && due <= cluster_.clock.now();
   };
   if (cluster_.clock.Since(surveyed_) < kSurveyInterval &&
       std::ranges::none_of(cluster_.slots, has_just_waited)) {

@@ -60,13 +60,16 @@ void DropStalledBackup(const Cluster& cluster, ShardId shard, pb::ShardConfig& n
 }
 
 // A replica on probation is a joiner, so a backup that is put there leaves the in-sync set.
-void ReviewProbation(const Cluster& cluster, ShardId shard, pb::ShardConfig& next) {
+void ReviewProbation(StateEditor& state, ShardId shard, pb::ShardConfig& next) {
+  const Cluster& cluster = state.view();
   Members& in_sync = *next.mutable_in_sync();
   for (const ServerId server : cluster.map.ServersOf(shard)) {
     const pb::Member member = cluster.Newest(server);
     const auto listed = std::find(in_sync.begin(), in_sync.end(), member);
     if (listed == in_sync.end() && !Contains(next.joining(), member)) continue;
-    if (!BelongsOnProbation(cluster, shard, member, in_sync)) continue;
+    std::optional<std::string> grounds = GroundsForProbation(cluster, shard, member, in_sync);
+    if (!grounds) continue;
+    state.NoteProbation(server, *std::move(grounds));
     *next.add_on_probation() = member;
     if (listed == in_sync.end()) continue;
     in_sync.erase(listed);
@@ -111,7 +114,7 @@ void ReviewShard(StateEditor& state, ShardId shard) {
   const pb::ShardConfig& config = cluster.config(shard);
   pb::ShardConfig next = NextMembers(cluster, shard);
   DropStalledBackup(cluster, shard, next);
-  ReviewProbation(cluster, shard, next);
+  ReviewProbation(state, shard, next);
   if (!next.in_sync().empty()) {
     // Keep the configuration while no in-sync replica reports: a change would gain nothing, and
     // would disqualify the disks that it drops. A resumed job also waits to hear the shard's epoch,

@@ -168,6 +168,8 @@ struct ServerView : ProcessView {
   bool untried_by_workers = false;
   // When it was last found to cost most of the job's speed, with no machine to move to.
   std::optional<Moment> found_too_slow;
+  // Of its latest probation, for the log. They are not saved, so a new master does not know them.
+  std::string probation_grounds = "an earlier master found it too slow";
   bool set_aside = false;  // See Decision::sets_aside.
 
   // It cannot read back what it writes, so it can bring no joiner up to date.

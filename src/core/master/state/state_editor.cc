@@ -220,7 +220,8 @@ void StateEditor::EndAttempt(Slot slot) {
   std::erase(machine.listed, slot);
   if (slot.is_server()) {
     std::erase(machine.servers, slot.id);
-    const Moment placed = std::exchange(observed_.servers[slot.id], {}).placed;
+    const Moment placed = observed_.servers[slot.id].placed;
+    observed_.servers[slot.id] = ServerView();
     observed_.servers[slot.id].placed = placed;
     observed_.servers[slot.id].former_machine = attempt.machine();
     server(slot.id).clear_address();

@@ -98,6 +98,9 @@ class StateEditor {
     observed_.machines[cluster_.attempt(Slot::Server(id)).machine()].slow_server = {
         cluster_.Newest(id), cluster_.clock.now()};
   }
+  void NoteProbation(ServerId id, std::string grounds) {
+    observed_.servers[id].probation_grounds = std::move(grounds);
+  }
   void NoteTooSlow(ServerId id) { observed_.servers[id].found_too_slow = cluster_.clock.now(); }
 
   // Machines.
