@@ -19,6 +19,7 @@
 #include "io/os/machine.h"
 #include "io/os/process.h"
 #include "io/os/secret.h"
+#include "registry/model_io/redaction.h"
 
 namespace nightjar {
 namespace {
@@ -274,9 +275,11 @@ std::optional<pb::ProcessReport> Children::OnWaitStatus(pid_t pid, int wait_stat
   if (Crashed(wait_status)) {
     // The master words its own account of a worker's or server's exit.
     const bool is_users = custom_worker_ && child.process.role() == pb::ProcessId::WORKER;
-    change.set_last_words(
-        (is_master ? DescribeExit(wait_status) + ": " : "") +
-        (is_users ? LastWords(child.log, kTracebackBytes) : LastWords(child.log)));
+    const std::string words =
+        is_users ? LastWords(child.log, kTracebackBytes) : LastWords(child.log);
+    // A master's words go into the one record of the store that is not encrypted.
+    change.set_last_words(is_master ? DescribeExit(wait_status) + ": " + WithoutQueries(words)
+                                    : words);
   }
   spdlog::info("{} ended with {}", NameOf(child.process), DescribeExit(wait_status));
   if (is_master) {

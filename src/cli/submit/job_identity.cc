@@ -129,14 +129,14 @@ absl::Status CheckParamsMayBePublished(const JobOptions& options) {
   if (options.model != pb::JobSpec::TORCH) return absl::OkStatus();
   for (const auto& [key, value] : options.params) {
     const size_t url = std::min(value.find("://"), value.find(R"(:\/\/)"));  // JSON may escape it.
-    if (value.find('@', url) == std::string::npos ||
+    if (value.find_first_of("@?", url) == std::string::npos ||
         std::ranges::count(options.public_params, key) > 0) {
       continue;
     }
-    return absl::InvalidArgumentError(
-        absl::StrCat("a module's params are published with its model, and '", key,
-                     "' may hold a password, since it has a URL and an '@'. Give it as --secret ",
-                     key, "=VALUE or, if it holds none, add --public-param ", key));
+    return absl::InvalidArgumentError(absl::StrCat(
+        "a module's params are published with its model, and '", key,
+        "' may hold a password, since it has a URL with an '@' or a '?'. Give it as --secret ", key,
+        "=VALUE or, if it holds none, add --public-param ", key));
   }
   return absl::OkStatus();
 }

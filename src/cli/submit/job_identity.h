@@ -28,7 +28,7 @@ std::map<std::string, std::string> OptionsToStore(const JobRequest& request,
 inline constexpr char kEachParamIsSigned[] = "each";
 
 // A module's params are published, since `nt.load` needs them. Refuses one that may be a URL with a
-// password, unless --public-param names it.
+// password or a token, unless --public-param names it.
 absl::Status CheckParamsMayBePublished(const JobOptions& options);
 
 // Names an option that differs. Empty if there is none. The files of --code are not compared.

@@ -13,6 +13,15 @@ namespace {
 // A signed value ends with this and the signature.
 constexpr std::string_view kSignatureMark = "\nHMAC-SHA-256:";
 
+// An encrypted value begins with this, as no record does.
+constexpr std::string_view kEncryptedMark{"\0encrypted\0", 11};
+
+// A job's options, plan and state have its URLs with their tokens, and quote its input. The record
+// `current` must stay readable under another secret, so that its jobs can be discarded.
+bool IsKeptSecret(std::string_view key) {
+  return key.starts_with("jobs/") || key.starts_with("history/") || key.starts_with("queue/");
+}
+
 // A key's history is unknown until it exists, so it is created empty and signed by a second write.
 // Such a key counts as absent.
 bool IsBlank(const StoreEntry& raw) { return raw.value.empty(); }
@@ -54,6 +63,7 @@ class Signing final : public Store {
     if (expected == kAbsent ? !IsBlank(entry) : entry.version != expected) return kAbsent;
     ++entry.history.writes;
     entry.value = value;
+    if (IsKeptSecret(key)) entry.value = std::string(kEncryptedMark) + Encrypt(secret_, value);
     const std::string signature = SignatureOf(entry);
     entry.value.append(kSignatureMark).append(signature);
     const auto swapped = inner_->CompareAndSwap(key, entry.version, entry.value, glance);
@@ -103,7 +113,7 @@ class Signing final : public Store {
     return Sign(secret_, {place, entry.key, entry.value});
   }
 
-  // Takes the signature off.
+  // Takes the signature off, and decrypts the value. Earlier releases encrypted none.
   void Verify(StoreEntry& entry) const {
     entry.signer = Signer::kNobody;
     if (entry.value.size() < kSignatureMark.size() + kSignatureBytes) return;
@@ -112,6 +122,10 @@ class Signing final : public Store {
     const std::string signature = entry.value.substr(end + kSignatureMark.size());
     entry.value.resize(end);
     entry.signer = SameSignature(signature, SignatureOf(entry)) ? Signer::kUs : Signer::kStranger;
+    if (entry.signer != Signer::kUs || !entry.value.starts_with(kEncryptedMark)) return;
+    const std::string_view sealed = std::string_view(entry.value).substr(kEncryptedMark.size());
+    if (std::optional<std::string> plain = Decrypt(secret_, sealed))
+      entry.value = *std::move(plain);
   }
 
   const std::unique_ptr<Store> inner_;

@@ -1,4 +1,5 @@
-// Signs values with the cluster's secret, since anyone who can reach etcd can write to it.
+// Signs values with the cluster's secret, since anyone who can reach etcd can write to it. Values
+// that may have a token or quote the input are encrypted too.
 //
 // A signature also covers the key and the value's place in that key's history. So a signed value
 // cannot be copied to another key or put back later, while a restored backup of etcd stays valid.

@@ -8,6 +8,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 #include <set>
 
@@ -83,6 +84,35 @@ void CutLogin(const std::string& login) {
   const std::lock_guard lock(Known().mutex);
   if (password.size() > 1) Known().cuts[password] = Known().cuts[PercentDecoded(password)] = "@";
   Known().cuts[login] = "";
+}
+
+// A worker may print the password of a secret such as `host=db1 password=...` by itself. The other
+// settings stay visible, since a message needs them.
+void AddSettings(const std::string& secret, std::vector<std::string>& pieces) {
+  constexpr std::array kNames = {"pass", "pwd", "secret", "token", "key", "sig"};
+  for (const absl::string_view setting : absl::StrSplit(secret, absl::ByAnyChar(" ;&\n"))) {
+    const size_t equals = setting.find('=');
+    const std::string name = absl::AsciiStrToLower(setting.substr(0, equals));
+    const auto is_in_name = [&](const char* word) { return absl::StrContains(name, word); };
+    if (equals == kNowhere || std::ranges::none_of(kNames, is_in_name)) continue;
+    pieces.emplace_back(setting.substr(equals + 1));
+  }
+}
+
+// An HTTP client that prints its requests shows a secret with a URL's escapes, or within base64.
+// There its first byte may have any of three places, and its ends mix with their neighbours.
+void AddEncodings(const std::string& secret, std::vector<std::string>& pieces) {
+  std::string escaped;
+  for (const char c : secret) {
+    const bool is_plain = absl::ascii_isalnum(c) || absl::StrContains("-._~", c);
+    escaped +=
+        is_plain ? std::string(1, c) : "%" + absl::AsciiStrToUpper(absl::BytesToHexString({&c, 1}));
+  }
+  pieces.push_back(escaped);
+  pieces.push_back(absl::StrReplaceAll(escaped, {{"%20", "+"}}));
+  for (size_t first = 0; first < std::min<size_t>(3, secret.size()); ++first) {
+    pieces.push_back(absl::Base64Escape(secret.substr(first, (secret.size() - first) / 3 * 3)));
+  }
 }
 
 std::string ExportLine(const char* kind, const std::pair<const std::string, std::string>& param) {
@@ -173,6 +203,9 @@ void RememberSecret(std::string_view text) {
     const std::string password = login.substr(login.find(':') + 1);
     pieces.push_back(PercentDecoded(password.substr(0, password.size() - 1)));
   }
+  AddSettings(std::string(text), pieces);
+  AddEncodings(std::string(text), pieces);
+  if (!login.empty()) AddEncodings(PercentDecoded(login.substr(0, login.size() - 1)), pieces);
   const std::lock_guard lock(Known().mutex);
   if (!text.empty()) Known().cuts[std::string(text)] = kHiddenSecret;
   for (const std::string& piece : pieces) {

@@ -1,5 +1,6 @@
 #include "io/os/logins.h"
 
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 namespace nightjar {
@@ -26,6 +27,21 @@ TEST(LoginsTest, ASecretIsHiddenWhereATracebackEscapesItOrQuotesItsPassword) {
   EXPECT_EQ(HidePasswords(R"('first-line\nit\'s-the-second')"), R"('***\nit\'***')");
   RememberSecret("postgres://ads:Egret%2199@db/clicks");
   EXPECT_EQ(HidePasswords("wrong password Egret!99"), "wrong password ***");
+}
+
+TEST(LoginsTest, ASettingOfASecretIsHiddenByItself) {
+  RememberSecret("host=db.east password=Plover-77;mode=ro");
+  EXPECT_EQ(HidePasswords("db.east refused Plover-77"), "db.east refused ***");
+}
+
+TEST(LoginsTest, ASecretIsHiddenAsAnHttpClientEncodesIt) {
+  const std::string secret = "Avocet/2024+token";
+  RememberSecret(secret);
+  EXPECT_EQ(HidePasswords("GET /?key=Avocet%2F2024%2Btoken"), "GET /?key=***");
+  for (const std::string user : {"", "a:", "ab:", "abc:"}) {
+    const std::string shown = HidePasswords(absl::Base64Escape(user + secret));
+    EXPECT_LE(shown.size(), absl::Base64Escape(user).size() + sizeof "***" + 8) << shown;
+  }
 }
 
 TEST(LoginsTest, ASecretIsHiddenWhereverItsOutputIsCutInTwo) {

@@ -19,6 +19,7 @@
 #include "registry/model_io/fingerprint.h"
 #include "registry/model_io/id_prints.h"
 #include "registry/model_io/metrics.h"
+#include "registry/model_io/redaction.h"
 #include "registry/model_io/upgrade/upgrade.h"
 
 namespace nightjar {
@@ -332,7 +333,7 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
   judge.CheckOldJob();
   NJ_RETURN_IF_ERROR(judge.CheckHeldOutRows(*publication.mutable_eval()));
   if (std::optional<pb::RepeatVerdict> verdict = judge.Settle()) {
-    NJ_RETURN_IF_ERROR(WriteBlob(VerdictUrl(job), Sealed(verdict->SerializeAsString())));
+    NJ_RETURN_IF_ERROR(WriteBlob(VerdictUrl(job), Sealed(SerializeRedacted(*verdict))));
     return verdict;
   }
   if (!upgrade::IsOldJob(job)) {

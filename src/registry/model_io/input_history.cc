@@ -10,6 +10,7 @@
 
 #include "registry/model_io/checked_file.h"
 #include "registry/model_io/job_files.h"
+#include "registry/model_io/redaction.h"
 #include "registry/model_io/upgrade/upgrade.h"
 
 namespace nightjar {
@@ -200,11 +201,11 @@ absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job, uint64_t
 
 // The list is sealed, since no version vouches for it while its job runs.
 absl::Status WriteInputHistory(const pb::InputHistory& history, const pb::JobSpec& job) {
-  return WriteChecked(InputHistoryUrl(job.out(), job), Sealed(history.SerializeAsString()));
+  return WriteChecked(InputHistoryUrl(job.out(), job), Sealed(SerializeRedacted(history)));
 }
 
 uint64_t ChecksumOf(const pb::InputHistory& history) {
-  return FileChecksum(Sealed(history.SerializeAsString()));
+  return FileChecksum(Sealed(SerializeRedacted(history)));
 }
 
 }  // namespace nightjar

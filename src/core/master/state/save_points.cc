@@ -27,7 +27,6 @@ pb::MasterState StateForSavePoint(const pb::MasterState& state) {
   }
   for (const pb::ShardState& shard : state.shards()) kept.add_shards()->set_bytes(shard.bytes());
   // The totals are left out, since the continuation counts them from its ledgers.
-  *kept.mutable_summary()->mutable_damaged() = state.summary().damaged();
   *kept.mutable_summary()->mutable_history() = state.summary().history();
   return kept;
 }

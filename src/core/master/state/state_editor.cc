@@ -142,6 +142,7 @@ void StateEditor::FailOutdated(const std::string& evidence) {
 void StateEditor::GiveUp(pb::Continuation continuation) {
   if (cluster_.ending() || draft_.publishing()) return;
   Fail(continuation.cause() + ". A continuation takes over");
+  *continuation.mutable_damaged() = summary().damaged();
   *summary().mutable_continuation() = std::move(continuation);
 }
 

@@ -60,6 +60,9 @@ pb::MasterState FirstState(const MasterSetup& setup) {
   if (!setup.job.has_base()) return state;
   if (setup.manifest.ok()) {
     ResumeFromSavePoint(*setup.manifest, state);
+    if (!setup.origin.damaged().empty()) {
+      *state.mutable_summary()->mutable_damaged() = setup.origin.damaged();
+    }
   } else {
     state.set_base_failure(
         AsUtf8(absl::StrCat("the manifest of save point ", setup.job.base().number(),
