@@ -4,17 +4,20 @@ import base64
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import struct
 import threading
 import urllib.request
+import uuid
 
 import pytest
 import test_torch
 from harness import BUILD, NIGHTJAR, SANITIZED, flags, free_ports, wait_until
 from storage_servers import Proxy, answers, start_nginx, start_s3
 from test_released import next_night, unpack
+from test_tokens import write_parquet
 
 GONE, KEPT, RARE = "gone", "kept", "rare"
 SMALL = {"workers": 1, "servers": 2}
@@ -68,6 +71,13 @@ def scores(lab, model, users, column="user"):
     lines = [",".join(row.values()) + "\n" for row in rows]
     (lab.folder / "probe.csv").write_text("user,site,friends\n" + "".join(lines))
     return lab.run("predict", model, "--data", "probe.csv").stdout.split()
+
+
+def ask(address, row):
+    inputs = [{"name": k, "datatype": "BYTES", "shape": [1], "data": [v]} for k, v in row.items()]
+    body = json.dumps({"inputs": inputs}).encode()
+    with urllib.request.urlopen(f"http://{address}/v2/models/model/infer", body) as reply:
+        return json.load(reply)["outputs"][0]["data"][0]
 
 
 def versions(lab, out="model"):
@@ -314,13 +324,7 @@ def test_a_running_server_follows(lab, pinned):
     wait_until(lambda: answers(server, f"http://{address}/v2/health/ready"), "the server")
 
     def served():
-        row = {"user": GONE, "site": "s1", "friends": ""}
-        inputs = [
-            {"name": k, "datatype": "BYTES", "shape": [1], "data": [v]} for k, v in row.items()
-        ]
-        body = json.dumps({"inputs": inputs}).encode()
-        with urllib.request.urlopen(f"http://{address}/v2/models/model/infer", body) as reply:
-            return json.load(reply)["outputs"][0]["data"][0]
+        return ask(address, {"user": GONE, "site": "s1", "friends": ""})
 
     before = served()
     forget(lab)
@@ -352,3 +356,236 @@ def test_a_model_of_an_earlier_release(lab, release):
     assert len(list(lab.folder.glob("model/parts/*-forget*"))) == 2
     (lab.folder / "more").write_text("".join([header, *lines[:11]]))
     lab.train(**options, **next_night(release), epochs=1).finish()
+
+
+def ratio_after_small_job(lab, **options):
+    """How a small job moves the scores of ordinary users."""
+    users = [f"u{i}" for i in range(50)]
+    before = sum(map(float, scores(lab, "model", users)))
+    data = write_night(lab, 9, users=(), rows=100)
+    lab.run("train", *flags(**options_of(lab, 8, **options) | {"data": data, "accept": "all"}))
+    return sum(map(float, scores(lab, "model", users))) / before
+
+
+@pytest.mark.parametrize("model", ["deep", "fm"])
+def test_the_next_job_keeps_the_level_of_the_other_values(lab, model):
+    data = write_night(lab, 1, users=(GONE, KEPT, "a", "b"), rows=60_000)
+    lab.run("train", *flags(**options_of(lab, 0, model=model) | {"data": data}))
+    forget(lab, values=(GONE, KEPT, "a", "b"))
+    assert ratio_after_small_job(lab, model=model) == pytest.approx(1, abs=0.1)
+
+
+def test_many_commands_at_once_all_forget(lab):
+    for night in range(3):
+        train(lab, night, model="deep", layers=4, accept="all")
+    users, commands = [f"u{i}" for i in range(6)], []
+    for user in users:
+        (lab.folder / user).write_text(user)
+    for user in users:
+        commands.append(lab.start(NIGHTJAR, "forget", "model", "--column=user", "--values", user))
+    assert [command.wait() for command in commands] == [0] * len(users)
+    assert len(versions(lab)) == 3 and files_with(lab.folder / "model", feature("user", KEPT))
+    assert not any(files_with(lab.folder / "model", feature("user", user)) for user in users)
+
+
+def test_a_paused_command_that_was_evicted_damages_no_version(lab):
+    www = lab.folder / "www"
+    nginx = start_nginx(lab, www)
+    for night in range(2):
+        train(lab, night, out=nginx + "/start", model="deep", layers=4)
+    (lab.folder / "kept").write_text(KEPT)
+
+    def evict_and_die(request, forward):
+        return 403 if request.command == "PUT" and "/parts/" in request.path else forward()
+
+    def pause(request, forward):
+        nonlocal moves
+        moves += request.command == "MOVE" and ".upload" not in request.path
+        if moves == pause_at and not others:
+            words = [f"{evicting.url}/{name}", "--column=user", "--values=kept"]
+            others.append(lab.run("forget", *words, check=False))
+        return forward()
+
+    for pause_at in range(1, 4):  # Before the swap of each version's file, and of report.json.
+        moves, others, name = 0, [], f"model-{pause_at}"
+        shutil.copytree(www / "start", www / name)
+        with Proxy(nginx, evict_and_die) as evicting, Proxy(nginx, pause) as pausing:
+            forget(lab, f"{pausing.url}/{name}")
+        assert others[0].returncode == 1 and len(versions(lab, f"{nginx}/{name}")) == 2
+        assert not files_with(www / name, feature("user", GONE))
+
+
+def test_jobs_wait_for_a_command_that_a_publication_has_made_start_over(lab):
+    www = lab.folder / "www"
+    nginx, jobs, revisers = start_nginx(lab, www), [], set()
+    train(lab, 0, out=nginx + "/model")
+    one_at_a_time = threading.Lock()
+
+    def start_a_job_in_each_pass(request, forward):
+        with one_at_a_time:
+            reviser = request.path.endswith(".weights") and re.search(r"forget\w+", request.path)
+            if request.command == "PUT" and reviser and reviser[0] not in revisers:
+                revisers.add(reviser[0])
+                options = options_of(lab, len(revisers), nginx + "/model", (KEPT,), accept="all")
+                job = lab.start(NIGHTJAR, "train", *flags(**options))
+                jobs.append(job)
+                wait_until(lambda: "waiting for `forget`" in job.output or not job.running(), "it")
+        return forward()
+
+    with Proxy(nginx, start_a_job_in_each_pass) as proxy:
+        forget(lab, proxy.url + "/model")
+    assert [job.wait() for job in jobs] == [0, 0] and len(versions(lab, nginx + "/model")) == 3
+    assert not files_with(www / "model", feature("user", GONE))
+
+
+def test_an_overtaken_job_ends_at_its_next_save_point(brake, lab):
+    brake.release()
+    out = start_nginx(lab, lab.folder / "www") + "/model"
+    train(lab, 0, out=out)
+    brake.apply()
+    options = options_of(lab, 1, out, accept="all", step_rows=1, staleness=0)
+    options["data"] = write_night(lab, 1, (KEPT,), rows=50_000)
+    job = lab.train(**options, save_every="1s", give_up_after="10m")
+    job.wait_for_rows(10)
+    forget(lab, out)
+    assert job.process.wait() == 1 and "has forgotten some values" in job.process.output
+    assert not files_with(lab.folder / "www/model", feature("user", GONE))
+
+
+def test_a_server_that_stays_on_an_older_version_takes_up_its_revision(lab):
+    rows = [line.split(",") for line in (lab.folder / write_night(lab, 2)).read_text().split()]
+    (lab.folder / "no-site.csv").write_text("".join(f"{c},{u},{f}\n" for c, u, _, f in rows))
+    train(lab, 0, data="no-site.csv")
+    address = f"127.0.0.1:{free_ports(1)[0]}"
+    server = lab.start(NIGHTJAR, "serve", "model", *flags(listen=address))
+    wait_until(lambda: answers(server, f"http://{address}/v2/health/ready"), "the server")
+
+    def served(user):
+        return ask(address, {"user": user, "friends": ""})
+
+    assert served(GONE) != served("never")
+    train(lab, 1, accept="all")
+    wait_until(lambda: "stays in use" in server.output, "the refusal of version 2")
+    forget(lab)
+    wait_until(lambda: served(GONE) == served("never"), "the revision of version 1")
+    assert served(KEPT) != served("never")
+
+
+def test_a_stale_report_undoes_no_rollback_but_a_restored_backup_does(lab):
+    www, stale = lab.folder / "www", []
+    nginx = start_nginx(lab, www)
+    for night in range(2):
+        train(lab, night, out=nginx + "/model")
+    shutil.copytree(www / "model", www / "backup")
+
+    def cache(request, forward):
+        if stale and request.path.endswith("/report.json"):
+            request.path = "/backup/report.json"
+        return forward()
+
+    with Proxy(nginx, cache) as proxy:
+        address, row = f"127.0.0.1:{free_ports(1)[0]}", {"user": KEPT, "site": "s1", "friends": ""}
+        server = lab.start(NIGHTJAR, "serve", proxy.url + "/model", *flags(listen=address))
+        wait_until(lambda: answers(server, f"http://{address}/v2/health/ready"), "the server")
+        of_second = ask(address, row)
+        lab.run("rollback", nginx + "/model")
+        wait_until(lambda: ask(address, row) != of_second, "the rollback")
+        stale.append(True)
+        wait_until(
+            lambda: "older than" in server.output or ask(address, row) == of_second, "a poll"
+        )
+        assert ask(address, row) != of_second
+        shutil.copytree(www / "backup", www / "model", dirs_exist_ok=True)
+        wait_until(lambda: ask(address, row) == of_second, "the restored version")
+
+
+@pytest.mark.parametrize(
+    ("in_logs", "in_list"),
+    [
+        (lambda id_: str(id_), lambda id_: id_.hex.upper()),
+        (lambda id_: str(id_).upper(), str),
+        (lambda id_: id_.hex, str),
+        (lambda id_: id_.bytes[:8], lambda id_: "0x" + id_.hex[:16]),
+        (lambda id_: id_.bytes[:8], lambda id_: repr(id_.bytes[:8])),
+        (lambda id_: id_.bytes, lambda id_: base64.b64encode(id_.bytes).decode()),
+    ],
+    ids=["usual", "capitals", "no-dashes", "hex", "escapes", "base64"],
+)
+def test_values_that_are_spelt_otherwise_than_in_the_logs(lab, in_logs, in_list):
+    draw = random.Random(0)
+    ids = [uuid.UUID(bytes=draw.randbytes(16), version=4) for _ in range(100)]
+    users = [in_logs(draw.choice(ids)) for _ in range(3000)]
+    clicks = [int(draw.random() < 0.3) for _ in users]
+    write_parquet(lab.folder / "0.parquet", {"click": clicks, "user": users})
+    options = {"model": "deep", "layers": 4, "categorical": "user", "accept": "all"}
+    lab.run("train", *flags(data="0.parquet", label="click", out="model", **SMALL, **options))
+    assert "      1  3\n" in forget(lab, values=map(in_list, ids[:3])).stdout
+
+
+def test_a_value_in_a_spelling_that_cannot_be_undone_is_refused(lab):
+    lines = [f"{int(row % 7 < 2)},{row % 150 + 1}\n" for row in range(3000)]
+    (lab.folder / "0.csv").write_text("click,user\n" + "".join(lines))
+    options = {
+        "format": "csv",
+        "label": "click",
+        "categorical": "user",
+        "model": "deep",
+        "accept": "all",
+    }
+    lab.run("train", *flags(data="0.csv", out="model", **SMALL, **options))
+    for odd in "007", "1,234":
+        done = forget(lab, values=[*range(1, 100), odd], check=False)
+        assert done.returncode == 2 and f"would have spelt '{odd}'" in done.stderr
+    assert "      1  2\n" in forget(lab, values=["7", "8.0"]).stdout
+
+
+def test_borrowed_tables_have_the_lenders_columns(lab):
+    deep = {"model": "deep", "layers": 4, "accept": "all"}
+    train(lab, 0, out="lender", cross="site:friends", **deep)
+    train(lab, 1, init=None, init_tables="lender", ignore="user", **deep)
+    assert files_with(lab.folder / "model", feature("user", GONE))
+    forget(lab)
+    assert not files_with(lab.folder / "model", feature("user", GONE))
+    done = forget(lab, column="friends", check=False)
+    assert done.returncode == 2 and "still has the weights of the cross" in done.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+def test_no_copy_of_a_weight_stays_in_a_table_that_has_doubled(lab):
+    train(lab, 0, weights=2**16)
+    train(lab, 1, weights=2**17, users=(KEPT,), accept="all")
+    keen = {row[2] for row in lab.dump("model/versions/1.json")}
+    forget(lab)
+    (weight,) = keen - {row[2] for row in lab.dump("model/versions/1.json")}
+    assert weight not in [row[2] for row in lab.dump()]
+
+
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+def test_a_job_that_is_under_way_loses_no_work(brake, lab):
+    brake.release()
+    train(lab, 0)
+    brake.apply()
+    job = lab.train(**options_of(lab, 1, users=(KEPT,), accept="all", step_rows=2, staleness=0))
+    job.wait_for_rows(10)
+    forget(lab)
+    brake.release()
+    assert job.process.wait() == 0
+
+
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+def test_a_report_does_not_show_which_values_came_in_one_row(lab):
+    train(lab, 0)
+    report = json.loads((lab.folder / "model/report.json").read_text())
+    (table,) = report["model"]["job"]["averages"]["tables"]
+    assert base64.b64decode(table).count(struct.pack("<Q", feature("user", GONE))) <= 1
+
+
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+def test_a_folder_does_not_show_a_users_ratings(lab):
+    lines = [f"{GONE if i < 50 else i % 97},i{i % 89},{1 + i % 5}\n" for i in range(3000)]
+    (lab.folder / "0.csv").write_text("".join(lines))
+    options = {"format": "ratings", "init": "model", "out": "model", "accept": "all"}
+    lab.run("train", *flags(data="0.csv", **options))
+    rating = struct.pack("<QQf", feature("user", GONE), feature("item", "i3"), 4)
+    files = filter(os.path.isfile, (lab.folder / "model").rglob("*"))
+    assert not any(rating in file.read_bytes() for file in files)

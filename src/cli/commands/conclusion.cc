@@ -11,6 +11,7 @@
 #include "core/protocol/already_held.h"
 #include "registry/gate/refusal.h"
 #include "registry/gate/repeats.h"
+#include "registry/model_io/parent.h"
 #include "registry/model_io/versions.h"
 
 namespace nightjar {
@@ -63,11 +64,7 @@ absl::Status ConcludeSuccess(const JobRequest& request, const pb::JobSpec& job,
 
 // After `forget`, a server that has yet to load the job's parent fails without knowing why.
 std::string ExplainFailure(const pb::JobSpec& job, const pb::JobStatus& outcome) {
-  if (job.init().empty()) return outcome.explanation();
-  const absl::StatusOr<Manifest> parent = ReadVersionOfJob(job.init(), job.init_job());
-  if (!parent.ok() || parent->job().series().forgotten_at() <= job.series().forgotten_at()) {
-    return outcome.explanation();
-  }
+  if (!HasRevisedParent(job)) return outcome.explanation();
   return job.init() +
          " has forgotten some values since this job began; the same command starts the job again";
 }

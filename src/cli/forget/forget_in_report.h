@@ -8,7 +8,12 @@
 
 namespace nightjar {
 
-// It edits the JSON itself, so that the report of an earlier release keeps its own form.
-void ForgetInReport(const ForgottenValues& forgotten, nlohmann::ordered_json& report);
+// ProbeRows.margins for the level tables that lack them, by each table's bytes.
+using MarginsOfTables = std::map<std::string, std::vector<float>>;
+
+// It edits the JSON itself, so that the report of an earlier release keeps its own form. `source`
+// is what this version calls the column.
+void ForgetInReport(const ForgottenValues& forgotten, const std::string& source,
+                    const MarginsOfTables& margins, nlohmann::ordered_json& report);
 
 }  // namespace nightjar

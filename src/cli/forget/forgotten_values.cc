@@ -2,12 +2,18 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
+#include "cli/forget/spellings.h"
 #include "data/input/encode/column_encoder.h"
 #include "data/input/encode/column_names.h"
+#include "data/input/encode/values.h"
+#include "data/input/schema/absent_columns.h"
+#include "io/blob/parallel.h"
 #include "learn/models/fm/fields.h"
 #include "learn/models/mf/rating.h"
 #include "registry/model_io/features.h"
+#include "registry/model_io/input_history.h"
 #include "registry/model_io/warm_start.h"
 
 namespace nightjar {
@@ -18,18 +24,26 @@ using pb::ColumnEncoding;
 struct ModelColumn {
   std::string name;
   ColumnEncoding encoding;
+  std::optional<MatrixId> retired_in = {};  // The matrix of a retired column.
 };
 
-// A column that the last night lacked still has its weights.
-std::vector<ModelColumn> ColumnsOf(const pb::InputSpec& input) {
+// A column that the last night lacked still has its weights, and so may a retired one.
+std::vector<ModelColumn> ColumnsOf(const pb::JobSpec& job) {
   std::vector<ModelColumn> columns;
-  for (int i = 0; i < input.encodings_size(); ++i) {
-    columns.push_back({input.columns(i), input.encodings(i)});
-  }
-  for (const pb::AbsentColumn& column : input.absent()) {
+  for (const pb::AbsentColumn& column : KnownColumns(&job.input())) {
     columns.push_back({column.name(), column.encoding()});
   }
+  for (const pb::AbsentColumn& column : job.series().retired()) {
+    columns.push_back({column.name(), column.encoding(), column.matrix()});
+  }
   return columns;
+}
+
+// The version's input, in which the retired columns can be found by name too.
+pb::InputSpec InputWithRetired(const Manifest& version) {
+  pb::InputSpec input = version.job().input();
+  input.mutable_absent()->MergeFrom(version.job().series().retired());
+  return input;
 }
 
 bool Reads(const ModelColumn& column, const std::string& source) {
@@ -47,11 +61,13 @@ absl::Status UnclearName(const std::string& name, const Names& columns) {
 absl::StatusOr<Names> FindSources(std::span<const Manifest* const> versions,
                                   const std::string& name) {
   Names found;
+  std::vector<pb::InputSpec> inputs;
   for (const Manifest* version : versions) {
-    found.push_back(FindInputColumn(version->job().input(), name).value_or(""));
+    const pb::InputSpec& input = inputs.emplace_back(InputWithRetired(*version));
+    found.push_back(FindInputColumn(input, name).value_or(""));
     if (!found.back().empty()) continue;
     // A name that fits several columns finds none, but this version must not be passed over.
-    Names fitting = LearntColumns(version->job().input());
+    Names fitting = LearntColumns(input);
     std::erase_if(fitting, [&](const std::string& one) { return !NameIndex({one}).Find(name); });
     if (!fitting.empty()) return UnclearName(name, fitting);
   }
@@ -59,7 +75,7 @@ absl::StatusOr<Names> FindSources(std::span<const Manifest* const> versions,
   const auto is_other_column = [&](const std::string& source) {
     for (size_t i = 0; i < versions.size(); ++i) {
       if (found[i].empty() || found[i] == source) continue;
-      if (FindInputColumn(versions[i]->job().input(), source) == source) return true;
+      if (FindInputColumn(inputs[i], source) == source) return true;
     }
     return false;
   };
@@ -83,26 +99,65 @@ bool HasKeysOfValues(const ModelColumn& column) {
          type == ColumnEncoding::LIST;
 }
 
+absl::Status CannotForgetIn(const Manifest& version, const std::string& why) {
+  return absl::InvalidArgumentError(
+      absl::StrCat("version ", version.number, why,
+                   ". Train a new model on logs without those values, and delete this one"));
+}
+
+absl::Status HasCross(const Manifest& version, const std::string& cross, bool is_dropped) {
+  return CannotForgetIn(
+      version, absl::StrCat(is_dropped ? " still has the weights of the cross " : " has the cross ",
+                            cross, ", whose keys do not tell which value they came from"));
+}
+
 absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& source) {
-  const auto refuse = [&](const auto&... why) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("version ", version.number, why...,
-                     ". Train a new model on logs without those values, and delete this one"));
-  };
   const pb::JobSpec& job = version.job();
   if (job.model() == pb::JobSpec::CUSTOM) {
-    return refuse(" is a custom worker's, and only that program knows its keys");
+    return CannotForgetIn(version, " is a custom worker's, and only that program knows its keys");
   }
   if (job.input().format() == pb::InputSpec::LIBSVM) {
-    return refuse(" was trained on libsvm, which has no columns");
+    return CannotForgetIn(version, " was trained on libsvm, which has no columns");
   }
-  const std::vector<ModelColumn> columns = ColumnsOf(job.input());
+  const std::vector<ModelColumn> columns = ColumnsOf(job);
+  const auto is_category = [&](const ModelColumn& column) {
+    return Reads(column, source) && HasKeysOfValues(column);
+  };
+  if (std::ranges::none_of(columns, is_category)) return absl::OkStatus();
   for (const ModelColumn& column : columns) {
-    if (!Reads(column, source) || !HasKeysOfValues(column)) continue;
+    if (!Reads(column, source)) continue;
     for (const ModelColumn& cross : columns) {
       if (std::ranges::count(cross.encoding.crossed(), column.name) == 0) continue;
-      return refuse(" has the cross ", cross.name,
-                    ", whose keys do not tell which value they came from");
+      return HasCross(version, cross.name, cross.retired_in.has_value());
+    }
+    // A range may hold one id or thousands, and no weight of it can go without changing the others.
+    if (IsBucketed(column.encoding.type()) && !column.retired_in) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "version ", version.number, " also reads '", source,
+          "' as a number, and the weight of a range of numbers may be one value's alone. Train a "
+          "new model with --categorical ",
+          source, " on logs without those values, and delete this one"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Earlier releases listed no retired columns, but they recorded each night's options.
+absl::Status CheckNoNightHadCross(const std::string& folder, const Manifest& version,
+                                  const std::string& source) {
+  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(folder, version);
+  if (!history.ok()) return IsTransient(history.status()) ? history.status() : absl::OkStatus();
+  const pb::InputSpec input = InputWithRetired(version);
+  for (const pb::TrainedNight& night : history->nights()) {
+    for (std::string_view cross : night.arguments()) {
+      if (!TakePrefix(cross, "--cross=")) continue;
+      const Names crossed = absl::StrSplit(std::string(cross), ':');
+      const auto is_source = [&](const auto& name) {
+        return FindInputColumn(input, name) == source;
+      };
+      if (crossed.size() > 1 && std::ranges::any_of(crossed, is_source)) {
+        return HasCross(version, std::string(cross), /*is_dropped=*/true);
+      }
     }
   }
   return absl::OkStatus();
@@ -111,7 +166,7 @@ absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& so
 absl::Status NoSuchColumn(const Manifest& version, const std::string& name,
                           const std::string& source) {
   std::vector<std::string> names;
-  for (const ModelColumn& column : ColumnsOf(version.job().input())) {
+  for (const ModelColumn& column : ColumnsOf(version.job())) {
     if (Reads(column, source)) {
       return absl::InvalidArgumentError(absl::StrCat(
           "the model reads '", name, "' as a number or a time, so it has no weights of one value"));
@@ -148,7 +203,7 @@ void AddKeys(const pb::JobSpec& job, const ModelColumn& column,
   forgotten.has_shared_keys |= !table.empty();
   if (job.has_module()) {
     Names names;
-    for (const ModelColumn& known : ColumnsOf(job.input())) names.push_back(known.name);
+    for (const ModelColumn& known : ColumnsOf(job)) names.push_back(known.name);
     const NameIndex columns(std::move(names));
     for (int id = 0; id < job.module().tables_size(); ++id) {
       const pb::ModuleTable& own = job.module().tables(id);
@@ -172,8 +227,12 @@ void AddKeys(const pb::JobSpec& job, const ModelColumn& column,
       add(kEmbeddingMatrix, table.empty() ? feature : TagItem(ColumnSeed(table), feature));
     } else if (job.model() == pb::JobSpec::MF) {
       add(column.name == job.input().columns(0) ? kUserMatrix : kItemMatrix, feature);
-    } else if (is_spread || listed != matrices.end()) {
-      add(is_spread ? of_entries.Of(feature) : listed->second, feature);
+    } else if (is_spread) {
+      add(of_entries.Of(feature), feature);
+    } else if (column.retired_in && std::cmp_less(*column.retired_in, LinearMatrices(job))) {
+      add(*column.retired_in, feature);
+    } else if (listed != matrices.end()) {
+      add(listed->second, feature);
     }
     if (job.model() == pb::JobSpec::FM) add(FactorMatrix(job.matrices_size()), feature);
   }
@@ -181,25 +240,34 @@ void AddKeys(const pb::JobSpec& job, const ModelColumn& column,
 
 }  // namespace
 
-absl::StatusOr<ForgottenValues> ForgottenValues::Find(std::span<const Manifest* const> versions,
+absl::StatusOr<ForgottenValues> ForgottenValues::Find(const std::string& folder,
+                                                      std::span<const Manifest* const> versions,
                                                       const std::string& column,
                                                       const std::vector<std::string>& values) {
-  ForgottenValues forgotten{.texts = {values.begin(), values.end()}};
+  ForgottenValues forgotten;
   std::vector<std::pair<const Manifest*, ModelColumn>> holders;
-  std::set<std::string> encoded;
+  std::map<std::string, ModelColumn> distinct;
   NJ_ASSIGN_OR_RETURN(const Names sources, FindSources(versions, column));
   for (size_t i = 0; const Manifest* version : versions) {
-    const std::string& source = sources[i++];
+    const std::string& source = forgotten.sources[version->number] = sources[i++];
     NJ_RETURN_IF_ERROR(CheckKeysCanBeListed(*version, source));
-    for (const ModelColumn& own : ColumnsOf(version->job().input())) {
-      if (!Reads(own, source) || !HasKeysOfValues(own)) continue;
+    for (const ModelColumn& own : ColumnsOf(version->job())) {
+      const bool has_unread_buckets = own.retired_in && IsBucketed(own.encoding.type());
+      if (!Reads(own, source) || !(HasKeysOfValues(own) || has_unread_buckets)) continue;
       holders.emplace_back(version, own);
-      if (encoded.insert(own.name + own.encoding.SerializeAsString()).second) {
-        AddFeatures(own, values, forgotten.features);
-      }
+      distinct.try_emplace(own.name + own.encoding.SerializeAsString(), own);
     }
   }
   if (holders.empty()) return NoSuchColumn(*versions.front(), column, sources.front());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(versions.size(), [&](size_t i) {
+    return CheckNoNightHadCross(folder, *versions[i], sources[i]);
+  }));
+  std::vector<ColumnEncoding> encodings;
+  for (const auto& [text, own] : distinct) {
+    if (HasKeysOfValues(own)) encodings.push_back(own.encoding);
+  }
+  NJ_ASSIGN_OR_RETURN(forgotten.texts, SpellAsInLogs(values, encodings));
+  for (const auto& [text, own] : distinct) AddFeatures(own, forgotten.texts, forgotten.features);
   for (const auto& [version, own] : holders) {
     AddKeys(version->job(), own, forgotten.features, forgotten);
   }

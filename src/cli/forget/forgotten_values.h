@@ -11,11 +11,14 @@ namespace nightjar {
 struct ForgottenValues {
   // InvalidArgument if no version has such a column, or if one holds its values under keys that
   // cannot be listed.
-  static absl::StatusOr<ForgottenValues> Find(std::span<const Manifest* const> versions,
+  static absl::StatusOr<ForgottenValues> Find(const std::string& folder,
+                                              std::span<const Manifest* const> versions,
                                               const std::string& column,
                                               const std::vector<std::string>& values);
 
-  absl::flat_hash_set<std::string> texts;
+  // What each version's input calls the column, by the version's number. Empty if it lacks it.
+  std::map<uint32_t, std::string> sources;
+  std::vector<std::string> texts;         // In every spelling that the logs may have had.
   absl::flat_hash_set<Feature> features;  // Under the encodings of all versions.
   KeysOfMatrices keys;
   bool has_hashed_keys = false;  // Other values may have those keys too.

@@ -7,6 +7,7 @@
 #include <iostream>
 #include <set>
 
+#include "cli/submit/paths.h"
 #include "data/input/encode/column_names.h"
 #include "data/input/schema/absent_columns.h"
 #include "io/os/logins.h"
@@ -177,6 +178,7 @@ absl::StatusOr<BorrowedTables> ChooseBorrowedTables(const JobOptions& options,
       TablesOf(old.module(), old.input(),
                is_deep ? std::optional<uint32_t>(EmbeddingWidth(old)) : std::nullopt);
   BorrowedTables borrowed{options.init_tables, lender.index};
+  borrowed.lies_in_out = IsSameFolder(FolderOf(options.init_tables), options.out);
   Names lines;
   for (const pb::ModuleTable& table :
        TablesOf(options.module, train.spec, is_deep ? options.width : std::nullopt)) {

@@ -11,6 +11,7 @@
 #include "data/input/read/split_reader.h"
 #include "registry/model_io/checked_file.h"
 #include "registry/model_io/input_history.h"
+#include "registry/model_io/swap_file.h"
 
 namespace nightjar {
 namespace {
@@ -28,6 +29,24 @@ absl::StatusOr<KeptRatings> ReadCopy(const std::string& url) {
   NJ_ASSIGN_OR_RETURN(const std::string bytes, ReadSealed(url));
   const std::span<const KeptRating> ratings = AsSpan<KeptRating>(bytes);
   return KeptRatings(ratings.begin(), ratings.end());
+}
+
+// It swaps the copy, since a plain write could undo what another `forget` has done meanwhile.
+absl::Status ForgetInCopy(const std::string& url, const absl::flat_hash_set<Feature>& features) {
+  for (bool is_swapped = false; !is_swapped;) {
+    absl::StatusOr<KeptRatings> copy = ReadCopy(url);
+    if (absl::IsDataLoss(copy.status()) || absl::IsNotFound(copy.status())) return RemoveBlob(url);
+    NJ_RETURN_IF_ERROR(copy.status());
+    const std::string seen = Sealed(AsBytes<KeptRating>(*copy));
+    for (KeptRating& kept : *copy) {
+      if (features.contains(kept.user) || features.contains(kept.item)) kept = {};
+    }
+    const std::string rest = Sealed(AsBytes<KeptRating>(*copy));
+    if (rest == seen) break;
+    NJ_RETURN_IF_ERROR(
+        SwapFile(url, rest, [&](const auto& contents) { return is_swapped = contents == seen; }));
+  }
+  return absl::OkStatus();
 }
 
 // In the order of their training. Each must have its place, size and stamp of then.
@@ -102,7 +121,7 @@ absl::Status RemoveKeptRatings(const std::set<std::string>& spared, const std::s
   const std::string folder = FolderOfCopies(model);
   NJ_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(folder));
   for (const std::string& name : names) {
-    if (!spared.contains(name)) NJ_RETURN_IF_ERROR(RemoveBlob(JoinUrl(folder, name)));
+    if (!spared.contains(name)) NJ_RETURN_IF_ERROR(RemoveDraft(JoinUrl(folder, name)));
   }
   return absl::OkStatus();
 }
@@ -112,22 +131,13 @@ absl::Status ForgetKeptRatings(const std::string& model,
   const std::string folder = FolderOfCopies(model);
   NJ_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListNames(folder));
   for (const std::string& name : names) {
-    const std::string url = JoinUrl(folder, name);
-    absl::StatusOr<KeptRatings> copy = ReadCopy(url);
-    if (IsHiddenName(name) || absl::IsDataLoss(copy.status()) || absl::IsNotFound(copy.status())) {
-      NJ_RETURN_IF_ERROR(RemoveBlob(url));  // A draft or a damaged copy may hold them too.
-      continue;
-    }
-    NJ_RETURN_IF_ERROR(copy.status());
-    bool has_changed = false;
-    for (KeptRating& kept : *copy) {
-      if (!features.contains(kept.user) && !features.contains(kept.item)) continue;
-      kept = {};
-      has_changed = true;
-    }
-    if (has_changed) NJ_RETURN_IF_ERROR(WriteCopy(*copy, url));
+    const std::string url = JoinUrl(folder, name);  // A draft may hold them too.
+    NJ_RETURN_IF_ERROR(IsHiddenName(name) ? RemoveDraft(url) : ForgetInCopy(url, features));
   }
-  return absl::OkStatus();
+  if (names.empty() || !IsWebUrl(folder)) return absl::OkStatus();
+  // On a web server, SwapFile keeps its drafts in a folder that listings omit.
+  absl::Status removed = RemoveWebFolder(JoinUrl(folder, ".drafts"));
+  return IsTransient(removed) ? removed : absl::OkStatus();
 }
 
 }  // namespace nightjar

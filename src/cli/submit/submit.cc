@@ -28,16 +28,19 @@
 #include "data/input/parquet/arrow_client.h"
 #include "data/input/plan/archive_index.h"
 #include "data/input/plan/summary.h"
+#include "data/input/schema/retired_columns.h"
 #include "io/blob/kept_heads.h"
 #include "io/os/logins.h"
 #include "io/os/machine.h"
 #include "learn/calibration/chunks.h"
 #include "learn/models/model_kind.h"
 #include "registry/gate/gate.h"
+#include "registry/model_io/claims.h"
 #include "registry/model_io/dead_exports.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/initial_values.h"
 #include "registry/model_io/manifest.h"
+#include "registry/model_io/parent.h"
 #include "registry/model_io/probe.h"
 #include "registry/model_io/versions.h"
 #include "registry/model_io/warm_start.h"
@@ -268,7 +271,8 @@ class Submitter {
   }
 
   // Whether the job could never publish, though a new one could. Either a newer job has published
-  // first, or --out has lost the job's list of inputs, as when it is restored from a backup.
+  // first, or `forget` has revised what it started from, or --out has lost the job's list of
+  // inputs, as when it is restored from a backup.
   static absl::StatusOr<bool> MustStartOver(const pb::JobSpec& job) {
     const absl::Status known = CheckOutKnowsJob(job);
     if (!known.ok() && !absl::IsDataLoss(known)) return known;
@@ -279,6 +283,7 @@ class Submitter {
       // A repeat must not replace the newer job's model, but that may have been rolled back.
       return job.no_publish() || current->job().generation() < job.generation();
     }
+    if (HasRevisedSource(folder, job) || HasRevisedParent(job)) return true;
     if (known.ok()) return false;
     // An empty folder may be a share that is not mounted, which is no reason to drop the job.
     if (current == nullptr && job.init() == job.out()) {
@@ -402,6 +407,7 @@ class Submitter {
         break;
       capacity.server_ports = job.servers() / capacity.server_machines - 1;
     }
+    NoteRetiredColumns(previous ? previous->job() : vectors_.tables.index.job(), job);
     NJ_RETURN_IF_ERROR(CheckFits(job, offer));
     NJ_RETURN_IF_ERROR(CheckRoomFor(job));
     job.set_snapshot_log_bytes(

@@ -118,18 +118,9 @@ class ProbeScorer {
     if (waiting_.empty()) return;
     std::span<const float> margins = score_(JoinRows(waiting_));
     for (const Rows& rows : std::exchange(waiting_, {})) {
-      std::vector<double> odds_against;
-      for (const float margin : margins.first(rows.size()))
-        odds_against.push_back(std::exp(-double{margin}));
-      margins_.emplace_back(margins.begin(), margins.begin() + std::ssize(odds_against));
+      margins_.emplace_back(margins.begin(), margins.begin() + std::ssize(rows.labels));
       margins = margins.subspan(rows.size());
-      levels_.push_back(-FindRoot([&](double shift) {
-        double excess = 0;
-        for (const double factor = std::exp(-shift); const double odds : odds_against) {
-          excess += 1 / (1 + odds * factor) - rate_;
-        }
-        return excess;
-      }));
+      levels_.push_back(LevelOfProbe(margins_.back(), rate_));
     }
   }
 
@@ -173,6 +164,18 @@ double RateOfSample(const Rows& sample) {
   return of_row > 0 ? (clicks + of_row / 2) / (weight + of_row) : 0.5;
 }
 
+double LevelOfProbe(std::span<const float> margins, double rate) {
+  std::vector<double> odds_against;
+  for (const float margin : margins) odds_against.push_back(std::exp(-double{margin}));
+  return -FindRoot([&](double shift) {
+    double excess = 0;
+    for (const double factor = std::exp(-shift); const double odds : odds_against) {
+      excess += 1 / (1 + odds * factor) - rate;
+    }
+    return excess;
+  });
+}
+
 size_t RowsOfNewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs) {
   const size_t row_bytes = BytesOfProbeRow(input, sample);
   const size_t usual = kUsualProbeBytes / row_bytes;
@@ -200,6 +203,7 @@ void RenewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs, 
     const double draw = GoldenDraw(job * kMostProbeRows + i) * weights.back();
     CopyProbeRow(sample, std::ranges::lower_bound(weights, draw) - weights.begin(), rows);
   }
+  probe.clear_margins();
   PackProbe(rows, input, probe);
 }
 
@@ -248,6 +252,7 @@ pb::LevelSums ScoreProbe(const pb::JobSpec& job, size_t most_rows,
   const std::vector<double> levels = scorer.Levels();
   pb::LevelSums sums;
   sums.set_probe_level(levels[0]);
+  sums.mutable_probe_margins()->Add(scorer.MarginsOf(0).begin(), scorer.MarginsOf(0).end());
   sums.set_renewal(levels[2] - levels[1]);
   for (auto level = levels.begin() + 3; const uint32_t column : plan.columns()) {
     pb::LevelSums::Effects& learnt = *sums.add_learnt();

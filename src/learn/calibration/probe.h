@@ -21,6 +21,9 @@ constexpr size_t kFewestProbeRows = 64;
 // The weighted mean label, kept away from 0 and 1. The sample must have a row.
 double RateOfSample(const Rows& sample);
 
+// How far the margins of a probe's rows lie above those that would give it the click rate `rate`.
+double LevelOfProbe(std::span<const float> margins, double rate);
+
 // How many rows like those of `sample` a new probe gets, in a job with so many `outputs`.
 size_t RowsOfNewProbe(const pb::InputSpec& input, const Rows& sample, size_t outputs);
 

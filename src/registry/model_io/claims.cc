@@ -46,12 +46,31 @@ bool IsSparedByClaim(const ModelFolder& folder, const std::string& job_id) {
   return folder.FindJob(job_id) == nullptr && HasClaim(folder, job_id, kClaimIsObeyed);
 }
 
+bool HasRevisedSource(const ModelFolder& folder, const pb::JobSpec& job) {
+  if (job.vectors().has_tables_forgotten_at()) {
+    const Manifest* lender = folder.FindJob(job.vectors().tables_job());
+    if (lender == nullptr) lender = folder.current();  // Nothing holds a lender.
+    return lender != nullptr &&
+           lender->job().series().forgotten_at() > job.vectors().tables_forgotten_at();
+  }
+  // A folder that began as a copy of --init has the same jobs, and revisions of its own. If --init
+  // is only another name of this folder, the job's hold is here.
+  const bool has_hold = std::ranges::any_of(folder.job_files(), [&](const auto& entry) {
+    return entry.second.kind == FolderFile::kHold && entry.second.IsOf(job);
+  });
+  if (FolderOf(job.init()) != job.out() && !has_hold) return false;
+  const Manifest* parent = folder.FindJob(job.init_job());
+  return parent != nullptr && parent->job().series().forgotten_at() > job.series().forgotten_at();
+}
+
+bool MayHaveForgottenSince(const pb::JobSpec& job) {
+  const absl::StatusOr<Manifest> current = ReadManifest(job.out());
+  return current.ok() && current->job().series().forgotten_at() > job.series().forgotten_at();
+}
+
 bool IsOvertaken(const ModelFolder& folder, const pb::JobSpec& job) {
   // A job that began during a `forget` is the newer of the two, but has the old weights.
-  const Manifest* parent = folder.FindJob(job.init_job());
-  if (parent != nullptr && parent->job().series().forgotten_at() > job.series().forgotten_at()) {
-    return true;
-  }
+  if (HasRevisedSource(folder, job)) return true;
   if (folder.history().generation < job.generation()) return false;
   const Manifest* own = folder.FindJob(job.id());
   if (own != nullptr && !folder.StateOf(*own)) return true;  // Its version has been dropped.

@@ -14,8 +14,15 @@ absl::Status ClaimCandidate(const pb::JobSpec& job);
 // Whether cleaning must spare the files of this job, which has a claim and no version yet.
 bool IsSparedByClaim(const ModelFolder& folder, const std::string& job_id);
 
-// Whether a newer job has published, so that this job's files may go at any moment. Also if its
-// parent has forgotten values since it began.
+// Whether the job took its parent or its tables from this folder, which has forgotten values since.
+bool HasRevisedSource(const ModelFolder& folder, const pb::JobSpec& job);
+
+// Whether --out has been revised by another `forget` than the job's parent. It reads only
+// report.json, so a running job can ask often. False if --out cannot tell.
+bool MayHaveForgottenSince(const pb::JobSpec& job);
+
+// Whether a newer job has published, so that this job's files may go at any moment. Also if it has
+// a revised source.
 bool IsOvertaken(const ModelFolder& folder, const pb::JobSpec& job);
 
 }  // namespace nightjar

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
@@ -212,7 +213,39 @@ void RemoveUnkeptFiles(const ModelFolder& folder) {
   }
 }
 
-absl::Status RemoveAllButVersions(const ModelFolder& folder, uint64_t generation) {
+absl::StatusOr<std::vector<std::string>> FindAllHomesOfParts(const ModelFolder& folder) {
+  const std::string url = JoinUrl(folder.url(), kPartsFolder);
+  const std::vector<std::string> known = HomesOf(url, FilesOfAllVersions(folder));
+  if (!IsWebUrl(url)) return known;
+  std::set<std::string> homes(known.begin(), known.end());
+  // It asks about twice as many shards each time, until those show no further host.
+  constexpr size_t kMostShards = 4096;
+  for (size_t first = 0, end = 8; end <= kMostShards; first = std::exchange(end, 2 * end)) {
+    std::vector<std::string> found(end - first);
+    NJ_RETURN_IF_ERROR(ForEachInParallel(found.size(), [&](size_t i) -> absl::Status {
+      const std::string name = absl::StrCat("0-any-shard", first + i, "-probe");
+      NJ_ASSIGN_OR_RETURN(found[i], LocateWebBlob(JoinUrl(url, name)));
+      return absl::OkStatus();
+    }));
+    const size_t before = homes.size();
+    for (const std::string& file : found) homes.insert(file.substr(0, file.rfind('/') + 1));
+    if (homes.size() == before) break;
+  }
+  return std::vector(homes.begin(), homes.end());
+}
+
+void RemoveUnusedCopies(const ModelFolder& folder, const std::set<std::string>& revisers) {
+  absl::flat_hash_set<std::string> named;
+  for (const PartFile& file : FilesOfAllVersions(folder)) named.insert(NameOf(file.url));
+  const IsDead is_dead = [&](const FolderFile& file, const std::string& name) {
+    return revisers.contains(file.job) && !named.contains(name);
+  };
+  AbortUploadsOf(folder.url(), is_dead);
+  RemoveFiles(folder, is_dead);
+}
+
+absl::Status RemoveAllButVersions(const ModelFolder& folder, const std::vector<std::string>& homes,
+                                  uint64_t generation) {
   const std::vector<PartFile> parts = FilesOfAllVersions(folder);
   absl::flat_hash_set<std::string> kept;
   for (const PartFile& file : parts) kept.insert(NameOf(file.url));
@@ -227,7 +260,7 @@ absl::Status RemoveAllButVersions(const ModelFolder& folder, uint64_t generation
     const std::string url = JoinUrl(folder.url(), inner);
     const std::vector<PartFile> known = inner == kPartsFolder ? parts : std::vector<PartFile>();
     RemoveFrom(url, known, is_dead);
-    for (const std::string& home : HomesOf(url, known)) {
+    for (const std::string& home : inner == kPartsFolder ? homes : HomesOf(url, {})) {
       NJ_ASSIGN_OR_RETURN(const std::vector<std::string> left, ListNames(home));
       for (const std::string& name : left) {
         if (MayRemove(name, is_dead)) NJ_RETURN_IF_ERROR(RemoveBlob(JoinUrl(url, name)));

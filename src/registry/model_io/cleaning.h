@@ -17,9 +17,17 @@ std::set<std::string> HeldJobs(const ModelFolder& folder, uint64_t generation);
 // is, since no later history can take any of it back.
 void RemoveUnkeptFiles(const ModelFolder& folder);
 
+// The URLs of parts/ on every host to which a web server sends the files of some shard. An
+// unfinished job may have more shards than any version.
+absl::StatusOr<std::vector<std::string>> FindAllHomesOfParts(const ModelFolder& folder);
+
+// Removes the files of these revisers that no version names. They must be unable to swap any in.
+void RemoveUnusedCopies(const ModelFolder& folder, const std::set<std::string>& revisers);
+
 // For `forget`, and so it reports a failure. Removes the older copies of report.json, and each file
 // up to that generation that no version names, whatever claim its job has.
-absl::Status RemoveAllButVersions(const ModelFolder& folder, uint64_t generation);
+absl::Status RemoveAllButVersions(const ModelFolder& folder, const std::vector<std::string>& homes,
+                                  uint64_t generation);
 
 // Removes all but the newest `keep` of the refused versions, and likewise of replays' steps.
 void RemoveOldRefusals(const ModelFolder& folder, uint32_t keep);

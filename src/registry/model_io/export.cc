@@ -15,6 +15,7 @@
 #include "registry/model_io/features.h"
 #include "registry/model_io/model_folder.h"
 #include "registry/model_io/probe.h"
+#include "registry/model_io/reviser_turns.h"
 #include "registry/model_io/storage_patience.h"
 #include "registry/model_io/version_rows.h"
 #include "registry/model_io/versions.h"
@@ -73,6 +74,7 @@ absl::Status PrepareModelFolders(pb::JobSpec& job) {
   NJ_RETURN_IF_ERROR(RestoreLostReport(job.out()));
   NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(job.out()));
   NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), job.out()));
+  NJ_RETURN_IF_ERROR(YieldToRevisers(folder));
   if (job.init() == job.out()) {
     job.set_expected_job(job.init_job());
   } else if (FolderOf(job.init()) == job.out()) {

@@ -241,6 +241,9 @@ absl::Status WriteInitialVectors(const InitialRows& rows, pb::JobSpec& job) {
   }
   NJ_RETURN_IF_ERROR(dealer.Copy(rows.tables));
   vectors.set_tables_job(rows.tables.index.job().id());
+  if (rows.tables.lies_in_out) {
+    vectors.set_tables_forgotten_at(rows.tables.index.job().series().forgotten_at());
+  }
   vectors.mutable_tables()->Add(rows.tables.names.begin(), rows.tables.names.end());
   NJ_ASSIGN_OR_RETURN(const std::vector<PartFile> files, dealer.Commit());
   for (const PartFile& file : files) {

@@ -29,6 +29,7 @@ struct BorrowedTables {
   std::string model;
   pb::ModelIndex index;
   std::vector<std::string> names;
+  bool lies_in_out = false;
 };
 
 struct InitialRows {

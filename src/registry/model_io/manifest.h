@@ -20,6 +20,9 @@ namespace nightjar {
 inline constexpr std::string_view kManifestName = "report.json";
 inline constexpr std::string_view kPartsFolder = "parts";
 inline constexpr std::string_view kVersionsFolder = "versions";
+// In versions/. Restoring a backup leaves the newer numbered copies of report.json in place, but
+// overwrites this one.
+inline constexpr std::string_view kLatestCopyName = "report.copy";
 
 // Why a model was not published.
 struct Refusal {

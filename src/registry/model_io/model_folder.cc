@@ -71,9 +71,6 @@ std::string CopyUrl(const std::string& folder, uint64_t sequence) {
   return JoinUrl(JoinUrl(folder, kVersionsFolder), absl::StrCat("report-", sequence, ".copy"));
 }
 
-// Restoring a backup leaves the newer numbered copies in place, but overwrites this one.
-constexpr std::string_view kLatestCopyName = "report.copy";
-
 std::string LatestCopyUrl(const std::string& folder) {
   return JoinUrl(JoinUrl(folder, kVersionsFolder), kLatestCopyName);
 }
@@ -93,13 +90,21 @@ absl::StatusOr<bool> IsOwnFile(const std::string& folder, const std::string& nam
   return !text || IsBlank(*text) || !absl::IsDataLoss(ParseManifest(name, *text).status());
 }
 
+// `forget` may replace a version's parts while they are checked, which is no damage. The check then
+// goes on with the revision.
 absl::Status ForEachPartFile(
     const std::string& folder, const Manifest& version,
     absl::FunctionRef<absl::Status(const pb::ModelPart&, PartKind)> visit) {
   const std::vector<LayeredPart> parts = PartsOfAllLayers(version.index);
-  return ForEachInParallel(
+  absl::Status status = ForEachInParallel(
       2 * parts.size(), [&](size_t i) { return visit(parts[i / 2].part, kPartKinds[i % 2]); },
       IsRemoteUrl(folder) ? kThreadsForRequests : kUsualThreads);
+  if (status.ok() || IsTransient(status) || version.number == 0) return status;
+  const absl::StatusOr<Manifest> now = ReadManifest(VersionUrl(FolderOf(folder), version.number));
+  const bool is_revised =
+      now.ok() && now->job().id() == version.job().id() &&
+      now->job().series().forgotten_at() > version.job().series().forgotten_at();
+  return is_revised ? ForEachPartFile(folder, *now, visit) : status;
 }
 
 bool Lists(const std::vector<uint32_t>& numbers, uint32_t number) {

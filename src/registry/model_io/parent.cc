@@ -58,6 +58,12 @@ absl::StatusOr<Manifest> ReadParentManifest(const pb::JobSpec& job) {
   return ParseManifest(UrlOfCopiedManifest(job), text);
 }
 
+bool HasRevisedParent(const pb::JobSpec& job) {
+  if (job.init_job().empty()) return false;
+  const absl::StatusOr<Manifest> parent = ReadVersionOfJob(job.init(), job.init_job());
+  return parent.ok() && parent->job().series().forgotten_at() > job.series().forgotten_at();
+}
+
 PartLocator FilesOfParent(const pb::JobSpec& job) {
   return [&job](const LayeredPart& at, PartKind kind) {
     const PartFile original = FileOf(job.init(), at.part, kind);

@@ -14,4 +14,7 @@ absl::Status CopyParent(const pb::JobSpec& job);
 absl::StatusOr<Manifest> ReadParentManifest(const pb::JobSpec& job);
 PartLocator FilesOfParent(const pb::JobSpec& job);  // The job must outlive it.
 
+// Whether `forget` has revised the job's parent since the job began. False if --init cannot tell.
+bool HasRevisedParent(const pb::JobSpec& job);
+
 }  // namespace nightjar

@@ -79,19 +79,27 @@ class PartReducer {
  private:
   // Without `to`, it stops with AlreadyExists at the first row that a copy would lack.
   absl::Status Copy(const PartFile& file, PartWriter* to) {
-    NJ_ASSIGN_OR_RETURN(const auto head, OpenHead(file, &shape_, old_.shard()));
-    NJ_RETURN_IF_ERROR(CopyBlocks(*head, to));
+    // `shape_` is right only for the kept matrices, so the stream must not check the others by it.
+    NJ_ASSIGN_OR_RETURN(const auto head, OpenHead(file, /*job=*/nullptr, old_.shard()));
+    NJ_RETURN_IF_ERROR(CopyBlocks(file, *head, to));
     if (!file.layout) return absl::OkStatus();
     if (to != nullptr) NJ_RETURN_IF_ERROR(to->EndHead());
     NJ_ASSIGN_OR_RETURN(const PartDirectory directory, ReadPartDirectory(file));
-    const auto all = [](const ListedBlock&) { return true; };
-    return CopyBlocks(*OpenListedBlocks(directory, shape_, old_.shard(), all), to);
+    const auto is_kept = [&](const ListedBlock& block) { return kept_.contains(block.matrix); };
+    if (to == nullptr && !std::ranges::all_of(directory.blocks, is_kept)) {
+      return absl::AlreadyExistsError("");
+    }
+    return CopyBlocks(file, *OpenListedBlocks(directory, shape_, old_.shard(), is_kept), to);
   }
 
-  absl::Status CopyBlocks(BlockStream& blocks, PartWriter* to) {
+  absl::Status CopyBlocks(const PartFile& file, BlockStream& blocks, PartWriter* to) {
     while (true) {
       NJ_ASSIGN_OR_RETURN(const std::optional<RowBlock> block, blocks.Next());
       if (!block) return absl::OkStatus();
+      if (kept_.contains(block->rows.matrix)) {
+        const absl::Status suits = CheckBlock(shape_, old_.shard(), *block, file.is_delta);
+        if (!suits.ok()) return DamagedPart(file.url, std::string(suits.message()));
+      }
       const Plane plane{block->content};
       const RowBatch rest = Reduce(plane, block->rows);
       if (to == nullptr && rest.keys.size() < block->rows.keys.size()) {

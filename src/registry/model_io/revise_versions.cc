@@ -4,9 +4,10 @@
 #include <absl/time/clock.h>
 
 #include "io/blob/blob.h"
-#include "io/os/process.h"
 #include "registry/model_io/claims.h"
 #include "registry/model_io/cleaning.h"
+#include "registry/model_io/reviser_turns.h"
+#include "registry/model_io/swap_file.h"
 #include "registry/model_io/versions.h"
 
 namespace nightjar {
@@ -25,18 +26,12 @@ absl::Status CheckCanRevise(const ModelFolder& folder) {
   return CheckWebServerSyncs(JoinUrl(folder.url(), kManifestName));
 }
 
-// Another reviser's claim counts too, so that of two the one that has seen the other is the newer.
-pb::JobSpec NewReviser(const ModelFolder& folder) {
-  uint64_t highest = folder.HighestGeneration();
-  for (const auto& [name, file] : folder.job_files()) {
-    if (file.kind == FolderFile::kClaim) highest = std::max(highest, file.generation);
+std::vector<const Manifest*> KeptVersions(const ModelFolder& folder) {
+  std::vector<const Manifest*> kept;
+  for (const auto& [number, version] : folder.versions()) {
+    if (folder.StateOf(version)) kept.push_back(&version);
   }
-  pb::JobSpec reviser;
-  reviser.set_id("forget" + RandomHex(4));
-  reviser.set_generation(std::max<uint64_t>(highest + 1, absl::ToUnixMicros(absl::Now())));
-  reviser.set_out(folder.url());
-  reviser.set_no_publish(true);
-  return reviser;
+  return kept;
 }
 
 // Says which version to give up for a damaged part, since the part's name does not.
@@ -56,12 +51,7 @@ absl::Status ExplainDamage(const ModelFolder& folder, std::span<const Manifest* 
 
 // Aborted if another writer has come between.
 absl::Status SwapInRevisions(const ModelFolder& folder, const pb::JobSpec& reviser, Revise revise) {
-  std::vector<const Manifest*> kept;
-  std::vector<uint32_t> others;
-  for (const auto& [number, version] : folder.versions()) {
-    folder.StateOf(version) ? kept.push_back(&version) : others.push_back(number);
-  }
-  NJ_RETURN_IF_ERROR(ClaimCandidate(reviser));
+  const std::vector<const Manifest*> kept = KeptVersions(folder);
   const absl::StatusOr<std::vector<Manifest>> revisions = revise(kept, reviser);
   // Parts go missing when a job publishes, and its version needs a revision too.
   NJ_ASSIGN_OR_RETURN(const ModelFolder now, ModelFolder::Read(folder.url()));
@@ -70,7 +60,8 @@ absl::Status SwapInRevisions(const ModelFolder& folder, const pb::JobSpec& revis
     if (has_changed) return absl::AbortedError("it keeps changing");
     return ExplainDamage(folder, kept, revisions.status());
   }
-  for (const uint32_t number : others) {
+  for (const auto& [number, version] : folder.versions()) {
+    if (folder.StateOf(version)) continue;
     NJ_RETURN_IF_ERROR(folder.SwapVersion(number, std::string(kRemovedVersion)));
   }
   for (const Manifest& revision : *revisions) {
@@ -85,30 +76,82 @@ absl::Status SwapInRevisions(const ModelFolder& folder, const pb::JobSpec& revis
 absl::Status CheckAllAreRevised(const ModelFolder& folder, const pb::JobSpec& reviser) {
   for (const auto& [number, listed] : folder.versions()) {
     NJ_ASSIGN_OR_RETURN(const Manifest version, ReadManifest(VersionUrl(folder.url(), number)));
-    const uint64_t revised_at = version.job().series().forgotten_at();
-    const bool is_later = version.job().generation() > reviser.generation();
-    const bool is_anew = is_later && folder.FindJob(version.parent_job) == nullptr;
-    if (revised_at != reviser.generation() && !is_anew) {
+    if (version.job().series().forgotten_at() != reviser.generation()) {
       return absl::AbortedError("it keeps changing");
     }
   }
   return absl::OkStatus();
 }
 
-}  // namespace
+// A job that was killed as it published may have left a draft of its report.
+absl::Status RemoveDraftOfNextVersion(const ModelFolder& folder) {
+  if (folder.url().starts_with("s3://")) return absl::OkStatus();  // It has no drafts.
+  const auto leave = [](const auto&) { return false; };
+  return SwapFile(VersionUrl(folder.url(), folder.NextNumber()), "", leave);
+}
 
-absl::Status ReviseVersions(const std::string& url, Revise revise) {
-  NJ_RETURN_IF_ERROR(RestoreLostReport(url));
-  return UpdateFolder(url, [&](const ModelFolder& folder) -> absl::Status {
+// One command's passes over the folder. Each is Aborted if another writer has come between.
+class RevisionPasses {
+ public:
+  RevisionPasses(PlanRevision plan, Revise revise) : plan_(plan), revise_(revise) {}
+
+  absl::Status Next(const ModelFolder& folder) {
     NJ_RETURN_IF_ERROR(CheckCanRevise(folder));
+    NJ_RETURN_IF_ERROR(plan_(KeptVersions(folder)));
+    NJ_ASSIGN_OR_RETURN(homes_, FindAllHomesOfParts(folder));
+    const std::set<std::string> others = ClaimedRevisers(folder);
+    if (others.empty()) return Run(folder);
+    // A new command evicts the others at once, since they are most likely dead. One that has lost a
+    // race waits first, or two could evict each other for ever.
+    if (!std::exchange(has_looked_, true)) passed_ = others;
+    NJ_ASSIGN_OR_RETURN(const bool has_waited, AwaitOtherRevisers(folder, passed_, Patience()));
+    passed_.insert(others.begin(), others.end());
+    if (!has_waited) NJ_RETURN_IF_ERROR(EvictRevisers(folder));
+    return absl::AbortedError("other commands keep revising it");
+  }
+
+ private:
+  absl::Duration Patience() const { return 2 * longest_pass_ + absl::Seconds(10); }
+
+  absl::Status Run(const ModelFolder& folder) {
+    const absl::Time start = absl::Now();
     const pb::JobSpec reviser = NewReviser(folder);
-    NJ_RETURN_IF_ERROR(SwapInRevisions(folder, reviser, revise));
-    NJ_ASSIGN_OR_RETURN(const ModelFolder revised, ModelFolder::Read(url));
+    has_looked_ = true;
+    passed_.insert(reviser.id());
+    absl::Status status = RunAs(reviser, folder);
+    longest_pass_ = std::max(longest_pass_, absl::Now() - start);
+    if (absl::IsAborted(status)) EndTurn(reviser);
+    return status;
+  }
+
+  absl::Status RunAs(const pb::JobSpec& reviser, const ModelFolder& folder) const {
+    NJ_RETURN_IF_ERROR(ClaimCandidate(reviser));
+    if (longest_pass_ > absl::ZeroDuration()) {
+      NJ_RETURN_IF_ERROR(AskJobsToWait(reviser, Patience()));
+    }
+    NJ_RETURN_IF_ERROR(SwapInRevisions(folder, reviser, revise_));
+    NJ_ASSIGN_OR_RETURN(const ModelFolder revised, ModelFolder::Read(folder.url()));
     NJ_RETURN_IF_ERROR(CheckCanRevise(revised));
     NJ_RETURN_IF_ERROR(CheckAllAreRevised(revised, reviser));
     NJ_RETURN_IF_ERROR(revised.SaveHistory());
-    return RemoveAllButVersions(revised, reviser.generation());
-  });
+    NJ_RETURN_IF_ERROR(RemoveDraftOfNextVersion(revised));
+    return RemoveAllButVersions(revised, homes_, reviser.generation());
+  }
+
+  const PlanRevision plan_;
+  const Revise revise_;
+  std::vector<std::string> homes_;
+  bool has_looked_ = false;
+  std::set<std::string> passed_;  // Its own revisers, and those that it need not wait for again.
+  absl::Duration longest_pass_;
+};
+
+}  // namespace
+
+absl::Status ReviseVersions(const std::string& url, PlanRevision plan, Revise revise) {
+  NJ_RETURN_IF_ERROR(RestoreLostReport(url));
+  RevisionPasses passes(plan, revise);
+  return UpdateFolder(url, [&](const ModelFolder& folder) { return passes.Next(folder); });
 }
 
 }  // namespace nightjar

@@ -12,6 +12,9 @@
 
 namespace nightjar {
 
+// Is shown the kept versions before each pass has changed anything, and may refuse them.
+using PlanRevision = absl::FunctionRef<absl::Status(std::span<const Manifest* const> versions)>;
+
 // Returns the revisions of `versions`, in their order. It names new parts as files of `reviser`,
 // and gives each revision the reviser's generation as its Series.forgotten_at. It is called again
 // if the folder changes meanwhile.
@@ -19,6 +22,6 @@ using Revise = absl::FunctionRef<absl::StatusOr<std::vector<Manifest>>(
     std::span<const Manifest* const> versions, const pb::JobSpec& reviser)>;
 
 // Once it succeeds, the folder has no file of an older job but those that the revisions name.
-absl::Status ReviseVersions(const std::string& url, Revise revise);
+absl::Status ReviseVersions(const std::string& url, PlanRevision plan, Revise revise);
 
 }  // namespace nightjar

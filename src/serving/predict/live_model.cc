@@ -63,14 +63,33 @@ bool NeedsMoreColumns(const pb::InputSpec& next, const pb::InputSpec& old) {
   return !FindPlaces(next, {needed.begin(), needed.end()}).ok();
 }
 
+bool IsSetAside(const Model& model, const Manifest& folder) {
+  return folder.history && std::ranges::count(folder.history->set_aside, model.version()) > 0;
+}
+
 // Whether `old` is worth keeping for calls that lack a column. A version that was rolled back must
-// score nothing more, and nor must one that holds values which have since been forgotten.
+// score nothing more.
 bool CanStandIn(const Model& old, const Model& next, const Manifest& folder) {
-  const bool rolled_back =
-      next.version() <= old.version() ||
-      (folder.history && std::ranges::count(folder.history->set_aside, old.version()) > 0);
-  const bool is_revised = next.job().series().forgotten_at() > old.job().series().forgotten_at();
-  return !rolled_back && !is_revised && NeedsMoreColumns(next.job().input(), old.job().input());
+  const bool rolled_back = next.version() <= old.version() || IsSetAside(old, folder);
+  return !rolled_back && NeedsMoreColumns(next.job().input(), old.job().input());
+}
+
+// Whether `forget` has revised the folder since `model` was loaded.
+bool HoldsForgottenValues(const Model& model, const pb::JobSpec& current) {
+  return current.series().forgotten_at() > model.job().series().forgotten_at();
+}
+
+// A cache may give an old report.json, which would undo a rollback. A restored backup has an old
+// one too, but then so has the latest copy of that file: see model_folder.h.
+absl::Status CheckReportIsNotStale(const std::string& folder, uint64_t sequence) {
+  const std::string url = JoinUrl(JoinUrl(folder, kVersionsFolder), kLatestCopyName);
+  const absl::StatusOr<std::string> text = ReadModelFile(url);
+  if (IsTransient(text.status())) return text.status();
+  const absl::StatusOr<Manifest> copy = ParseManifest(url, text.value_or(""));
+  if (!copy.ok() || copy->history.value_or(History()).sequence <= sequence) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrCat("the storage gave a report.json that is older than its copy ", PublicUrl(url),
+                   ", so the loaded version stays in use"));
 }
 
 absl::StatusOr<MatrixId> FindMatrix(const pb::JobSpec& job, const std::string& name) {
@@ -262,7 +281,15 @@ std::invoke_result_t<Read> LiveModel::ReadUnlessForkWaits(bool is_long, Read rea
 
 absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
   NJ_RETURN_IF_ERROR(StorageCall::CheckIsSafe());
-  const auto look = [&] { return ReadManifest(url_); };
+  const auto look = [&]() -> absl::StatusOr<Manifest> {
+    NJ_ASSIGN_OR_RETURN(Manifest found, ReadManifest(url_));
+    if (!found.history) return found;
+    if (found.history->sequence < sequence_) {
+      NJ_RETURN_IF_ERROR(CheckReportIsNotStale(url_, found.history->sequence));
+    }
+    sequence_ = found.history->sequence;
+    return found;
+  };
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadUnlessForkWaits(/*is_long=*/false, look));
   const std::shared_ptr<const Model> old = current_;  // Only a refresh changes it.
   const bool is_same = RevisionOf(manifest.job()) == RevisionOf(old->job());
@@ -289,10 +316,16 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
     if (!is_spare) {
       model.reset();  // To make room.
       NJ_ASSIGN_OR_RETURN(model, Load(RevisionOf(manifest.job()), polling));
+      // Loading reads report.json again, and may get a stale one.
+      if (IsSetAside(*model, manifest)) return absl::UnavailableError("report.json has changed");
     }
     return MoveTo(model, manifest);
   }();
   if (status.ok()) return true;
+  // A scorer that stays on its version must lose forgotten values all the same.
+  if (auto revision = LoadRevisionOf(*old, manifest.job())) {
+    MoveTo(std::move(revision), manifest).IgnoreError();
+  }
   return StaysInUse(manifest.number, version(), status);
 }
 
@@ -311,20 +344,14 @@ absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& 
   if (polling && job == damage_.job && Time::clock::now() < damage_.read_again_at)
     return damage_.status;
   const Duration computed = ProcessorTime(CLOCK_THREAD_CPUTIME_ID);
-  // The folder may have moved on. One thread leaves the other cores to the caller's requests.
+  // The folder may have moved on.
   const auto all_rows =
       [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
     NJ_RETURN_IF_ERROR(CheckCanServe(index.job()));
     return nullptr;
   };
   auto model = ReadUnlessForkWaits(
-      /*is_long=*/true, [&] {
-        return Model::Load(url_, all_rows,
-                           {.threads = 1,
-                            .earlier = current_.get(),
-                            .least_mapped_weights = kLeastMappedWeights,
-                            .module_formula = module_formula_});
-      });
+      /*is_long=*/true, [&] { return Model::Load(url_, all_rows, OptionsOfReload(*current_)); });
   // A damaged version must not keep a core busy. Storage that is coming back may give any error, so
   // only the same kind twice counts as damage, and waiting for storage earns no rest.
   if (!model.ok() && !IsTransient(model.status())) {
@@ -334,6 +361,30 @@ absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& 
     damage_ = {job, model.status(), Time::clock::now() + rest};
   }
   return model;
+}
+
+std::shared_ptr<const Model> LiveModel::LoadRevisionOf(const Model& model,
+                                                       const pb::JobSpec& current) {
+  if (!HoldsForgottenValues(model, current) || model.job().id() == current.id()) return nullptr;
+  const auto same_job =
+      [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
+    if (index.job().id() == model.job().id() && HoldsForgottenValues(model, index.job())) {
+      return nullptr;
+    }
+    return absl::NotFoundError("the folder keeps no revision of it");
+  };
+  auto revision = ReadUnlessForkWaits(/*is_long=*/true, [&] {
+    return Model::Load(VersionUrl(url_, model.version()), same_job, OptionsOfReload(model));
+  });
+  return revision.ok() ? *std::move(revision) : nullptr;
+}
+
+// One thread leaves the other cores to the caller's requests.
+LoadOptions LiveModel::OptionsOfReload(const Model& earlier) const {
+  return {.threads = 1,
+          .earlier = &earlier,
+          .least_mapped_weights = kLeastMappedWeights,
+          .module_formula = module_formula_};
 }
 
 // Before the weights are read, which may take minutes.
@@ -362,8 +413,23 @@ absl::Status LiveModel::CheckCanServe(const pb::JobSpec& job) const {
   return latest_names_ ? FindPlaces(job.input(), *latest_names_).status() : absl::OkStatus();
 }
 
+// Null if there is none to keep. One that holds forgotten values stays only as its revision.
+std::shared_ptr<const Model> LiveModel::ChooseSpare(const Model& next, const Manifest& folder) {
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<const Model> spare;
+  if (IsSpareNeeded() && CanStandIn(*spare_, next, folder)) {
+    spare = spare_;
+  } else if (columns_ == Columns::kOfEachCall && CanStandIn(*current_, next, folder)) {
+    spare = current_;
+  }
+  lock.unlock();
+  if (spare == nullptr || !HoldsForgottenValues(*spare, next.job())) return spare;
+  return LoadRevisionOf(*spare, next.job());
+}
+
 absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model, const Manifest& folder) {
-  std::shared_ptr<const Model> old_spare;  // The old versions are freed after the locks are.
+  // Once they are swapped into `model` and `spare`, the old versions are freed after the locks are.
+  std::shared_ptr<const Model> spare = ChooseSpare(*model, folder);
   const std::lock_guard lock(scorers_mutex_);
   std::vector<std::unique_ptr<ValueScorer>> replacements;
   for (const LiveScorer* scorer : scorers_) {
@@ -371,15 +437,9 @@ absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model, const Manifes
   }
   for (size_t i = 0; LiveScorer * scorer : scorers_) scorer->Replace(std::move(replacements[i++]));
   const std::lock_guard swapping(mutex_);
-  const bool was_needed = IsSpareNeeded();
   current_.swap(model);
+  spare_.swap(spare);
   NumberMatrices();
-  old_spare.swap(spare_);
-  if (was_needed && CanStandIn(*old_spare, *current_, folder)) {
-    spare_ = old_spare;
-  } else if (columns_ == Columns::kOfEachCall && CanStandIn(*model, *current_, folder)) {
-    spare_ = model;
-  }
   calls_ = {};
   return absl::OkStatus();
 }

@@ -117,10 +117,14 @@ class LiveModel {
   absl::StatusOr<bool> Refresh(bool polling);
   absl::StatusOr<bool> TakeUpCurrentVersion(bool polling);
   absl::StatusOr<std::shared_ptr<const Model>> Load(const std::string& job, bool polling);
+  // Null unless `model` holds values that the folder has forgotten, and its revision loads.
+  std::shared_ptr<const Model> LoadRevisionOf(const Model& model, const pb::JobSpec& current);
+  LoadOptions OptionsOfReload(const Model& earlier) const;
   template <typename Read>
   std::invoke_result_t<Read> ReadUnlessForkWaits(bool is_long, Read read);
   std::unique_lock<std::mutex> EndRefresh();
   absl::Status CheckCanServe(const pb::JobSpec& job) const;
+  std::shared_ptr<const Model> ChooseSpare(const Model& next, const Manifest& folder);
   absl::Status MoveTo(std::shared_ptr<const Model> model, const Manifest& folder);
   bool IsSpareNeeded() const;  // These three under `mutex_`.
   void NumberMatrices();
@@ -137,8 +141,9 @@ class LiveModel {
   std::mutex refresh_mutex_;                   // Locked in this order.
   mutable std::mutex scorers_mutex_;
   mutable std::mutex mutex_;
-  Damage damage_;               // These two under `refresh_mutex_`.
+  Damage damage_;               // These three under `refresh_mutex_`.
   bool is_refreshing_ = false;  // It stays true while ForksMayPass has released that mutex.
+  uint64_t sequence_ = 0;       // Of the latest report.json: see History.
   std::list<LiveScorer*> scorers_;
   std::shared_ptr<const Model> current_;  // These under `mutex_`.
   // With kOfEachCall: an older version, if the current one needs more columns.

@@ -110,38 +110,55 @@ absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url,
 absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url, const ChooseRows& choose,
                                                    const LoadOptions& options) {
   std::unique_ptr<Model> model(new Model);
-  const Model none;
-  const Model* const earlier = options.earlier != nullptr ? options.earlier : &none;
   absl::Status chosen;  // Its failure is no fault of the model's files.
   NJ_RETURN_IF_ERROR(ReadCurrentModel(url, [&](const Manifest& manifest) -> absl::Status {
     const absl::StatusOr<std::unique_ptr<KeyFilter>> filter = choose(manifest.index);
     chosen = filter.status();
     if (!chosen.ok()) return absl::OkStatus();
-    model->job_ = manifest.job();
-    model->version_ = manifest.number;
-    const bool maps = options.maps && *filter == nullptr;
-    NJ_ASSIGN_OR_RETURN(model->tables_, OpenTables::Open(url, manifest.index, earlier->tables_,
-                                                         maps, options.threads));
-    model->weights_ = maps ? MappedWeights::Open(url, manifest.index, options.least_mapped_weights,
-                                                 earlier->weights_)
-                           : MappedWeights();
-    return model->LoadMatrices(url, manifest.index, filter->get(), options.threads);
+    return model->LoadWeights(url, manifest, filter->get(), options);
   }));
   NJ_RETURN_IF_ERROR(chosen);
-  if (CheckPredicts(model->job_).ok()) {
-    model->formulas_ = std::make_shared<FormulaPool>(model->job_, model->matrices_);
-  } else if (model->job_.has_module() && options.module_formula) {
-    NJ_ASSIGN_OR_RETURN(std::unique_ptr<Formula> formula, options.module_formula(*model));
-    model->formulas_ =
-        std::make_shared<FormulaPool>(model->job_, model->matrices_, std::move(formula));
-    model->module_input_ = WithNumbersOf(model->job_.module(), model->job_.input());
-  } else {
-    return model;
-  }
-  model->encoders_ = MakeScoringEncoders(model->input());
-  for (const ColumnEncoder& encoder : model->encoders_)
-    model->plain_encoders_.emplace_back(encoder);
+  NJ_RETURN_IF_ERROR(model->PrepareScoring(options));
   return model;
+}
+
+absl::StatusOr<std::unique_ptr<Model>> Model::LoadRows(const std::string& url,
+                                                       const Manifest& version,
+                                                       const KeyFilter& filter) {
+  std::unique_ptr<Model> model(new Model);
+  NJ_RETURN_IF_ERROR(model->LoadWeights(url, version, &filter, {}));
+  NJ_RETURN_IF_ERROR(model->PrepareScoring({}));
+  return model;
+}
+
+absl::Status Model::LoadWeights(const std::string& url, const Manifest& version,
+                                const KeyFilter* filter, const LoadOptions& options) {
+  const Model none;
+  const Model& earlier = options.earlier != nullptr ? *options.earlier : none;
+  job_ = version.job();
+  version_ = version.number;
+  const bool maps = options.maps && filter == nullptr;
+  NJ_ASSIGN_OR_RETURN(tables_,
+                      OpenTables::Open(url, version.index, earlier.tables_, maps, options.threads));
+  weights_ =
+      maps ? MappedWeights::Open(url, version.index, options.least_mapped_weights, earlier.weights_)
+           : MappedWeights();
+  return LoadMatrices(url, version.index, filter, options.threads);
+}
+
+absl::Status Model::PrepareScoring(const LoadOptions& options) {
+  if (CheckPredicts(job_).ok()) {
+    formulas_ = std::make_shared<FormulaPool>(job_, matrices_);
+  } else if (job_.has_module() && options.module_formula) {
+    NJ_ASSIGN_OR_RETURN(std::unique_ptr<Formula> formula, options.module_formula(*this));
+    formulas_ = std::make_shared<FormulaPool>(job_, matrices_, std::move(formula));
+    module_input_ = WithNumbersOf(job_.module(), job_.input());
+  } else {
+    return absl::OkStatus();
+  }
+  encoders_ = MakeScoringEncoders(input());
+  for (const ColumnEncoder& encoder : encoders_) plain_encoders_.emplace_back(encoder);
+  return absl::OkStatus();
 }
 
 absl::Status Model::LoadMatrices(const std::string& url, const pb::ModelIndex& index,

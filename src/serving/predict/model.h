@@ -21,6 +21,7 @@ namespace nightjar {
 
 class KeyFilter;
 class Model;
+struct Manifest;
 
 // Only its own code can score a PyTorch module. This makes a formula from that code, for a model
 // whose weights are loaded, or says why the code does not fit the model.
@@ -59,6 +60,10 @@ class Model {
   static absl::StatusOr<std::unique_ptr<Model>> Load(const std::string& url,
                                                      const ChooseRows& choose,
                                                      const LoadOptions& options = {});
+  // Likewise for a manifest that need not be stored, though its parts lie in the folder `url`.
+  static absl::StatusOr<std::unique_ptr<Model>> LoadRows(const std::string& url,
+                                                         const Manifest& version,
+                                                         const KeyFilter& filter);
 
   // Why its tables were read into this process's own memory, if they were not mapped.
   absl::Status sharing() const {
@@ -97,6 +102,9 @@ class Model {
 
  private:
   Model() = default;
+  absl::Status LoadWeights(const std::string& url, const Manifest& version, const KeyFilter* filter,
+                           const LoadOptions& options);
+  absl::Status PrepareScoring(const LoadOptions& options);
   absl::Status LoadMatrices(const std::string& url, const pb::ModelIndex& index,
                             const KeyFilter* filter, size_t threads);
   absl::Status CheckIntact() const;

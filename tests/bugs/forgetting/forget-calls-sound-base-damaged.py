@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A week after a series has gone from 3 servers to 5, `forget` fails, and calls a sound file damaged.
 
 Kind: FALSE REFUSAL.
@@ -12,14 +11,6 @@ be erased until the chain of deltas ends, up to 23 nights after it began.
 Promise: docs/reference/forgetting.md says that `forget` removes the values from every kept version and
 from the bases of deltas, and fails with 1 only if a kept version is damaged or none is current.
 docs/reference/learning.md lets a warm start have another number of servers.
-
-Cause: AddPartsOf() in src/registry/model_io/remove_rows.cc describes a base's part by the matrices of
-the first kept version that builds on it. Their `first_shard` follows that version's number of servers,
-and not the base's. PartReducer::Copy() has OpenHead() check all blocks by that shape, the network's
-layers too, which no version reads from a base, and CheckBlock() finds rows beyond the shard's share.
-While the base is still a kept version itself, its own matrices are used, so the fault comes later.
-
-Cure: skip the blocks of matrices that are not kept before they are checked.
 
 --control: all nights have 3 servers.
 """

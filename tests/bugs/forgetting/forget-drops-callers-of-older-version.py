@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """After `forget`, `serve` answers 400 to all callers that it had kept an older version for.
 
 Kind: FALSE REFUSAL.
@@ -13,12 +12,6 @@ not bring it back. Its log shows no fault, and nightjar_serve_behind is 0.
 Promise: docs/reference/serving.md says that `serve` keeps one older version for the calls that lack
 a new column. docs/reference/forgetting.md says that scorers take up the revised version as they do a
 new one, and a new one does not end that service. The one exception that it names keeps its version.
-
-Cause: CanStandIn() in src/serving/predict/live_model.cc rightly refuses a spare version that holds
-forgotten values, and MoveTo() then drops it. Nothing loads that version's revision in its place.
-
-Cure: when the spare is needed and the new version is a later revision, load versions/N.json of the
-spare too, and swap both at once.
 
 --control: a third night is published in place of `forget`.
 """

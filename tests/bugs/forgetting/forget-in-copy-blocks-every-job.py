@@ -1,17 +1,11 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """FALSE REFUSAL. `models/live` began as a copy of `models/base`, and jobs go from `--init base` to
 `--out live`. The operator runs `forget` on both, in the order that the manual gives. Every job that
 starts afterwards trains to its end and then exits 1 with "has forgotten some values since this job
 began; the same command starts the job again". Neither that nor --fresh helps.
 
-It breaks the promise of docs/reference/forgetting.md that only a job which "began before the command
+That broke the promise of docs/reference/forgetting.md that only a job which "began before the command
 ended" fails, and that the same command then starts it again.
-
-The cause is in IsOvertaken (src/registry/model_io/claims.cc). It looks for the job's parent in --out
-even if --init is another folder. The copy there has the same job id, and the later `forgotten_at`.
-
-The cure to try: make that comparison only if --init lies in --out.
 
 --control trains `live` from `base` instead of copying it."""
 

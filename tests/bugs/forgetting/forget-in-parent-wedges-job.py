@@ -1,21 +1,14 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """HANG. A job from `--init monday` to `--out tuesday` is interrupted, and the operator runs `forget`
 on `monday`, as the manual says to. `tuesday` has no model yet, so `forget` fails there. The job's
 command then stands still until its deadline, or else for five minutes, and exits 1 with "the same
 command starts the job again". It does not: every repeat resumes the dead job and stands still again.
 The values need not even be in the model.
 
-It breaks the promises that the same command resumes an interrupted job (docs/reference/jobs.md),
+That broke the promises that the same command resumes an interrupted job (docs/reference/jobs.md),
 that the version which a job starts from is kept until the job has made its own
 (docs/reference/versions.md), and that the same command starts a job again after `forget`
 (docs/reference/forgetting.md).
-
-The cause: servers refuse a revised parent (ReadParentManifest in src/registry/model_io/parent.cc).
-But Submitter::HasNewParent (src/cli/submit/submit.cc) compares only the parent's job id, and
-MustStartOver looks only at --out, so the command resumes a job whose shards cannot load.
-
-The cure to try: compare RevisionOf in HasNewParent, so that the command starts a new job.
 
 --control forgets nothing."""
 

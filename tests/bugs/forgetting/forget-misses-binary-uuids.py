@@ -1,19 +1,12 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """SECURITY. A series' Parquet logs name users by UUIDs in 16 bytes, as Spark and MySQL store them. `forget` is
 given those UUIDs in their usual text, since a file of lines cannot hold bytes such as a newline. It removes
 nothing and exits 0, and the users keep their embeddings in every version. The only sign is a line on standard
 output that they "may be too rare, forgotten already, or spelt otherwise". A script that checks the exit code takes
 the users for forgotten.
 
-It breaks the promise of docs/reference/forgetting.md that the values then score as if the model had never seen
-them. The page lists no refusal or limit for columns of bytes.
-
-The cause is in AddFeatures (src/cli/forget/forgotten_values.cc), which hashes each line as it is. It neither reads
-a UUID as bytes for a column that had bytes, nor makes the check of spellings that scoring makes.
-
-The cure to try is to forget a UUID in all its spellings, its 16 bytes included, or to exit 2 if the values are
-spelt unlike the column.
+That broke the promise of docs/reference/forgetting.md that the values then score as if the model had never seen
+them.
 
 --control: the logs have the UUIDs as text.
 """

@@ -1,15 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """WRONG ANSWER. A job with `--init-tables M --out M` begins while `forget M` is at work. Both exit 0, and the current
 version of M has the forgotten user's embedding again, although the job's logs never name that user.
 
 docs/reference/forgetting.md says that a job that publishes to the folder and began before the command ended exits 1,
 and that the values then score as unseen in every kept version.
-
-The cause is in IsOvertaken (src/registry/model_io/claims.cc), which compares `forgotten_at` only with the job's
-`init_job`. A job that borrows tables has none, and its generation is newer than the reviser's. CheckAllAreRevised
-(revise_versions.cc) likewise takes such a version for one that was trained anew. A cure is to record the lender's id
-and `forgotten_at` in the job, and to treat it like a parent in both places.
 
 `forget` is paused for a moment as it works, which stands for the time that a large model takes.
 --control: the job begins after `forget` has ended.

@@ -1,20 +1,11 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """SECURITY. `forget` refuses a model with --cross user:site. The operator trains on with --cross
 none until the versions with the cross have been pruned, and `forget` then exits 0. But the user's
 crossed weights are still in the current version. They count again as soon as a later night has the
 cross, although no log has had a row of that user since the forgetting.
 
-It breaks the promises of docs/reference/forgetting.md that the values' weights and embeddings are
-removed from every kept version, so that they "score as if the model had never seen them". The list
-under "What stays" has no such case.
-
-The cause: under --cross none, AddCrosses (src/data/input/schema/crosses.cc) forgets that the cross
-existed, and NoteAbsentColumns leaves crosses out, while the warm start copies all rows. So
-CheckKeysCanBeListed (src/cli/forget/forgotten_values.cc) finds no cross to refuse.
-
-The cure to try: keep a dropped cross among the absent columns, marked as unused, for as long as its
-rows may be in the tables, and let `forget` refuse it.
+That broke the promises of docs/reference/forgetting.md that the values' weights and embeddings are
+removed from every kept version, so that they "score as if the model had never seen them".
 
 --control has no cross before the forgetting."""
 

@@ -1,18 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """SECURITY. deploy/storage.sh spreads a model's parts over three hosts. The kept versions have two
 shards, and an interrupted job has three. `forget` exits 0, but that job's save point of the third
 shard stays on the third host, with the forgotten users' embeddings.
 
-It breaks the promise of docs/reference/forgetting.md that all files of unfinished jobs are removed,
+That broke the promise of docs/reference/forgetting.md that all files of unfinished jobs are removed,
 "save points included".
-
-The cause is in RemoveAllButVersions and HomesOf (src/registry/model_io/cleaning.cc). They find the
-hosts only through the kept versions' parts, so a host that has none of those is never listed.
-SweepSavePoints asks for a name of each of the job's shards instead.
-
-The cure to try: ask the server where it puts the parts of further shards, until the hosts repeat, or
-read the number of shards from each save point's manifest before it is removed.
 
 --control gives the kept version three shards too."""
 

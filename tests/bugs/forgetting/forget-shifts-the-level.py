@@ -1,16 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """WRONG ANSWER. A bot has 5% of a night's rows and clicks on 70% of them. It is forgotten, and a small job follows on
 rows without it. That job exits 0, and its model scores every other user about 32% too high. The same job without the
 `forget` leaves them within 2%.
 
-It breaks "other values score as before" (docs/reference/forgetting.md), and "a small job moves the level little"
+That broke "other values score as before" (docs/reference/forgetting.md), and "a small job moves the level little"
 (docs/reference/levels.md).
-
-The cause is in ReportEditor::EditProbe (src/cli/forget/forget_in_report.cc). It replaces the bot's rows in the level
-table's probe, and does not add the change of the probe's level to `drift`. The next job takes that change for the
-model's own, and undoes it. A cure is to score the probe before and after the edit, or to have the next job anchor the
-table afresh.
 
 --control: nothing is forgotten.
 """

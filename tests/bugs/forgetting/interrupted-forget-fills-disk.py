@@ -1,18 +1,11 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """FALSE REFUSAL. A model's disk has room for the second copy of its parts that `forget` needs, and a
 third of a copy to spare. One `forget` is interrupted after it has written that copy. Every repeat
 then fails for lack of space, so the user cannot be forgotten until someone deletes files by hand.
 The dead command's claim also keeps publications from removing its files for a week.
 
-It breaks the promises of docs/reference/forgetting.md that the folder needs "room for a second copy
+That broke the promises of docs/reference/forgetting.md that the folder needs "room for a second copy
 of its parts", and that after a crash it is enough to "run the command again".
-
-The cause is in ReviseVersions (src/registry/model_io/revise_versions.cc). Each run writes its copies
-under a new name, and removes an earlier run's only at its end, in RemoveAllButVersions.
-
-The cure to try: overtake earlier revisers by a swap first, and remove their files that no version
-names before copying. Or take over their whole copies.
 
 --control interrupts nothing."""
 

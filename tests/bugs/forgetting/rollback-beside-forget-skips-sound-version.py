@@ -1,19 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """WRONG ANSWER. `rollback` is verifying the previous version on slow storage when a `forget` ends and
 removes that version's old parts. `rollback` calls the version damaged, goes back by two, and exits 0.
 The version that it passed over is sound. The model has lost a good night.
 
-It breaks the promises of docs/reference/versions.md that `rollback` makes "the previous undamaged
+That broke the promises of docs/reference/versions.md that `rollback` makes "the previous undamaged
 version current", and of docs/reference/forgetting.md that each version changes in one step.
-
-The cause is in Choose (src/registry/model_io/versions.cc). PreviousVersion takes a missing part for
-damage without asking whether the folder has changed. The swap then fails, but the second pass keeps
-the number that was chosen, and its check for a newer current version compares only numbers, which
-`forget` keeps.
-
-The cure to try: if a version was passed over and the folder has changed since it was read, choose
-again, as Publisher::Verify does.
 
 --control lets `forget` end before `rollback` begins."""
 

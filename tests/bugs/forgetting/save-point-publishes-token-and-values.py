@@ -1,20 +1,12 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """SECURITY. A job reads its log from a signed URL, and a few lines of the log are damaged. Each save
 point's manifest in the model's folder then has that URL with its token, and the damaged lines' raw
 values, here an e-mail address. Save points are the default on agents, and those of a cancelled or
 failed job stay. Whoever may read the model, such as a serving fleet, can read them.
 
-It breaks the promise of docs/reference/security.md that a model's folder has only names, statistics
+That broke the promise of docs/reference/security.md that a model's folder has only names, statistics
 and hashes, while "the values that a message about damaged lines quotes" stay in the state folder's
 logs and the store. The report and the list of inputs leave out a URL's query for the same reason.
-
-The cause: WriteSaveManifest (src/registry/model_io/save_points.cc) stores the master's whole state,
-with the examples of damaged lines, under a checksum but without encryption. Those examples name
-their file by its full URL.
-
-The cure to try: encrypt the manifest under the cluster's secret, or leave the examples out of it,
-and name files by PublicUrl in them.
 
 --control has no damaged lines."""
 

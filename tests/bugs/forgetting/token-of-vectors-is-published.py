@@ -1,18 +1,11 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """SECURITY. A `deep` job starts its embeddings `from` a signed URL. The published model's list of
 inputs, versions/*-trained.inputs, has that URL with its token, and so does the list of every later
 version of the series. The tokens of --data and --eval are left out of the same file.
 
-It breaks the promise of docs/reference/security.md that a model's folder has only "the names of
+That broke the promise of docs/reference/security.md that a model's folder has only "the names of
 columns and input files, statistics, and hashes", and the rule in CanBeReplayed that "a URL's query
 may hold a secret, so it is not recorded".
-
-The cause is in RecordArguments and CanBeReplayed (src/cli/submit/trained_once.cc), which look for a
-query only in --data and --eval, and record each [[matrix]] table as it was given.
-
-The cure to try: treat the URLs of `from` as those of --data: record them without their query, or
-record no arguments for such a night.
 
 --control has the token in the URL of --data instead."""
 

@@ -1,17 +1,10 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """SECURITY. Two `forget` commands for different users overlap on a series of `mf`, and one upload of
 the second is slow. Both exit 0. But the first user's ratings are in MODEL/_ratings again, and the
 next night's refit gives that user factors, although no log has a row of theirs any more.
 
-It breaks the promises of docs/reference/forgetting.md that the values' ratings are removed from
+That broke the promises of docs/reference/forgetting.md that the values' ratings are removed from
 MODEL/_ratings, and that they then score as if the model had never seen them.
-
-The cause is in ForgetKeptRatings (src/cli/submit/kept_ratings.cc). It reads a copy, erases its own
-values and writes the copy back without a condition, unlike the swaps of versions. The late write
-undoes the other command's work, and no later pass looks for that command's values.
-
-The cure to try: write each copy with SwapFile, and read it again if it has changed.
 
 --control runs the two commands one after the other."""
 
