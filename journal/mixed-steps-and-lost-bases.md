@@ -1,6 +1,6 @@
 # Mixed steps and lost bases
 
-Two old limits had neither a fix nor a proof. This is an argument on paper about each. Nothing was built or measured, and **neither is settled.**
+Two old limits had neither a fix nor a proof. This is an argument on paper about each. No cure was built or measured, and **neither is settled.** Each has a script that is expected to fail: `shards-keep-different-attempts-of-a-step` and `cleanup-by-age-destroys-current-version`.
 
 ## Shards that keep different attempts' values for one step
 

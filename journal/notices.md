@@ -82,6 +82,8 @@ The simulator's agents hand over no files, and each is a host of its own. So onl
 
 ## What remains
 
+- The copy in three pairs, which `ring-outlasts-its-notice` demands, is still not built. It needs two live attempts of one server in a shard's configuration, which now names servers and has one address for each.
+- While a long notice waits for its pause, the job makes one early save point, and no routine ones. We read that in `Cuts::Review`, and did not test it.
 - A copy is judged at its receiver. If the sender's link is the slow one, the lead does not move to a quicker peer, and only the save point helps.
 - A lone replica makes a part only if it led the shard when that could last commit, since it cannot tell which of its last entries are committed. So of a shard's last two replicas under notice, the backup leaves first. But after two crashes that include the primary, the survivor's notice gets no last save point.
 - A job without save points has no last resort. Nor has one whose last machine for masters goes without notice.

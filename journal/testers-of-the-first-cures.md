@@ -19,9 +19,7 @@ No new tester has yet tried the cures for these testers' own finds on modules an
 
 | Area | Lead |
 | --- | --- |
-| Save points | `OutwaitBadBlock` may drop both sound save points in a partial outage of over 20 s. A resized job's sweep may delete its fallback's base. |
-| Giving up | `--give-up-after 10s` races the wait of 10 s before a lone disk is read, and discarded a surviving disk in 1 of 7 runs at 87e81c0e. |
-| The master's seat | `OfferSeat` takes a machine's own entry in `failed_on` for a second witness. Masters piled up while storage was down, and may exhaust `--ports`. |
+| Placement | By `CountSeats`, a job with a range of workers gives no new task to a machine after a failed launch there, until its agent restarts. Only crowding elsewhere brings it another try. We tried one trial task after its time of trouble, and kept that out: our test had crowded machines, and so did not isolate the bug. |
 | Probation | It once hit a joiner in the middle of its copy, in `test_overload[slow-joiner-count]` under heavy load. Three rules were narrowed, but the logs did not say which had fired, and nobody reproduced it. |
 | Versions | A job's parent was once pruned during planning. `replay` after a rollback may train a night that was rolled back earlier. |
 | Levels | `deep` never regains its weight unit after a night of weight 1. `FollowValues` may carry a campaign's weekend into Monday. `LiftOfPartitions` may go stale. The gate misses a model whose range of amounts is too narrow. |
