@@ -35,14 +35,14 @@ class Signing final : public Store {
     NJ_ASSIGN_OR_RETURN(StoreEntry entry, inner_->Get(key));
     if (IsBlank(entry)) return StoreEntry{std::string(key)};
     Remember(entry);
-    Verify(entry);
+    Open(entry);
     return entry;
   }
 
   absl::StatusOr<std::vector<StoreEntry>> List(std::string_view prefix) override {
     NJ_ASSIGN_OR_RETURN(std::vector<StoreEntry> entries, inner_->List(prefix));
     std::erase_if(entries, IsBlank);
-    for (StoreEntry& entry : entries) Verify(entry);
+    for (StoreEntry& entry : entries) Open(entry);
     return entries;
   }
 
@@ -113,7 +113,7 @@ class Signing final : public Store {
     return Sign(secret_, {place, entry.key, entry.value});
   }
 
-  // Takes the signature off, and decrypts the value. Earlier releases encrypted none.
+  // Takes the signature off.
   void Verify(StoreEntry& entry) const {
     entry.signer = Signer::kNobody;
     if (entry.value.size() < kSignatureMark.size() + kSignatureBytes) return;
@@ -122,10 +122,14 @@ class Signing final : public Store {
     const std::string signature = entry.value.substr(end + kSignatureMark.size());
     entry.value.resize(end);
     entry.signer = SameSignature(signature, SignatureOf(entry)) ? Signer::kUs : Signer::kStranger;
-    if (entry.signer != Signer::kUs || !entry.value.starts_with(kEncryptedMark)) return;
+  }
+
+  // Earlier releases encrypted nothing. The signer is judged apart, so it does not matter here.
+  void Open(StoreEntry& entry) const {
+    Verify(entry);
+    if (!IsKeptSecret(entry.key) || !entry.value.starts_with(kEncryptedMark)) return;
     const std::string_view sealed = std::string_view(entry.value).substr(kEncryptedMark.size());
-    if (std::optional<std::string> plain = Decrypt(secret_, sealed))
-      entry.value = *std::move(plain);
+    if (auto plain = Decrypt(secret_, sealed)) entry.value = *std::move(plain);
   }
 
   const std::unique_ptr<Store> inner_;
