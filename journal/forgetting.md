@@ -21,7 +21,7 @@ Its swap of `report.json` raises the folder's generation. That overtakes every j
 
 We planned a second rise of the generation, to remove such a job's files at once. It could delete the parts of a second `forget` that was about to swap them in, so it was dropped.
 
-If a job publishes first, `forget` starts over. A model that takes longer to rewrite than the gap between its jobs needs those paused.
+If a job publishes first, `forget` starts over: see [taking turns](#taking-turns).
 
 ## Where values hide
 
@@ -49,3 +49,39 @@ The second model had ten times the rows, but only 2.4 times the ids. Each part w
 ## A trial of the races
 
 For 70 s, two loops of `forget`, one of hourly `deep` jobs, one of rollbacks and one of `predict` shared a local folder. All 45 forgettings, 11 rollbacks and 963 predictions succeeded, and no file had a forgotten key at the end. Of 55 runs of `train`, 21 succeeded and 5 were refused with exit code 3. The other 29 exited 1: 23 were overtaken, and in 6 a server failed as it loaded its shard.
+
+The times and that trial are from before the next three sections.
+
+## The proof
+
+Testers found users left in buckets, crosses and other spellings, each time with exit code 0. The keys to remove came from a second implementation of the model's format, and nothing compared it with the first.
+
+Before any swap, each version and its revision are now loaded with the scorer's code, with only the rows that the check needs:
+
+1. A row with each value is encoded as a scorer would, and the model's own `Batch` lists its keys. Those that an empty or unseen row does not read must have no weight in the revision. Comparing scores with an unseen value's would not do, since an unseen value of `deep` is its own noise.
+2. The rows of the level table's probe that read no removed key must score the same, to the bit. `mf` has no probe, so this step checks nothing there.
+3. No feature of the values may be anywhere in the report, as a decimal or inside base64. This needs no list of fields, so it also covers those that are added later.
+
+A PyTorch module gets only the third step, since only its own code can score it.
+
+## Taking turns
+
+A lock would stop everything behind a paused process, so the swaps stay the only guard, and every wait ends by itself.
+
+| Meeting | Rule |
+| --- | --- |
+| A new command finds another's claim | It gives each version's file a new text, which makes the other's swaps fail, and removes the other's unused copies. Waiting first would cost each repeat after a crash a timeout. |
+| A command has lost a race | It waits for the others, for up to twice its own longest pass and 10 s. Without that, two would evict each other for ever. At first two losers also waited for each other's claims, and six commands took 16 s. A loser now marks its claim as ended, and they take 6. |
+| A job has published during a pass | The next pass asks new jobs to wait, for the same time. So frequent jobs can no longer starve it. |
+| A job is under way at the swap | It fails. It now ends at its next save point, which it removes, and does not write the values to `--out` again and again. |
+
+We also designed a pass that keeps its copies for the next one, and dropped it on paper. The copies would carry an older generation than the job that had published. That job's cleaning could read `report.json` before the swap and the listing after the claim had gone, and would then delete the current version's parts.
+
+## What stays open
+
+- **The job under way loses its work.** Its servers hold the values, so its parts would have to be reduced as they are published. The folder would have to keep the forgotten keys until then, which is the list that we rejected above, and a delta's parent would have changed under it. We did not build that.
+- **Copies in a doubled table.** A doubling copies each weight to two keys, and the other key then belongs to other values, which train it on. After several doublings, removing all copies would zero the weights of that many further values for each forgotten one, against the promise that others score as before. Removing only the copies that nothing has trained since needs a record for each weight.
+
+Each has a test in `test_forget.py` that is expected to fail.
+
+Crosses, `libsvm` and custom workers stay refused. In a hashed table, a crossed key is a few bits of a hash of the value and an unknown other one, so any key may be the value's or not.

@@ -15,6 +15,6 @@
 
 **Fix.** In a job with secrets, the user's program prints into a pipe, and a thread copies that to the log without them. Other jobs write to their files as before.
 
-**Left.** A secret in another encoding, or a part of one, is not recognized. If the agent is killed, the output that was still in the pipe is lost.
+**Left.** [Only some parts and encodings](../stored-fields.md#what-stays-visible) of a secret are recognized. If the agent is killed, the output that was still in the pipe is lost.
 
 **Tests.** `tests/bugs/security/printed-secret-stays-in-log.py` and the module's case in `test_passwords.py`, which failed without the fix.

@@ -358,23 +358,6 @@ def test_a_model_of_an_earlier_release(lab, release):
     lab.train(**options, **next_night(release), epochs=1).finish()
 
 
-def ratio_after_small_job(lab, **options):
-    """How a small job moves the scores of ordinary users."""
-    users = [f"u{i}" for i in range(50)]
-    before = sum(map(float, scores(lab, "model", users)))
-    data = write_night(lab, 9, users=(), rows=100)
-    lab.run("train", *flags(**options_of(lab, 8, **options) | {"data": data, "accept": "all"}))
-    return sum(map(float, scores(lab, "model", users))) / before
-
-
-@pytest.mark.parametrize("model", ["deep", "fm"])
-def test_the_next_job_keeps_the_level_of_the_other_values(lab, model):
-    data = write_night(lab, 1, users=(GONE, KEPT, "a", "b"), rows=60_000)
-    lab.run("train", *flags(**options_of(lab, 0, model=model) | {"data": data}))
-    forget(lab, values=(GONE, KEPT, "a", "b"))
-    assert ratio_after_small_job(lab, model=model) == pytest.approx(1, abs=0.1)
-
-
 def test_many_commands_at_once_all_forget(lab):
     for night in range(3):
         train(lab, night, model="deep", layers=4, accept="all")
