@@ -11,3 +11,5 @@
 **Cost.** The check `dates` now also sees those paths. A folder whose name is an id that reads as a date from 1990 to 2060 counts as one, as a dashed name always did.
 
 **Tests.** `compact-date-in-path-is-no-date.py`, `web-folder-loses-its-date.py` and `same-logs-mean-the-same-everywhere.py`, in `tests/bugs/input-meaning`. Before the fix, five of the last one's seven names gave a level of 0.72.
+
+**Narrowed at once.** A tester pointed out that a parent such as `runs/20240115/` would date every night alike. A bare `20240115` now counts only if no folder with a plain word for a name follows it. `timestamps_test.cc` has the forms.

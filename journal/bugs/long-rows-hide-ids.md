@@ -11,3 +11,5 @@
 **Left.** A flat tail that is a hundred times longer hides from this sample in the same way. Such a job must grow as it runs.
 
 **Tests.** `wide-rows-hide-ids-from-admission.py` and `rare-even-ids-are-underestimated.py`.
+
+**Cost.** On a million rows of `generate ads`, planning took 0.9 to 1.3 s, against 1.0 to 1.9 s before, in three alternating runs on a loaded machine. So the cost is below that noise. The estimate there went from 0.986 of the true embeddings to 0.999.

@@ -33,3 +33,5 @@ Stored models lack `sums_repeats`, and score as before. The 3 million rows were 
 The first script demanded the loss of a model in which repeats say nothing. Adding up cannot reach that, and stays 3% above it, as a value of 48 does. So the script now demands the result of that value.
 
 **Tests.** `test_an_item_that_a_list_repeats_counts_once` and `test_a_few_long_runs_of_one_item_do_not_make_factors_diverge`.
+
+**Later: a way to learn the count, tried only in the data.** We gave each item a further item for coming at least 2, 4 and 8 times, in lists of 12 from 300 skewed items, and trained `lr` on 40,000 rows. In three seeds, the loss fell by 0.7, 2 and 10% where clicks follow the counts, and rose by under 0.1% where they follow presence. So this is no impossibility. It is not built, since every scorer, the export and the model's format would have to make those features. `tests/bugs/learning/count-of-item-is-not-learnt.py` is expected to fail until then.

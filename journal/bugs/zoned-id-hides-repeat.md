@@ -22,3 +22,5 @@ The zone of an old CSV night cannot be recovered from Parquet. So a night whose 
 **Left.** A part of a night that was stored by the first hash with a zone, and that comes again as Parquet, is not found.
 
 **Tests.** `zoned-id-trains-night-twice.py`, `id-with-time-zone-hides-repeat.py`, `binary-counters-taken-for-copies.py`, and `first-hash-of-ids-finds-repeats.py`, which continues a series that 2f8793e8 stored. All four failed before. `row_id_test.cc` has the spellings.
+
+**A bug that this fix brought.** Another tester's ids were a time and a counter, as in `07:00:12Z-0003`. The parser of features' times took the counter for an offset, and the night was refused as `copies`. An id's offset now counts only in the forms that programs write. Two of those can still be a counter: `-02` to `-11` after a date and a space, and `-0200` to `-1130`. They stay zones, because that mistake ends in a refusal, and the other in a night that is trained twice. `time-and-counter-as-id-is-taken-for-copies.py` failed before this.

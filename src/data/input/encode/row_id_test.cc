@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <cstdio>
 #include <set>
 #include <vector>
 
@@ -22,7 +24,8 @@ TEST(RowId, EachValueHasOneHashHoweverItIsWritten) {
       {"2027-01-30 05:00:00.120", "2027-01-30T05:00:00.120000Z", "2027-01-30 05:00:00.12+00"},
       {"2027-01-30 05:00:00.012"},
       {"2027-01-30 04:00:00", "2027-01-30 05:00:00+01:00", "2027-01-29T23:00:00.000-0500",
-       "2027-01-30 04:00", "2027-01-30T09:30+05:30", "2027-01-30T05:00:00+01:00[Europe/Berlin]"},
+       "2027-01-30 04:00", "2027-01-29 23:00:00-05", "2027-01-30T09:30+05:30",
+       "2027-01-30T05:00:00+01:00[Europe/Berlin]"},
       {"2027-01-31", "2027-01-31 01:00:00+01", "2027-01-31T00:00Z"},
       {"2027-01-30 04:00:00.5", "2027-01-30 05:00:00.500+01:00"},
       {"2027-10-31 02:30:00 CEST"},
@@ -47,6 +50,22 @@ TEST(RowId, CountersInBytesDiffer) {
     hashes.insert(HashIdValue(bytes));
   }
   EXPECT_EQ(hashes.size(), kCounters);
+}
+
+TEST(RowId, ACounterAfterATimeIsNoZone) {
+  for (const char* format : {"T%02d:%02d:12Z-%04d", "T%02d:%02d:12-%04d", "T%02d:%02d:12-%02d",
+                             " %02d:%02d:12 %d", " %02d:%02d:12+01:00 %d", "T%02d:%02d:12-%d"}) {
+    std::set<uint64_t> hashes;
+    size_t ids = 0;
+    for (int minute = 0; minute < 240; ++minute) {
+      for (int counter = 0; counter < 100; ++counter, ++ids) {
+        std::array<char, 40> time{};
+        std::snprintf(time.data(), time.size(), format, minute / 60, minute % 60, counter);
+        hashes.insert(HashIdValue(std::string("2027-01-30") + time.data()));
+      }
+    }
+    EXPECT_EQ(hashes.size(), ids) << format;
+  }
 }
 
 TEST(RowId, OrdinaryIdsKeepTheirFirstHash) {

@@ -271,11 +271,22 @@ std::optional<uint32_t> DayOfPath(std::string_view path) {
   const auto is_number = [](const std::string& name) {
     return std::ranges::all_of(name, absl::ascii_isdigit);
   };
+  // A bare 20240115 may name a run or an export that holds many days. So it counts only if no
+  // folder with a plain word for a name, such as logs/, lies between it and the file.
+  const Names written = absl::StrSplit(PathAsNamed(path), '/');
+  const auto is_key_or_number = [&](const std::string& name) {
+    return name.find('=') != name.npos || is_number(name);
+  };
+  const auto may_be_day = [&](size_t i) {
+    return i + 1 == names.size() || written[i].find('=') != std::string::npos ||
+           std::all_of(written.begin() + static_cast<ptrdiff_t>(i) + 1, written.end() - 1,
+                       is_key_or_number);
+  };
   // The plainest form wins, since an id or the time of an export may look like one of the others.
   std::array<std::set<uint32_t>, 3> by_form;
   for (size_t i = 0; i < names.size(); ++i) {
     if (const auto day = ParseDay(names[i])) by_form[0].insert(*day);
-    if (const auto day = DayOfOtherName(names[i])) by_form[2].insert(*day);
+    if (const auto day = DayOfOtherName(names[i]); day && may_be_day(i)) by_form[2].insert(*day);
     if (i + 3 > names.size() || names[i].size() != 4) continue;
     const auto three = std::span(names).subspan(i, 3);
     if (!std::ranges::all_of(three, is_number)) continue;
