@@ -22,3 +22,5 @@ We did not read `1.534` as 1534 beside whole numbers. A shop with whole prices a
 **Wrong guess:** that the sample had the labels' texts. It had `12` for `12.000`, so a column with three decimals throughout would have been refused.
 
 **Tests.** `amount-with-thousands-mark-misread.py`, `rare-marked-amount-is-lost.py` and `same-logs-mean-the-same-everywhere.py`. All failed before.
+
+**The same mistake in features.** A numeric column read `1.534 €` as a fraction too, so a caller's 1534 met no weight. A new, undeclared column is refused if its sample has 20 different such values, 20 others, and no plain decimal point. `--numeric` takes them as fractions. Columns that a model has learnt read as before. `feature-with-thousands-mark-misread.py` failed without this.
