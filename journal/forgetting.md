@@ -84,4 +84,6 @@ We also designed a pass that keeps its copies for the next one, and dropped it o
 
 Each has a test in `test_forget.py` that is expected to fail.
 
+A tester also showed that a cross is missed if release 2f8793e8 trained it from a signed URL and dropped it, since that night recorded no options. Refusing every such series would refuse many that never had a cross. Its script needs that release's program, so no test shows it.
+
 Crosses, `libsvm` and custom workers stay refused. In a hashed table, a crossed key is a few bits of a hash of the value and an unknown other one, so any key may be the value's or not.

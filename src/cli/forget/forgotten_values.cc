@@ -111,7 +111,7 @@ absl::Status HasCross(const Manifest& version, const std::string& cross, bool is
                             cross, ", whose keys do not tell which value they came from"));
 }
 
-absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& source) {
+absl::Status CheckHasColumns(const Manifest& version) {
   const pb::JobSpec& job = version.job();
   if (job.model() == pb::JobSpec::CUSTOM) {
     return CannotForgetIn(version, " is a custom worker's, and only that program knows its keys");
@@ -119,11 +119,24 @@ absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& so
   if (job.input().format() == pb::InputSpec::LIBSVM) {
     return CannotForgetIn(version, " was trained on libsvm, which has no columns");
   }
+  return absl::OkStatus();
+}
+
+// The column, and those that share a table with it. Forgetting a value in one forgets it in all.
+std::set<std::string> SourcesWithValuesOf(const std::string& source, const pb::JobSpec& job) {
   const std::vector<ModelColumn> columns = ColumnsOf(job);
-  const auto is_category = [&](const ModelColumn& column) {
-    return Reads(column, source) && HasKeysOfValues(column);
-  };
-  if (std::ranges::none_of(columns, is_category)) return absl::OkStatus();
+  std::set<std::string> sources = {source};
+  for (const ModelColumn& own : columns) {
+    if (!Reads(own, source) || own.encoding.table().empty()) continue;
+    for (const ModelColumn& other : columns) {
+      if (other.encoding.table() == own.encoding.table()) sources.insert(other.encoding.source());
+    }
+  }
+  return sources;
+}
+
+absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& source) {
+  const std::vector<ModelColumn> columns = ColumnsOf(version.job());
   for (const ModelColumn& column : columns) {
     if (!Reads(column, source)) continue;
     for (const ModelColumn& cross : columns) {
@@ -133,7 +146,7 @@ absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& so
     // A range may hold one id or thousands, and no weight of it can go without changing the others.
     if (IsBucketed(column.encoding.type()) && !column.retired_in) {
       return absl::InvalidArgumentError(absl::StrCat(
-          "version ", version.number, " also reads '", source,
+          "version ", version.number, " reads '", source,
           "' as a number, and the weight of a range of numbers may be one value's alone. Train a "
           "new model with --categorical ",
           source, " on logs without those values, and delete this one"));
@@ -143,12 +156,10 @@ absl::Status CheckKeysCanBeListed(const Manifest& version, const std::string& so
 }
 
 // Earlier releases listed no retired columns, but they recorded each night's options.
-absl::Status CheckNoNightHadCross(const std::string& folder, const Manifest& version,
+absl::Status CheckNoNightHadCross(const pb::InputHistory& history, const Manifest& version,
                                   const std::string& source) {
-  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(folder, version);
-  if (!history.ok()) return IsTransient(history.status()) ? history.status() : absl::OkStatus();
   const pb::InputSpec input = InputWithRetired(version);
-  for (const pb::TrainedNight& night : history->nights()) {
+  for (const pb::TrainedNight& night : history.nights()) {
     for (std::string_view cross : night.arguments()) {
       if (!TakePrefix(cross, "--cross=")) continue;
       const Names crossed = absl::StrSplit(std::string(cross), ':');
@@ -159,6 +170,38 @@ absl::Status CheckNoNightHadCross(const std::string& folder, const Manifest& ver
         return HasCross(version, std::string(cross), /*is_dropped=*/true);
       }
     }
+  }
+  return absl::OkStatus();
+}
+
+// To recognize a night's rows, the list of inputs may keep the one value that a column then had.
+absl::Status CheckNoNightKeepsValue(const pb::InputHistory& history, const Manifest& version,
+                                    const std::string& source, const Names& texts) {
+  for (const pb::TrainedNight& night : history.nights()) {
+    pb::InputSpec input;
+    if (!input.ParseFromString(night.input())) continue;
+    for (const ColumnEncoding& encoding : input.encodings()) {
+      for (const ColumnEncoding::EarlierValue& value : encoding.untyped_values()) {
+        if (encoding.source() != source || std::ranges::count(texts, value.text()) == 0) continue;
+        return CannotForgetIn(
+            version, absl::StrCat(" needs ", Excerpt(value.text()),
+                                  " to recognize a night on which the column had no other value"));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckCanForgetIn(const std::string& folder, const Manifest& version,
+                              const ForgottenValues& forgotten) {
+  absl::StatusOr<pb::InputHistory> history = ReadInputHistory(folder, version);
+  if (IsTransient(history.status())) return history.status();
+  if (!history.ok()) history = pb::InputHistory();
+  for (const std::string& source :
+       SourcesWithValuesOf(forgotten.sources.at(version.number), version.job())) {
+    NJ_RETURN_IF_ERROR(CheckKeysCanBeListed(version, source));
+    NJ_RETURN_IF_ERROR(CheckNoNightHadCross(*history, version, source));
+    NJ_RETURN_IF_ERROR(CheckNoNightKeepsValue(*history, version, source, forgotten.texts));
   }
   return absl::OkStatus();
 }
@@ -250,7 +293,7 @@ absl::StatusOr<ForgottenValues> ForgottenValues::Find(const std::string& folder,
   NJ_ASSIGN_OR_RETURN(const Names sources, FindSources(versions, column));
   for (size_t i = 0; const Manifest* version : versions) {
     const std::string& source = forgotten.sources[version->number] = sources[i++];
-    NJ_RETURN_IF_ERROR(CheckKeysCanBeListed(*version, source));
+    NJ_RETURN_IF_ERROR(CheckHasColumns(*version));
     for (const ModelColumn& own : ColumnsOf(version->job())) {
       const bool has_unread_buckets = own.retired_in && IsBucketed(own.encoding.type());
       if (!Reads(own, source) || !(HasKeysOfValues(own) || has_unread_buckets)) continue;
@@ -259,14 +302,14 @@ absl::StatusOr<ForgottenValues> ForgottenValues::Find(const std::string& folder,
     }
   }
   if (holders.empty()) return NoSuchColumn(*versions.front(), column, sources.front());
-  NJ_RETURN_IF_ERROR(ForEachInParallel(versions.size(), [&](size_t i) {
-    return CheckNoNightHadCross(folder, *versions[i], sources[i]);
-  }));
   std::vector<ColumnEncoding> encodings;
   for (const auto& [text, own] : distinct) {
     if (HasKeysOfValues(own)) encodings.push_back(own.encoding);
   }
   NJ_ASSIGN_OR_RETURN(forgotten.texts, SpellAsInLogs(values, encodings));
+  NJ_RETURN_IF_ERROR(ForEachInParallel(versions.size(), [&](size_t i) {
+    return CheckCanForgetIn(folder, *versions[i], forgotten);
+  }));
   for (const auto& [text, own] : distinct) AddFeatures(own, forgotten.texts, forgotten.features);
   for (const auto& [version, own] : holders) {
     AddKeys(version->job(), own, forgotten.features, forgotten);
