@@ -64,6 +64,8 @@ Before any swap, each version and its revision are now loaded with the scorer's 
 
 A PyTorch module gets only the third step, since only its own code can score it.
 
+On a `deep` series of six versions and 20 MB, on four cores of a busy machine, three alternating runs took 0.20 to 0.22 s for 1,000 values before and 0.41 to 0.43 s after. For 100,000 values they took 0.7 to 1.2 s and 1.0 to 1.5 s. A large model was not timed. Each version's hashed weights are read twice more, so a chain of deltas of `lr` will cost most.
+
 ## Taking turns
 
 A lock would stop everything behind a paused process, so the swaps stay the only guard, and every wait ends by itself.
