@@ -61,7 +61,7 @@ These await a second reader.
 | --- | --- | --- | --- |
 | `repeated-index-adds-up.py` | No option | `--repeats sum`, and nothing else | The guess became a refusal. |
 | `test_repeats_add_up_with_a_warning_until_the_user_states_the_rule`, now `test_common_repeats_are_refused_until_the_user_states_the_rule` | The first night exits 0 and names the option | It exits 2 and names it, and passes with it. The rest is the same. | Likewise. A new test has the warning, for rare repeats. |
-| `test_spellings_that_come_later_are_values_of_their_own` | After the first night, it scored `010` and `True` beside the learnt `10` and `true`, and asserted nothing of those scores | Those two must be refused then. The second night's assertions are the same. | To score them as unseen was the bug. |
+| `test_spellings_that_come_later_are_values_of_their_own` | After the first night, it scored `010` and `True` beside the learnt `10` and `true`, and asserted nothing of those scores | Those two must be refused then, while `4.10` and `1.50` must still score, as the second reader asked. The second night's assertions are the same. | To score them as unseen was the bug. |
 | `RowId.EachValueHasOneHashHoweverItIsWritten` | `05:00:00+01:00` was a value of its own | It equals `04:00:00`, and still differs from `05:00:00` | An id's time is a moment. |
 | `value-gets-one-verdict.py` | Excused strings of digits in Python | Excuses none | Stricter. |
 | `binary-id-with-zero-byte-is-garbled.py` | No id began with a space | Some do, and each ends in the byte 255, so that it is no text | Stricter. |

@@ -66,6 +66,8 @@ def test_spellings_that_come_later_are_values_of_their_own(lab, stored_as):
         model = test_serving.nightjar.load(lab.folder / "model")
         if night == 0:
             assert model.predict(typed)[0] == model.predict(by_column(asked[:1]))[0]
+            new = [usual | {name: PAIRS[name][1]} for name in ("version", "tags")]
+            assert len(model.predict(by_column(new))) == len(new)
             for name, (learnt, later) in ("code", PAIRS["code"]), ("consent", PAIRS["consent"]):
                 with pytest.raises(test_serving.nightjar.Error, match=f"learnt it as '{learnt}'"):
                     model.predict(by_column([usual | {name: later}]))
