@@ -1,5 +1,6 @@
 #include "learn/models/deep/network.h"
 
+#include <algorithm>
 #include <bitset>
 #include <cmath>
 #include <numeric>
@@ -110,6 +111,24 @@ NJ_VECTORIZED void RetreatFromFurther(float slope, std::span<const float> weight
     gradients[i] += slope * values[i];
     sums[i] += values[i] > floor ? passed : 0;
   }
+}
+
+// Whether no unit is active for any row. A few rows may all be inactive by chance.
+bool IsDeadLayer(GridView activations) {
+  constexpr size_t kFewestRows = 16;
+  for (size_t row = 0; row < activations.rows; ++row) {
+    const std::span units(activations.row(row), activations.columns);
+    if (std::ranges::any_of(units, [](float value) { return value > 0; })) return false;
+  }
+  return activations.rows >= kFewestRows;
+}
+
+// The slope that raises a unit of a dead layer, in proportion to the `slopes` of the outputs.
+float RevivingSlope(std::span<const float> slopes) {
+  constexpr float kShare = 0.03F;
+  float sum = 0;
+  for (const float slope : slopes) sum += std::abs(slope);
+  return -kShare * sum / static_cast<float>(slopes.size());
 }
 
 constexpr size_t kPassesInPile = 2;
@@ -304,9 +323,22 @@ GridView NetworkPass::Backward(std::span<const float> slopes) {
     for (Stage& stage : stages_) std::ranges::fill(stage.bias_gradients, 0.0F);
     std::fill(last.gradients.row(0), last.gradients.row(outputs), 0.0F);
   }
-  RetreatFromOutputs(rows, slopes);
-  for (int matrix = last_ - 1; matrix > int{kFirstLayerMatrix}; --matrix) {
-    Retreat(matrix, rows, stages_[matrix + 1].values, stages_[matrix].values, false);
+  for (int matrix = last_; matrix >= int{kFirstLayerMatrix}; --matrix) {
+    const bool is_first = matrix == kFirstLayerMatrix;
+    Grid& values = stages_[matrix].values;
+    const size_t units = network_.layers_[matrix].inputs;
+    const bool is_dead = !is_first && IsDeadLayer(values.First(rows, units));
+    if (matrix == last_) {
+      RetreatFromOutputs(rows, slopes);
+    } else if (!is_first) {
+      Retreat(matrix, rows, stages_[matrix + 1].values, values, false);
+    }
+    if (!is_dead) continue;
+    // Embeddings start as zeros, so all rows look alike, and a narrow layer can be inactive for
+    // all of them. No gradient would ever pass it again, so its units are raised until one is
+    // active.
+    const float reviving = RevivingSlope(slopes);
+    for (size_t row = 0; row < rows; ++row) std::fill_n(values.row(row), units, reviving);
   }
   const size_t columns = network_.layers_[kFirstLayerMatrix].inputs;
   Grid& by_input = stages_[kFirstLayerMatrix].values;
