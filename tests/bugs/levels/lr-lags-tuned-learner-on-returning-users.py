@@ -1,22 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""UNTRUE STATEMENT: default `lr` is 2% worse than sequential AdaGrad on `generate users`.
+"""Default `lr` was 2% worse than sequential AdaGrad on `generate users`, since its beta was fixed.
 
-The log is the project's own `generate users`, with its default settings and 2 million rows. Default
-`lr` publishes a model whose held-out loss is over 2% above that of a plain AdaGrad that goes through
-the rows in order, with two settings tried for its beta. No `--learning-rate` closes the gap, and beta
-has no option. `lr` itself closes it if every row is given a `--weight` of 10.
-
-docs/reference/learning.md says that on generated clicks the loss of default `lr` "is usually within
-about 0.1% of that of AdaGrad that updates after every row and is tuned on the same held-out rows",
-and names only drift and long series as exceptions.
-
-The cause is AdaGradMatrix (src/learn/models/feature_matrices.cc), whose beta is at least 10, however
-few columns a row has. A user with one or two clicks then moves by 0.07 for each, although users
-differ by about 1 in log odds. `fm` has the same beta and the same gap.
-
-The cure to try is to lower beta for rows of few columns, or to take it from how much the sample's
-rare values differ.
+It must end within 0.5% of an AdaGrad that goes through the rows in order, with the better of two betas.
 
 With --control both learners ignore the column of users.
 """

@@ -71,7 +71,9 @@ float GradientScale(const pb::JobSpec& job, const pb::MatrixSpec& matrix, float 
   // A penalty is weighed against the scaled gradients, so alike columns pay about what one would
   // alone. A strong L1 would then wipe them out, and holds back their first steps anyway.
   const float l1 = matrix.l1() / usual_beta;
-  return std::min(1.0F, std::max(matrix.beta() / (usual_beta * crowding), l1 * l1));
+  // A beta that was measured below the usual one already allows for alike columns.
+  const float beta = std::max(matrix.beta(), usual_beta);
+  return std::min(1.0F, std::max(beta / (usual_beta * crowding), l1 * l1));
 }
 
 }  // namespace

@@ -9,12 +9,21 @@
 #include "learn/models/feature_matrices.h"
 #include "learn/models/lr/alike_columns.h"
 #include "learn/models/lr/logistic.h"
+#include "learn/models/lr/rare_values.h"
 #include "learn/models/lr/thinning.h"
 #include "learn/models/table_sizing.h"
 #include "learn/models/value_scales.h"
 
 namespace nightjar {
 namespace {
+
+// A warm start keeps its parent's beta. The measure holds for one pass over rows of equal weight,
+// whose features are all columns.
+bool MeasuresBeta(const ModelRequest& request, const pb::JobSpec& job) {
+  const Rows& sample = request.input.sample;
+  return request.previous == nullptr && job.epochs() == 1 && job.input().weight().empty() &&
+         sample.size() > 0 && sample.features.empty();
+}
 
 class Logistic : public ModelKind {
  public:
@@ -41,11 +50,15 @@ class Logistic : public ModelKind {
         job.input().weight().empty() ? 1 : WeightUnit(request.input.sample, HUGE_VALF);
     job.mutable_series()->set_heavy_click(click > 1 ? click / job.series().weight_unit() : 0);
     job.set_least_push(LeastPush(request, job));
-    NJ_RETURN_IF_ERROR(AddFeatureMatrices(request,
-                                          AdaGradMatrix(request, job.input(), /*is_centred=*/true),
-                                          DefaultWeights(request, job.replicas()), job));
-    InheritAverages(request.previous, job);
     const float features = FeaturesInRow(request.input.sample, job.input());
+    pb::MatrixSpec prototype = AdaGradMatrix(request, job.input(), /*is_centred=*/true);
+    if (MeasuresBeta(request, job)) {
+      NJ_ASSIGN_OR_RETURN(const float beta, MeasureBeta(request.input, features));
+      prototype.set_beta(prototype.beta() * (beta / kClickBeta));
+    }
+    NJ_RETURN_IF_ERROR(
+        AddFeatureMatrices(request, prototype, DefaultWeights(request, job.replicas()), job));
+    InheritAverages(request.previous, job);
     const std::vector<float> crowding = MeasureCrowding(request.input.sample, features);
     job.mutable_crowding()->Assign(crowding.begin(), crowding.end());
     NoteCrowdedEntries(request.input.sample, features, job);
