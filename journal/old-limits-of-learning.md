@@ -42,6 +42,6 @@ In 44 further jobs with a real signal, `deep` was within 4% and `lr` within 3%. 
 | Conversions that arrive after their night | In one world 10% of clicks convert, and three in ten of those arrive late in every hour of every night. In the other 7% convert, all in time. The logs are the same. |
 | A value's deviance was once 17% above PyTorch's. | Not repeated. On 200,000 rows whose values depend on two ids and a vector, `deep` had 0.456. One process of PyTorch had 0.475 at the better of two learning rates, and the planted model 0.357. That is one run. |
 | `lr` with `--l2` on alike features | `learning/alike-columns-with-penalty.py` already holds it within 1%. |
-| `mf` on heavy-tailed counts | Shown: an RMSE of 21.65, where biases alone have 21.19 and a constant 21.70. Its predictions spread twice as far as those of the biases. We blamed the tails, but the logarithms of the counts did no better. The cause is ten default epochs over noisy ratings: one epoch gives 21.18, and `--l2 10` gives 21.33. A default that follows the noise needs held-out ratings, and was not built. It has an open test. |
+| `mf` on heavy-tailed counts | Shown: an RMSE of 21.65, where biases alone have 21.19 and a constant 21.70. Its predictions spread twice as far as those of the biases. We blamed the tails, but the logarithms of the counts did no better. The cause is ten default epochs over noisy ratings: one epoch gives 21.18, and `--l2 10` gives 21.33. A trial on held-out ratings [now chooses the epochs](noisy-ratings.md). |
 | `fm` on wide rows, `mf` with expiry, and a new value that shares a weight | Each has an open test, and no new cure was tried. |
 | `deep` after a month in one job, `lr` under drift, and conversions after `--init-tables` | Not looked at. They have no test. |

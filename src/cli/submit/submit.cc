@@ -12,6 +12,7 @@
 #include "cli/submit/known_models.h"
 #include "cli/submit/learning_settings.h"
 #include "cli/submit/module_constants.h"
+#include "cli/submit/noisy_ratings.h"
 #include "cli/submit/offer.h"
 #include "cli/submit/option_values.h"
 #include "cli/submit/outgrown.h"
@@ -367,7 +368,7 @@ class Submitter {
   }
 
   absl::StatusOr<pb::JobSpec> MakeSpec(const Offer& offer) const {
-    const JobOptions& options = request_.job;
+    JobOptions options = request_.job;
     pb::JobSpec job;
     job.set_id(NewJobId(NewestJob(current_.record)));
     job.set_out(options.out);
@@ -397,6 +398,10 @@ class Submitter {
       NJ_RETURN_IF_ERROR(CompleteJob(options, input_->train, capacity,
                                      previous ? &previous->job() : nullptr, job));
       if (previous) KeepLearningSettings(options, *previous, job);
+      if (!options.epochs) {
+        options.epochs = FewerEpochsForNoise(input_->train, previous ? &*previous : nullptr, job);
+        if (options.epochs) continue;
+      }
       ExpectVectors(vectors_, job);
       job.set_small_rings(CanUseSmallRings(job, offer));
       job.set_spread_replicas(CanSpreadReplicas(job, offer));

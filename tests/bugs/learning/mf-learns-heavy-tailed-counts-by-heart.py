@@ -1,9 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""On counts of plays, a few of which are huge, `mf` predicts worse than biases alone.
+"""On counts of plays, a few of which are huge, `mf` predicted worse than biases alone.
 
-Its default epochs and penalty suit ratings with less noise. The factors learn the counts by heart,
-so its predictions spread twice as far as they should.
+Its default epochs and penalty suited ratings with less noise, so it learnt the counts by heart.
 
 Kind: wrong answer
 --control: one epoch.

@@ -43,7 +43,11 @@ absl::StatusOr<std::unique_ptr<Weights>> Refit(pb::JobSpec job, std::span<const 
   job.set_servers(1);
   job.set_window_rows(1);  // Each step closes a window, as in lockstep.
   NJ_ASSIGN_OR_RETURN(std::unique_ptr<Weights> weights, Weights::Create(ShapeOf(job), 0));
+  NJ_RETURN_IF_ERROR(TrainLocally(job, ratings, *weights));
+  return weights;
+}
 
+absl::Status TrainLocally(const pb::JobSpec& job, std::span<const Rows> ratings, Weights& weights) {
   const uint64_t step_rows = job.cooled_at_rows() / FactorizationKind().traits().lockstep_steps;
   FactorizationBatch batch(job);
   StepContext step;
@@ -56,13 +60,13 @@ absl::StatusOr<std::unique_ptr<Weights>> Refit(pb::JobSpec job, std::span<const 
       batch.Add(some);
       added += some.size();
     } while (added < step_rows && next < all);
-    const std::vector<Section> sections = PullLocally(*weights, batch.Seal());
+    const std::vector<Section> sections = PullLocally(weights, batch.Seal());
     batch.Learn(step);
-    NJ_RETURN_IF_ERROR(weights->Check(sections));
-    weights->Apply(sections, added);
+    NJ_RETURN_IF_ERROR(weights.Check(sections));
+    weights.Apply(sections, added);
     step.job_rows += added;
   }
-  return weights;
+  return absl::OkStatus();
 }
 
 double SquaredError(const pb::JobSpec& job, const Weights& weights, const Rows& ratings) {

@@ -16,6 +16,9 @@ namespace nightjar {
 // whole elements of `ratings`, so those should be small.
 absl::StatusOr<std::unique_ptr<Weights>> Refit(pb::JobSpec job, std::span<const Rows> ratings);
 
+// Takes `weights` through the epochs of `job`, which has one shard, and windows of one row.
+absl::Status TrainLocally(const pb::JobSpec& job, std::span<const Rows> ratings, Weights& weights);
+
 // The weighted sum of the squared errors on `ratings`. `weights` are those of `job`, as one shard.
 double SquaredError(const pb::JobSpec& job, const Weights& weights, const Rows& ratings);
 
