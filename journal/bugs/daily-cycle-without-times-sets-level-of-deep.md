@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/levels/daily-cycle-without-times-sets-level-of-deep.py`, whose control has rises that last, and `partial_days_test.cc`.
 
 **Cost.** None.
+
+**A bug that the cure brought.** CI's `deep-misses-calibration` fell from 0.98 to 0.89. Parts with hardly a click lie far from their job's level, and more often below it, so correcting them moved the level. Only an excess beyond three deviations now counts, and that script gives 0.98 to 0.99 again.

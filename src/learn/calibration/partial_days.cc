@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 
+#include "learn/calibration/cells.h"
+
 namespace nightjar {
 namespace {
 
@@ -32,6 +34,24 @@ double WithinExcess(double part, double excess) {
 
 void RaiseOffset(double level, pb::Cell& cell) {
   cell.set_offset(static_cast<float>(cell.offset() + cell.slope() * level));
+}
+
+// How far the cells lie above a level, or 0 if that may be chance. Parts with hardly a click lie
+// far off, and more often below, so to correct those would move the level.
+double SureExcess(std::span<const pb::Cell> cells, double level) {
+  constexpr double kSureDeviations = 3;
+  double miss = 0;
+  double variance = 0;
+  double of_click = 0;
+  for (const pb::Cell& cell : cells) {
+    const double chance = Sigmoid(cell.offset() + cell.slope() * level);
+    const double dispersion = DispersionOf(cell, {.dispersion = 1 + cell.excess_dispersion()});
+    miss += cell.clicks() - cell.weight() * chance;
+    variance += cell.weight() * chance * (1 - chance) * dispersion;
+    of_click = std::max(of_click, dispersion);
+  }
+  const bool is_sure = std::abs(miss) > kSureDeviations * std::sqrt(variance) + of_click;
+  return is_sure ? LevelOfCells(cells) - level : 0;
 }
 
 // By how much these hours lie above their day's level: the median of the weekday's other dates.
@@ -95,7 +115,7 @@ void CorrectCycleOfParts(std::vector<pb::Cell>& cells) {
     job.level = LevelOfCells(job.cells);
     std::map<uint32_t, std::vector<pb::Cell>> parts;
     for (const pb::Cell& cell : job.cells) parts[cell.part()].push_back(cell);
-    for (const auto& [part, own] : parts) job.excesses[part] = LevelOfCells(own) - job.level;
+    for (const auto& [part, own] : parts) job.excesses[part] = SureExcess(own, job.level);
     if (before != nullptr && before->excesses.size() > 1) {
       for (const auto& [part, excess] : before->excesses)
         passing[part].push_back(WithinExcess(excess - (job.level - before->level), excess));

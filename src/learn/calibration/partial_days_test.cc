@@ -51,14 +51,15 @@ TEST(CorrectPartialDays, HourlyJobsKeepTheirOwnLevel) {
 }
 
 // Jobs have eight parts each. Returns the corrected level of the last part.
-double LevelOfLastPart(int jobs, const std::function<double(int)>& level_of_part) {
+double LevelOfLastPart(int jobs, const std::function<double(int)>& level_of_part,
+                       float rows = 100'000) {
   std::vector<pb::Cell> cells;
   for (int part = 0; part < 8 * jobs; ++part) {
     pb::Cell& cell = cells.emplace_back();
     cell.set_job(part / 8);
     cell.set_part(part % 8);
-    cell.set_weight(1000);
-    cell.set_clicks(static_cast<float>(1000 * Sigmoid(level_of_part(part) - 2)));
+    cell.set_weight(rows);
+    cell.set_clicks(static_cast<float>(rows * Sigmoid(level_of_part(part) - 2)));
     cell.set_offset(-2);
     cell.set_slope(1);
   }
@@ -71,6 +72,10 @@ double EveningsAreHigh(int part) { return part % 8 >= 6 ? 0.3 : -0.1; }
 TEST(CorrectCycleOfParts, ACycleIsKnownFromTheSecondJobOn) {
   EXPECT_NEAR(LevelOfLastPart(1, EveningsAreHigh), 0.3, 0.015);
   EXPECT_NEAR(LevelOfLastPart(2, EveningsAreHigh), 0, 0.015);
+}
+
+TEST(CorrectCycleOfParts, PartsThatDifferByChanceStayAsTheyAre) {
+  EXPECT_NEAR(LevelOfLastPart(4, EveningsAreHigh, /*rows=*/100), 0.3, 0.001);
 }
 
 TEST(CorrectCycleOfParts, ADriftAndLastingChangesRemain) {
