@@ -19,14 +19,18 @@
 | Runs in which a step took over twice as long a minute later | 24 | 6 |
 | Runs that replaced a healthy server | 7 | 0 |
 
+**Real links showed a sixth cause, and that the first five fixes had made one case worse.** The simulator slows only what a server receives, but a real link is slow both ways. With two links of 1 Mbit/s, the job had made 0.3 steps a second. Now the first server moved, and the job made about 0.1. The second server still led the first one's shard. Its backups got its entries slowly, so they reported slow links, and the lead never went back. With two shards behind one link, neither was last alone. So a lead now goes back to a server that reports a slow link if the primary reports one too. The job then regained its speed in 9 of 9 runs. In the three whose logs we read, that took about 30 s. No step took over 12 s.
+
 **Left open.**
 
 - Two servers that become equally slow together, with commits of about a second, are never singled out. That is five of the six slow runs. Each measure of the master asks who is last *alone*. In the sixth, the first server is on probation and no commit waits 2.5 s. The one stall of 33.5 s also began with both at once: 13.6 s passed before one was last alone.
+- In 3 of those 9 runs a healthy worker was replaced once, as `unreachable` from a slow server.
+- The moved server is copied partly through the second slow link, unless that server hands over its leads first. That needs a commit that waits 4 s for it alone. We tried only small shards.
 - A ring of three machines with no other needs one of the two slow links for every commit, so there it runs at the pace of the better one at best. It keeps the worse one if that slowed later, because the pair cannot swap until the first has caught up on all shards.
 
 **Cost.** With no machine to go to, the longest stall at the worst rate grew from between 41 and 134 s to between 116 and 176 s. Replacing healthy servers had let a step through now and then. Twenty steps took over 200 s both before and after.
 
-**Test.** `TwoSlowServers` in `tests/sim/cluster/probation_test.cc`, with two open cases. The simulator slows only what a server receives, and each connection by itself. None of this was run on real links.
+**Test.** `TwoSlowServers` in `tests/sim/cluster/probation_test.cc`, with two open cases. `tests/bugs/ailing/second-slow-link-holds-job.py` has the real links, and fails without the fixes.
 
 ## The log did not say why
 

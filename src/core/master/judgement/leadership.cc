@@ -24,12 +24,13 @@ struct Doubts {
   bool export_hangs;  // Another export would wait behind that one.
   bool slow;
   bool in_trouble;
+  bool slow_link;   // Frames reach it slowly, for which the sender's link may be to blame.
   bool catches_up;  // On another shard.
   bool strained;    // Its machine loses too much time to its host, or lately did.
   bool crowded;     // Its machine leads another shard.
   auto rank() const {
-    return std::tuple(silent, unreadable, draining, lacks_out, export_hangs, slow, in_trouble,
-                      catches_up, strained, crowded);
+    return std::tuple(silent, unreadable, draining, lacks_out, export_hangs, slow,
+                      in_trouble || slow_link, catches_up, strained, crowded);
   }
   bool only_about_load() const {
     return rank() <= Doubts{.strained = true, .crowded = true}.rank();
@@ -74,8 +75,8 @@ Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& memb
               IsOnProbation(cluster, member.server()),
           (machine != nullptr && InTrouble(cluster, *machine, Slot::Server(0))) ||
               WritesSlowly(cluster.servers[member.server()]) ||
-              cluster.servers[member.server()].report.link_is_slow() ||
               cluster.servers[member.server()].untried_by_workers,
+          cluster.servers[member.server()].report.link_is_slow(),
           JoinsAnotherShard(cluster, shard, member),
           WouldBeStrained(cluster, shard, member.server()),
           machine != nullptr && LeadsAnotherShard(cluster, *machine, member.server())};
@@ -167,7 +168,11 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   const bool evens_load = cluster.map.spread()
                               ? doubts(config.primary()).crowded && !doubts(best).crowded
                               : best.server() == cluster.map.PreferredPrimary(shard);
-  const bool preferred = evens_load && !doubts(best).in_trouble && !doubts(best).strained;
+  // A primary with a slow link makes its backups' links look slow too. It must still give back a
+  // second shard, or no shard would wait for it alone, and it would never be found slow.
+  const bool has_worse_link = doubts(best).slow_link && !doubts(config.primary()).slow_link;
+  const bool preferred =
+      evens_load && !doubts(best).in_trouble && !has_worse_link && !doubts(best).strained;
   const bool exporting = cluster.phase() == pb::JobStatus::EXPORTING;
   const bool hangs = ExportShouldMove(cluster, shard) && !doubts(best).export_hangs;
   return ready && (draining || unreadable || lacks_out || hangs ||
