@@ -18,3 +18,5 @@ That was left out: only speed is at stake, and it had no unit test and no run of
 
 **Now.** While a disk writes slowly, a step that is sealed alone no longer starts a pause in summing. Test: `RowMergerTest.TheFirstStepOfABurstStartsNoPause`. The script then held in 4 of 4 runs, with 6,307 to 6,975 steps. A bug that shows in one run of four would pass those a third of the time, so the script keeps its mark.
 Two broader rules failed `CrawlingSnapshotTest.DiskHoldsUnderThreeShardsAndStepsGoOn`, whose keys do not repeat: summing everything on a slow disk, and ending every pause at each seal. An entry with large sums is not sealed early, so its steps waited over 15 s.
+
+**Closed.** With no further change to summing, the script held in 16 more runs of 16, four at a time on three cores of a machine at a load of 200 to 420. They took 2,350 to 5,180 steps, against the limit of 900, and the longest stall was 16 s. A bug that shows in one run of four passes 20 in a row three times in a thousand, so the script has lost its mark.

@@ -14,3 +14,5 @@ Later steps wait for four writes, 26 s, in `LogTurns.AnEntryWaitsOneRoundOfASlow
 The first would need turns on quick disks too, whose syncs then could not overlap, or one log for all of a server's replicas, which changes the files and their recovery. Neither was built.
 
 **Test.** `tests/bugs/recovery/two-slower-disks.py`, which is expected to fail.
+
+**Looked at again.** One more run stalled for 37 s. Probation cannot help, since two shards have both slow disks and need one of them. No new cure was tried: the three queued writes take 18 s before the master could know of them, and the ways round the next three are still the two above.

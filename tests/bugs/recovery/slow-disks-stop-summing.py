@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open in some runs: once the workers are held up together, few of their steps are summed.
 """The disks write 2 MB/s, and 24 workers push the same 2 MB. Summed, their steps take a few seconds to write.
 A primary with a slow disk must not seal its entries so early that few steps are summed.
 
