@@ -29,7 +29,7 @@ A model that had not written commit 2f1ae892 read every test that it changed or 
 
 ## The count of reasons in `test_every_label_is_judged_wherever_it_stands`
 
-It counted the words "and the previous model's is" in all that the command printed, and demanded one for each label. One run on a busy machine printed them six times for three labels, while the refused version's record had each once. We did not trace the second printing. The test now counts within the last `worse:` line, and still demands exactly one for each label. It also checks the levels of its first night now, and runs with a module too.
+It counted the words "and the previous model's is" in all that the command printed, and demanded one for each label. One run on a busy machine printed them six times for three labels, while the refused version's record had each once. Reading the code shows the other printing. `ProgressLine` ends with the job's explanation, by design. A refused job's explanation is the text of `Refused` in `versions.cc`, which has each reason. So if a line of progress falls due just as the job ends, the reasons are printed there and again in the refusal. The old count therefore depended on timing. That run's first lines were not kept, and we did not stage it again. The test now counts within the last `worse:` line, and still demands exactly one for each label. It also checks the levels of its first night now, and runs with a module too.
 
 ## Shuffled columns are now refused before training
 
