@@ -44,4 +44,22 @@ In 44 further jobs with a real signal, `deep` was within 4% and `lr` within 3%. 
 | `lr` with `--l2` on alike features | `learning/alike-columns-with-penalty.py` already holds it within 1%. |
 | `mf` on heavy-tailed counts | Shown: an RMSE of 21.65, where biases alone have 21.19 and a constant 21.70. Its predictions spread twice as far as those of the biases. We blamed the tails, but the logarithms of the counts did no better. The cause is ten default epochs over noisy ratings: one epoch gives 21.18, and `--l2 10` gives 21.33. A trial on held-out ratings [now chooses the epochs](noisy-ratings.md). |
 | `fm` on wide rows, `mf` with expiry, and a new value that shares a weight | Each has an open test, and no new cure was tried. |
-| `deep` after a month in one job, `lr` under drift, and conversions after `--init-tables` | Not looked at. They have no test. |
+| `lr` on returning users, and a last layer of one unit | [Mended in part](beta-of-rare-values.md), and [mended](bugs/narrow-layer-dies.md). |
+| New outputs after `--init-tables` from a model of clicks | On 300,000 rows of `generate funnel` and two seeds, conversions were 0.6% better than from nothing, but the value's deviance was 2.7 and 3.6% worse. We suspect the borrowed sums of squares, which slow the ids. No cure was tried, and it has an open test. |
+| Small sampled nights | On 30,000 rows of `generate users` that keep a tenth of the unclicked ones, three epochs of `deep` gave 1.03 and 1.01, so 1.21 was not repeated. Three of `fm` gave 0.98 and 0.93. |
+| `deep` after a month in one job, and `lr` under drift or after 40 warm starts | Not looked at. They have no test. |
+
+## The value of a conversion, beside PyTorch
+
+Clicks, conversions and values depend on an ad, a user, a site and the ad's vector of 32 numbers. The reference is one process with the network and rates of `bench/several_outputs.py`, in batches of 512, and was not tuned. These are the value's expected deviance and its predicted over its true total, one run each.
+
+| Rows | The value depends on | `deep` | PyTorch |
+| --: | --- | --- | --- |
+| 600,000 | Ids and vector | 0.557 × 1.01 | 0.546 × 1.07 |
+| 600,000 | Ids | 0.528 × 1.02 | 0.531 × 1.08 |
+| 600,000 | The vector | 0.334 × 0.99 | 0.332 × 1.02 |
+| 600,000 | Both, weakly and with little noise | 0.107 × 1.00 | 0.119 × 1.03 |
+| 150,000 | Both | 0.453 × 0.99 | 0.439 × 0.97 |
+| 60,000 | Both, with 768 numbers | 0.744 × 0.93 | 0.826 × 0.85 |
+
+So `deep` is from 10% better to 3% worse, and 17% was not repeated. With 768 numbers, four seeds predicted 1.01 to 1.02 of the clicks, 0.97 to 0.98 of the conversions and 0.92 to 0.93 of the value. That night has few conversions, and PyTorch missed further, so its chance may be the cause. We did not check that.
