@@ -454,7 +454,18 @@ def test_a_server_that_stays_on_an_older_version_takes_up_its_revision(lab):
     assert served(KEPT) != served("never")
 
 
-def test_a_stale_report_undoes_no_rollback_but_a_restored_backup_does(lab):
+@pytest.mark.parametrize(
+    "cached",
+    [
+        pytest.param(("report.json",), id="report"),
+        pytest.param(
+            ("report.json", "report.copy"),
+            id="both",
+            marks=pytest.mark.xfail(strict=True, reason="docs/known-issues.md"),
+        ),
+    ],
+)
+def test_a_stale_report_undoes_no_rollback_but_a_restored_backup_does(lab, cached):
     www, stale = lab.folder / "www", []
     nginx = start_nginx(lab, www)
     for night in range(2):
@@ -462,8 +473,8 @@ def test_a_stale_report_undoes_no_rollback_but_a_restored_backup_does(lab):
     shutil.copytree(www / "model", www / "backup")
 
     def cache(request, forward):
-        if stale and request.path.endswith("/report.json"):
-            request.path = "/backup/report.json"
+        if stale and request.path.endswith(cached):
+            request.path = request.path.replace("/model/", "/backup/")
         return forward()
 
     with Proxy(nginx, cache) as proxy:
