@@ -35,3 +35,5 @@ A worker without `--data`, or with `--no-final-check`, can still publish a model
 Take two such workers that send the same bytes: the same pulls, pushes and losses, up to the same last step. In one, the last push is a gradient of the worker's loss. In the other, the loss is another function, which agrees with the first at every set of weights that was pulled, and is huge at the final ones. The first model must be published, and the second must not.
 
 Only the worker knows its loss, so only running it on the final weights can tell them apart. `--no-final-check` forbids that. A worker without `--data` may have consumed a stream, or may send a message for each step, so running it again is either impossible or does harm. Refusing all such jobs would end every worker that makes its own rows.
+
+A second reader agreed only for `--no-final-check`. A worker without `--data` could score the final weights before it exits, if the client asked it to. So that case is an open bug, which `tests/bugs/modules/last-push-without-data-is-published.py` shows.
