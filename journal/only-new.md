@@ -2,6 +2,8 @@
 
 **The problem.** A model lists the files that it has had, and yet `train --data logs` exited 2 once the folder had grown. A team needed a script that named each hour, and `--accept volume,hours` after an outage.
 
+[A later entry](verdicts-of-files.md) replaces what this one says about refused and changed files.
+
 ## Where the files are chosen
 
 | Option | Verdict |

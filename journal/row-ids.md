@@ -67,3 +67,11 @@ All of it is now one objection, `uncompared`, raised once. It is raised if the h
 The price is that a copy of such a night can be trained again once the user has accepted. Two smaller losses follow. The repeated command of a job that 0.1.0 or 0.2.0 began exits 2, where it exited 0. And an interrupted warm start of 0.2.0 on over 1,000 files, whose comparison that release left to the master, must be trained again under that accept.
 
 **Wrong guess:** that a stored job's `init` shows whether it had a parent. Reports leave that field out, so `continued-first-release-trains-twice.py` still failed until the check read the report's `parent`.
+
+## What can still be trained twice
+
+Each case has an open script in `tests/bugs/trained-once`. No code was tried for them in the round that wrote those scripts.
+
+- **A few rows, even with `--id`.** To notice any one repeated row, a summary of n ids must tell each of them from a new id. A new night asks that n times, so for one false refusal in a thousand nights it needs about log2(1000 n) bits an id: 40 bits, or 5 GB, for a night of a billion rows. That rules out the list of inputs, which every version copies. It does not rule out a separate store that workers would ask, so this is a cost and no proof.
+- **Totals without `--id`.** A night in which a quarter of the pages were sent again with yesterday's figures has the same bytes as one in which those pages really had them again. So no program can be sure, and the series is refused by default. A detector could still call the first far likelier, as the deleted one did, at the price of its false refusals.
+- **Nights that were never recorded.** A model of 0.1.0 has no trace of which rows it had, so nothing can know a copy. Release 0.2.0 did keep hashes of its own, which only the deleted code could compute. Both are refused by default.

@@ -19,6 +19,7 @@ The unit is a *delivery* and not a file, since a part may hold only the clicks o
 - For the same reason, odd hours are judged before the sound ones are published. The hours of such a day that pass by themselves are still published, as they would have been on time: 8 of 24 passed the screening in that test.
 - That order left `promote` a version with a stale parent. So the last refused hour is tried once more at the end.
 - A series of twelve hours was refused its busy afternoon, which no earlier job's mean resembled. Until a series has had a whole day, an hour may now have the rate of any hour that it has had.
+- Within a quarter of an hour, a tester found six bugs that this cure had brought. Two came from guessing at names, two from [giving accepted hours their own jobs](bugs/accepted-hours-get-a-job-each.md), and two from what the screening did not know: [the hours of a series of whole days](bugs/daily-run-refuses-its-busy-hours.md), and [what `--out` had accepted](bugs/rebuild-drops-accepted-hour.md).
 
 ## Who remembers a refusal
 

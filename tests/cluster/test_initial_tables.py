@@ -96,6 +96,7 @@ def test_tables_that_cannot_be_taken_are_refused_with_the_cause(lab):
         ({"width": 8}, "'embeddings' is not taken: its width is 4 there, but 8 here"),
         ({"features": "site"}, "it has no column in common"),
         ({"data": "1.csv"}, "so its embeddings would give those rows' labels away"),
+        ({"data": shutil.copy(lab.folder / "1.csv", lab.folder / "copy.csv")}, "labels away"),
         ({"epochs": 2}, "Give --epochs 1"),
         ({"model": "fm"}, "--init-tables is for --model deep and PyTorch modules"),
         ({"init_tables": "nowhere"}, "nowhere"),

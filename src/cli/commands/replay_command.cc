@@ -337,6 +337,30 @@ absl::Status CheckNoNewOverlap(const ReplayOptions& options,
   return absl::OkStatus();
 }
 
+// The version that was current before this one, by the copies of report.json. 0 if they do not
+// tell.
+absl::StatusOr<uint32_t> FindFormerCurrent(const ModelFolder& folder, uint32_t current) {
+  for (const std::string& url : folder.OldCopies(/*kept=*/0)) {
+    const absl::StatusOr<std::string> text = ReadBlob(url);
+    if (IsTransient(text.status())) return text.status();
+    const absl::StatusOr<Manifest> copy = ParseManifest(url, text.value_or(""));
+    if (!copy.ok()) break;
+    if (copy->number != current) return copy->number;
+  }
+  return 0;
+}
+
+// A later version than the one that the last rollback undid was rolled back before. Its nights may
+// have been bad, or the user may have gone back in two steps.
+absl::Status CheckWasRolledBackLast(const ModelFolder& folder, uint32_t start, uint32_t number) {
+  NJ_ASSIGN_OR_RETURN(const uint32_t former, FindFormerCurrent(folder, start));
+  if (former <= start || former >= number) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "version %d was rolled back last, and version %d before that. Make the one current whose "
+      "nights are to be replayed, with `nightjar rollback MODEL VERSION`, and repeat this command",
+      former, number));
+}
+
 // The version whose nights are replayed: the current one or, after a rollback to `start`, the
 // latest that was rolled back. A damaged base leaves no way to make that one current again.
 absl::StatusOr<Manifest> FindLastVersion(const std::string& model, const Manifest& current,
@@ -357,6 +381,7 @@ absl::StatusOr<Manifest> FindLastVersion(const std::string& model, const Manifes
     const absl::Status descends = FindLaterNights(model, start, NightsOf(*history)).status();
     if (absl::IsInvalidArgument(descends)) continue;
     NJ_RETURN_IF_ERROR(descends);
+    NJ_RETURN_IF_ERROR(CheckWasRolledBackLast(folder, start.number, number));
     absl::FPrintF(stderr, "Replaying the nights of version %d, which was rolled back.\n", number);
     return version;
   }

@@ -9,10 +9,13 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/conclusion.h"
+#include "cli/submit/content_digest.h"
 #include "cli/submit/new_files.h"
 #include "cli/submit/screen.h"
 #include "cli/submit/trained_once.h"
 #include "io/blob/parallel.h"
+#include "registry/gate/findings.h"
+#include "registry/gate/gate.h"
 #include "registry/gate/refusal.h"
 
 namespace nightjar {
@@ -25,7 +28,8 @@ struct Lot {
   std::vector<Delivery> deliveries;
   const char* title = "New files";
   absl::Status objection;   // Why it may not share a job, if it may not.
-  bool is_settled = false;  // As in RefusedGroup.
+  bool is_settled = false;  // These two are as in RefusedGroup.
+  std::string check;
 
   std::vector<BlobInfo> Files() const {
     std::vector<BlobInfo> files;
@@ -66,6 +70,17 @@ bool IsAboutTotals(const absl::Status& refusal) {
   return std::ranges::none_of(nlohmann::json::parse(*report).at("refusals"), [&](const auto& one) {
     return std::ranges::count(kChecksOfSingleFiles, one.value("check", "")) > 0;
   });
+}
+
+// The first of the refusal's checks that later hours could talk round, by moving the series.
+std::string CheckOfLabels(const absl::Status& refusal) {
+  const auto report = nlohmann::json::parse(RefusalReport(refusal).value_or("{}"));
+  for (const auto& one : report.value("refusals", nlohmann::json::array())) {
+    const std::string check = one.value("check", "");
+    if (check == "click-rate" || check == "ratings" || check == "slices" || check == "no-signal")
+      return check;
+  }
+  return "";
 }
 
 void WarnOfLostNote(const absl::Status& noted) {
@@ -114,28 +129,41 @@ class NewFilesTrainer {
   bool has_succeeded() const { return has_succeeded_; }
 
  private:
+  bool IsLifted(const std::string& check) const {
+    const auto lifts = [&](const std::string& name) {
+      return name == check || name == kEveryCheck;
+    };
+    return !check.empty() && std::ranges::any_of(request_.job.accept, lifts);
+  }
+
   absl::Status MakeLots() {
     std::vector<Lot> odd;
     std::vector<Lot> retried;
+    std::vector<Delivery> waiting;
     for (const RefusedGroup& group : found_.refused) {
       Lot lot{group.deliveries, kRetriedFiles,
-              absl::InvalidArgumentError("a job on them was refused before"), group.is_settled};
-      if (!group.is_settled && !found_.jobs_add_up) {  // They can only pass in the one job.
-        std::ranges::move(lot.deliveries, std::back_inserter(found_.arrived));
+              absl::InvalidArgumentError("a job on them was refused before"), group.is_settled,
+              group.check};
+      // Files whose fault the user accepts need no job of their own. Where there is only one job,
+      // files that may now pass must do so in that one.
+      if (!group.is_settled && (IsLifted(group.check) || !found_.jobs_add_up)) {
+        std::ranges::move(lot.deliveries, std::back_inserter(waiting));
         continue;
       }
-      if (!group.is_settled) {
+      if (!group.is_settled && group.check.empty()) {
         NJ_ASSIGN_OR_RETURN(lot.deliveries, Screen(group.deliveries, odd));
       }
       (group.is_mended ? odd : retried).push_back(std::move(lot));
     }
     NJ_ASSIGN_OR_RETURN(const std::vector<Delivery> begun, Screen(found_.begun, odd));
-    NJ_ASSIGN_OR_RETURN(const std::vector<Delivery> arrived, Screen(found_.arrived, odd));
+    waiting.insert(waiting.end(), found_.arrived.begin(), found_.arrived.end());
+    NJ_ASSIGN_OR_RETURN(std::vector<Delivery> arrived, Screen(waiting, odd));
+    arrived.insert(arrived.begin(), found_.vouched.begin(), found_.vouched.end());
     lots_ = {odd.begin(), odd.end()};
     // Where all hours have lost clicks, those that pass by luck would excuse the odd ones.
     lots_.insert(found_.jobs_add_up ? lots_.end() : lots_.begin(), Lot{arrived});
     lots_.push_front({begun});
-    std::ranges::stable_partition(retried, std::not_fn(&Lot::is_settled));
+    std::stable_partition(retried.begin(), retried.end(), std::not_fn(&Lot::is_settled));
     lots_.insert(lots_.end(), retried.begin(), retried.end());
     std::erase_if(lots_, [](const Lot& lot) { return lot.deliveries.empty(); });
     return absl::OkStatus();
@@ -145,13 +173,14 @@ class NewFilesTrainer {
   absl::StatusOr<std::vector<Delivery>> Screen(const std::vector<Delivery>& deliveries,
                                                std::vector<Lot>& apart) const {
     constexpr size_t kThreads = 4;  // Each holds a sample of up to 32 MiB of text.
-    if (deliveries.size() < 2 || !found_.parent) return deliveries;
+    if (deliveries.size() + found_.vouched.size() < 2 || !found_.parent) return deliveries;
     std::vector<absl::Status> objections(deliveries.size());
     const auto screen = [&](size_t i) {
       objections[i] = ScreenDelivery(request_.job, *found_.parent, deliveries[i]);
       return IsTransient(objections[i]) ? objections[i] : absl::OkStatus();
     };
     NJ_RETURN_IF_ERROR(ForEachInParallel(deliveries.size(), screen, kThreads));
+    ExcuseRatesOfTrainedFiles(request_.job, deliveries, found_.last_trained, objections);
     std::vector<Delivery> sound;
     for (size_t i = 0; i < deliveries.size(); ++i) {
       if (objections[i].ok() || SaysNoRows(objections[i])) {
@@ -170,6 +199,9 @@ class NewFilesTrainer {
     JobRequest job = request_;
     job.job.data.clear();
     for (const BlobInfo& file : files) job.job.data.push_back(file.url);
+    if (!lot.check.empty() && !IsLifted(lot.check)) {
+      job.job.accept.push_back(kStandingMark + lot.check);
+    }
     JobEnding ending;
     job.ending = &ending;
     const absl::Status result = train_(job);
@@ -197,7 +229,8 @@ class NewFilesTrainer {
   void RetryForPromotion() {
     if (!to_promote_ || !found_.jobs_add_up) return;
     refusals_.pop_back();
-    lots_.push_front({to_promote_->deliveries, kRetriedFiles, to_promote_->objection});
+    lots_.push_front({to_promote_->deliveries, kRetriedFiles, to_promote_->objection, false,
+                      to_promote_->check});
     to_promote_.reset();
     has_retried_ = true;
   }
@@ -221,6 +254,7 @@ class NewFilesTrainer {
       return absl::OkStatus();
     }
     const std::vector<BlobInfo> files = lot.Files();
+    if (SaysOverlap(refusal) && TakeAsCompacted(files)) return absl::OkStatus();
     std::vector<BlobInfo> named;
     std::vector<BlobInfo> others;
     for (const BlobInfo& file : files) (NamesFile(refusal, file) ? named : others).push_back(file);
@@ -233,8 +267,22 @@ class NewFilesTrainer {
     if (is_main && (!found_.parent || !found_.jobs_add_up)) return refusal;
     // A mistake in the options is no verdict on the files.
     Refuse(files, refusal, /*notes=*/!named.empty() || RefusalReport(refusal).has_value());
-    if (ExitCode(refusal) == kExitRefused && !has_retried_) to_promote_ = lot;
+    if (ExitCode(refusal) == kExitRefused && !has_retried_) {
+      to_promote_ = lot;
+      to_promote_->check = CheckOfLabels(refusal);
+    }
     return absl::OkStatus();
+  }
+
+  bool TakeAsCompacted(const std::vector<BlobInfo>& files) const {
+    if (!found_.parent || !found_.jobs_add_up) return false;
+    const pb::JobSpec& model = found_.parent->job();
+    const auto history = ReadInputHistory(request_.job.init, *found_.parent);
+    if (!history.ok() || !IsCompactionOfTrained(files, *history, model).value_or(false))
+      return false;
+    std::cerr << "They have just the rows of trained files, so they count as trained.\n";
+    WarnOfLostNote(NoteHeldFiles(request_.job.out, files, model.id()));
+    return true;
   }
 
   // A job that fails on a file that cannot be read would fail again in every run.
@@ -285,7 +333,8 @@ class NewFilesTrainer {
   }
 
   void Refuse(const std::vector<BlobInfo>& files, const absl::Status& cause, bool notes) {
-    if (notes && found_.jobs_add_up) WarnOfLostNote(NoteRefusal(request_.job, files));
+    if (notes && found_.jobs_add_up)
+      WarnOfLostNote(NoteRefusal(request_.job, files, CheckOfLabels(cause)));
     absl::Status refusal(
         IsRefusal(cause) ? cause.code() : absl::StatusCode::kInvalidArgument,
         NamesFile(cause, files[0])

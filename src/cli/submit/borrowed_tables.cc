@@ -12,6 +12,7 @@
 #include "data/input/schema/absent_columns.h"
 #include "io/os/logins.h"
 #include "learn/models/deep/kind.h"
+#include "registry/gate/other_columns.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/input_history.h"
 
@@ -113,11 +114,15 @@ absl::Status CheckFilesAreNew(const JobOptions& options, const Manifest& lender,
                                      ". If it has not learnt these rows, give --accept overlap"));
   }
   NJ_RETURN_IF_ERROR(history.status());
-  const KnownFiles known = FindKnownFiles(NightsOf(*history), train.files);
+  KnownFiles known = FindKnownFiles(NightsOf(*history), train.files);
+  if (!known.all && known.some.empty() && std::ranges::count(options.accept, "uncompared") == 0) {
+    NJ_ASSIGN_OR_RETURN(const auto copies, FindRowsOfModel(train, lender.job().input(), *history));
+    known = {.all = copies.any(), .some = copies.files};
+  }
   if (!known.all && known.some.empty()) return absl::OkStatus();
   return RefuseLender(
       options,
-      absl::StrCat("it has learnt ",
+      absl::StrCat("it has learnt rows of ",
                    PublicUrl(train.files[known.some.empty() ? 0 : known.some[0]].url),
                    ", so its embeddings would give those rows' labels away. Train on later rows, "
                    "name an earlier version as MODEL/versions/N.json, or give --accept overlap"));

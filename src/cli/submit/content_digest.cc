@@ -1,5 +1,6 @@
 #include "cli/submit/content_digest.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -49,6 +50,7 @@ struct RowsDigest {
   std::array<uint64_t, 3> values;
   uint64_t damaged = 0;  // Records that are no part of them.
   uint64_t details = 0;  // What RecordedDigest may add to any.
+  uint64_t rows = 0;
 
   bool IsAmong(const std::vector<uint64_t>& recorded) const {
     const auto equals = [&](uint64_t one, uint64_t value) {
@@ -76,7 +78,8 @@ absl::StatusOr<RowsDigest> DigestRowsOf(const BlobInfo& file, const pb::InputSpe
   };
   return RowsDigest{{of_rows, with_ids(IdTally::kOwn), with_ids(IdTally::kFirstHash)},
                     records - prints.rows(),
-                    static_cast<uint64_t>(tallies.TotalsOf(DetailFileKey(FileKey(file.url))).sum)};
+                    static_cast<uint64_t>(tallies.TotalsOf(DetailFileKey(FileKey(file.url))).sum),
+                    prints.rows()};
 }
 
 // On S3, a file's version is itself a digest.
@@ -230,6 +233,41 @@ absl::StatusOr<FileComparison> CompareWithTrained(const BlobInfo& file,
   if (!exact && HasFileDetails(night)) return unknown("the labels of the series have changed");
   if (!exact && has_labels) return unknown("an earlier release recorded only their first label");
   return FileComparison{FileComparison::kSame};
+}
+
+absl::StatusOr<bool> IsCompactionOfTrained(std::span<const BlobInfo> files,
+                                           const pb::InputHistory& history,
+                                           const pb::JobSpec& model) {
+  // A number of rows, and the sum of their hashes and details. Those of several files add up.
+  using Totals = std::pair<uint64_t, uint64_t>;
+  const auto add = [](Totals& totals, uint64_t rows, uint64_t digest, uint64_t details) {
+    totals = {totals.first + rows, totals.second + digest - DigestOfRows(rows, 0) + details};
+  };
+  pb::InputSpec spec = WithLabelsOf(model.module(), WithNumbersOf(model.module(), model.input()));
+  spec.clear_id();
+  Totals wanted;
+  for (const BlobInfo& file : files) {
+    NJ_ASSIGN_OR_RETURN(const RowsDigest digest, DigestRowsOf(file, spec));
+    if (digest.damaged > 0) return false;
+    add(wanted, digest.rows, digest.values[0], digest.details);
+  }
+  std::multimap<std::string_view, std::pair<const pb::TrainedNight*, int>> by_name;
+  for (const pb::TrainedNight& night : history.nights()) {
+    for (int i = 0; i < night.file_rows_size() && !night.data().empty(); ++i) {
+      by_name.emplace(night.data(night.data_size() == night.files_size() ? i : 0),
+                      std::pair(&night, i));
+    }
+  }
+  Totals so_far;
+  absl::flat_hash_set<Totals> earlier{so_far};
+  for (const auto& [name, record] : by_name) {
+    const auto [night, i] = record;
+    add(so_far, night->file_rows(i), night->file_digests(i), DetailsOfFile(*night, i));
+    if (earlier.contains(Totals(so_far.first - wanted.first, so_far.second - wanted.second)))
+      return true;
+    earlier.insert(so_far);
+  }
+  return false;
 }
 
 absl::Status ProveUnchanged(const NightList& nights, const InputSurvey& input, KnownFiles& known) {

@@ -32,6 +32,12 @@ absl::StatusOr<FileComparison> CompareWithTrained(const BlobInfo& file,
                                                   const pb::TrainedNight& night, int index,
                                                   pb::InputSpec spec, const pb::ModuleSpec& module);
 
+// Whether the files hold exactly the rows of some trained files whose names follow each other, as
+// after those were compacted. Reads them whole.
+absl::StatusOr<bool> IsCompactionOfTrained(std::span<const BlobInfo> files,
+                                           const pb::InputHistory& history,
+                                           const pb::JobSpec& model);
+
 // Looks for proof that the files in `known.by_stamp` are as `nights` trained them: the same inodes,
 // S3's ETag, or the same digest of the rows, for which it reads a file whole. Files without proof
 // join `known.changed`, or `known.unproven` if there is no digest to compare, and clear

@@ -37,6 +37,13 @@ TEST(Deliveries, ThePartitionsOfOneTimeGoTogether) {
       ElementsAre(2, 1));
 }
 
+TEST(Deliveries, ANumberThatRecursIsNoTime) {
+  EXPECT_THAT(
+      DeliverySizes({"2027-01-08/03-web1.csv", "2027-01-08/03-host.csv", "2027-01-08/04-web1.csv"},
+                    "2027-01-08/02-web1.csv"),
+      ElementsAre(2, 1));
+}
+
 TEST(Deliveries, EachWriteOfSparkIsOne) {
   EXPECT_THAT(DeliverySizes({"part-00000-7f3a91.parquet", "part-00000-c204e5.parquet",
                              "part-00001-7f3a91.parquet"},

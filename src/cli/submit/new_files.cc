@@ -344,6 +344,22 @@ absl::Status DivideFiles(const JobOptions& options, const pb::InputHistory& hist
   return absl::OkStatus();
 }
 
+// The model that a job replaces may have had odd deliveries by the user's consent.
+absl::Status FindVouched(const std::string& out, NewFiles& found) {
+  NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> replaced, ReadManifestIfAny(out));
+  if (!replaced) return absl::OkStatus();
+  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(out, *replaced);
+  if (!history.ok()) return IsTransient(history.status()) ? history.status() : absl::OkStatus();
+  const TrainedFiles in_out(*history, replaced->job());
+  const auto is_in_out = [&](const BlobInfo& file) {
+    return in_out.HasUntouched(file, StampInodes({&file, 1})[0]);
+  };
+  for (Delivery& one : std::exchange(found.arrived, {})) {
+    (std::ranges::all_of(one, is_in_out) ? found.vouched : found.arrived).push_back(std::move(one));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CheckNoneIsAbandoned(const std::vector<UnfinishedFile>& files) {
   const auto file = std::ranges::find_if(files, &UnfinishedFile::is_abandoned);
   if (file == files.end()) return absl::OkStatus();
@@ -364,6 +380,7 @@ bool NewFiles::HasAll(std::span<const BlobInfo> files) const {
   };
   std::ranges::for_each(begun, strike_off);
   std::ranges::for_each(arrived, strike_off);
+  std::ranges::for_each(vouched, strike_off);
   for (const RefusedGroup& group : refused) std::ranges::for_each(group.deliveries, strike_off);
   return lacking.empty();
 }
@@ -389,6 +406,11 @@ absl::StatusOr<NewFiles> FindNewFiles(const JobOptions& given) {
   NJ_ASSIGN_OR_RETURN(found.unfinished, TakeOutUnfinished(listing, sorter.untrained));
   NJ_RETURN_IF_ERROR(
       DivideFiles(options, history, listing.files, sorter.had, sorter.untrained, found));
+  if (found.parent && options.init != options.out)
+    NJ_RETURN_IF_ERROR(FindVouched(options.out, found));
+  constexpr size_t kMostLastTrained = 10'000;
+  const auto last = std::span(sorter.had).last(std::min(sorter.had.size(), kMostLastTrained));
+  found.last_trained.assign(last.begin(), last.end());
   found.problems.push_back(CheckNoneIsAbandoned(found.unfinished));
   found.problems.push_back(CheckNoPathIsEmptied(options, listing.files, history));
   std::erase(found.problems, absl::OkStatus());

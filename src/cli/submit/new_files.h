@@ -16,10 +16,13 @@ struct NewFiles {
   // Whether a second job would start from the first one's model. Otherwise only one may succeed.
   bool jobs_add_up = false;
 
-  // These three hold each file that is still to be trained, once.
+  // These four hold each file that is still to be trained, once.
   std::vector<Delivery> begun;  // A job that was interrupted, or still runs, has exactly these.
   std::vector<Delivery> arrived;
+  std::vector<Delivery> vouched;  // The model in --out has them, though that of --init does not.
   std::vector<RefusedGroup> refused;
+
+  std::vector<BlobInfo> last_trained;  // Of those that are still there.
 
   std::vector<UnfinishedFile> unfinished;
   // What needs the user but holds up no other files, such as a trained file that has changed.

@@ -15,8 +15,8 @@ namespace nightjar {
 namespace {
 
 // The words of a line in the note. The files of one refusal have the same time. A line from a
-// refused version has no kRefusedCase, and one of an earlier release has no words at all.
-enum RefusedWord { kRefusedTime, kRefusedStamp, kRefusedCase };
+// refused version has only two, and one of an earlier release has no words at all.
+enum RefusedWord { kRefusedTime, kRefusedStamp, kRefusedCase, kRefusedFiles, kRefusedCheck };
 
 std::string WordOfLine(const std::vector<std::string>& words, RefusedWord place) {
   return place < words.size() ? words[place] : "";
@@ -40,12 +40,14 @@ std::string CaseOf(const JobOptions& options, std::span<const BlobInfo> files) {
 
 }  // namespace
 
-absl::Status NoteRefusal(const JobOptions& options, std::span<const BlobInfo> files) {
+absl::Status NoteRefusal(const JobOptions& options, std::span<const BlobInfo> files,
+                         const std::string& check) {
   const std::string time = absl::StrCat(absl::ToUnixMicros(absl::Now()));
   const std::string digest = CaseOf(options, files);
+  const std::string of_files = CaseOf({}, files);
   FileNote lines;
   for (const BlobInfo& file : files) {
-    lines[PublicUrl(file.url)] = {time, StampOfRefused(file), digest};
+    lines[PublicUrl(file.url)] = {time, StampOfRefused(file), digest, of_files, check};
   }
   return UpdateFileNote(options.out, kRefusedNote, lines);
 }
@@ -117,10 +119,12 @@ std::vector<RefusedGroup> RefusedFiles::TakeOut(const JobOptions& options,
   }
   std::vector<RefusedGroup> groups;
   for (const auto& [refusal, own] : by_refusal) {
-    const std::string judged = WordOfLine(note_.at(PublicUrl(own[0].url)), kRefusedCase);
+    const std::vector<std::string>& words = note_.at(PublicUrl(own[0].url));
+    const bool are_same = WordOfLine(words, kRefusedFiles) == CaseOf({}, own);
     groups.push_back({.deliveries = DivideIntoDeliveries(own, trained),
                       .is_mended = refusal.second,
-                      .is_settled = judged == CaseOf(options, own)});
+                      .is_settled = WordOfLine(words, kRefusedCase) == CaseOf(options, own),
+                      .check = are_same ? WordOfLine(words, kRefusedCheck) : ""});
   }
   return groups;
 }

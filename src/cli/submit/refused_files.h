@@ -15,10 +15,12 @@ struct RefusedGroup {
   bool is_mended = false;  // Each has changed since.
   // The same files were refused under the same --accept, so another job would most likely be too.
   bool is_settled = false;
+  std::string check;  // The check that objected to the labels of just these files, if one did.
 };
 
 // Notes in --out that a job on these files was refused.
-absl::Status NoteRefusal(const JobOptions& options, std::span<const BlobInfo> files);
+absl::Status NoteRefusal(const JobOptions& options, std::span<const BlobInfo> files,
+                         const std::string& check);
 
 class RefusedFiles {
  public:

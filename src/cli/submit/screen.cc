@@ -1,12 +1,13 @@
 #include "cli/submit/screen.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_format.h>
 
 #include <cmath>
+#include <nlohmann/json.hpp>
 
 #include "cli/submit/input_options.h"
 #include "cli/submit/known_models.h"
-#include "cli/submit/paths.h"
 #include "cli/submit/trained_once.h"
 #include "data/input/encode/raw_numbers.h"
 #include "job/label_totals.h"
@@ -15,6 +16,7 @@
 #include "registry/gate/findings.h"
 #include "registry/gate/refusal.h"
 #include "registry/gate/sample_split.h"
+#include "registry/gate/series.h"
 
 namespace nightjar {
 namespace {
@@ -115,7 +117,9 @@ absl::Status CheckColumnsPredict(const pb::GatePlan& plan) {
     }
     return most;
   };
-  const double usual = best(plan.parent().sample());
+  // The same odds explain less where clicks are rarer.
+  const double rarity = plan.sample().label_mean() / plan.parent().sample().label_mean();
+  const double usual = best(plan.parent().sample()) * (rarity > 0 && rarity < 1 ? rarity : 1);
   const auto accepts = [](const std::string& name) {
     return name == "no-signal" || name == kEveryCheck;
   };
@@ -132,12 +136,7 @@ absl::Status ScreenDelivery(const JobOptions& options, const Manifest& parent,
                             const Delivery& delivery) {
   NJ_ASSIGN_OR_RETURN(const InputSurvey survey, SurveyFiles(options, delivery));
   pb::JobSpec job = JobAfter(parent.job(), options.init, survey.spec);
-  // An hour with an odd click rate gets its own job even if that is accepted, since only so does
-  // the series learn that hour's rate. Where there can be only one job, nothing accepted is left
-  // out.
   std::vector<std::string> accept = options.accept;
-  if (IsSameFolder(options.init, options.out) && !options.no_publish)
-    std::erase(accept, "click-rate");
   // A small file may have no click by chance. If it is not by chance, `click-rate` objects.
   if (std::ranges::adjacent_find(survey.sample.labels, std::not_equal_to()) ==
       survey.sample.labels.end()) {
@@ -155,6 +154,45 @@ absl::Status ScreenDelivery(const JobOptions& options, const Manifest& parent,
   Report report;
   JudgeModel(job, plan, counted, report);
   return report.refusals.empty() ? CheckColumnsPredict(plan.gate()) : RefusedInput(report.refusals);
+}
+
+void ExcuseRatesOfTrainedFiles(const JobOptions& options, std::span<const Delivery> deliveries,
+                               std::span<const BlobInfo> trained,
+                               std::span<absl::Status> objections) {
+  const auto is_against_nights = [](const absl::Status& objection) {
+    const auto report = nlohmann::json::parse(RefusalReport(objection).value_or("{}"));
+    if (!report.contains("refusals") || report["refusals"].size() != 1) return false;
+    const std::string reason = report["refusals"][0].value("reason", "");
+    return absl::StrContains(reason, "are clicks, where a night has had") &&
+           !absl::StrContains(reason, "the label");
+  };
+  if (std::ranges::none_of(objections, is_against_nights)) return;
+  const auto count = [&](const Delivery& delivery) {
+    pb::Night night;
+    const absl::StatusOr<InputSurvey> survey = SurveyFiles(options, delivery);
+    const absl::StatusOr<SpreadRows> sample = survey.ok() ? SampleEvenly(*survey) : survey.status();
+    if (!sample.ok()) return night;
+    pb::JobStatus counted;
+    CountLabels({}, sample->rows, counted);
+    if (counted.counters().weight() <= 0) return night;
+    night.set_rows(counted.rows_trained());
+    night.set_label_mean(counted.counters().sums(0) / counted.counters().weight());
+    return night;
+  };
+  constexpr size_t kHoursOfDay = 24;
+  constexpr double kLeastClicks = 100;  // Fewer would agree with nearly any rate.
+  const std::vector<Delivery> all = DivideIntoDeliveries(trained, {});
+  Nights earlier;
+  for (const Delivery& one : std::span(all).last(std::min(all.size(), kHoursOfDay))) {
+    const pb::Night night = count(one);
+    if (static_cast<double>(night.rows()) * night.label_mean() >= kLeastClicks)
+      *earlier.Add() = night;
+  }
+  for (size_t i = 0; i < deliveries.size() && !earlier.empty(); ++i) {
+    if (!is_against_nights(objections[i])) continue;
+    const pb::Night night = count(deliveries[i]);
+    if (night.rows() > 0 && !OddClickRate(earlier, night)) objections[i] = absl::OkStatus();
+  }
 }
 
 absl::Status TryReading(const JobOptions& options, const BlobInfo& file, bool to_its_end) {

@@ -13,6 +13,13 @@ namespace nightjar {
 absl::Status ScreenDelivery(const JobOptions& options, const Manifest& parent,
                             const Delivery& delivery);
 
+// A series of whole days may have no record of its hours, and each day's peak then looks odd. So
+// this drops an objection to a delivery's click rate if one of the last `trained` deliveries has
+// that rate.
+void ExcuseRatesOfTrainedFiles(const JobOptions& options, std::span<const Delivery> deliveries,
+                               std::span<const BlobInfo> trained,
+                               std::span<absl::Status> objections);
+
 // Whether the options suit the file. With `to_its_end`, all of it must be readable too.
 absl::Status TryReading(const JobOptions& options, const BlobInfo& file, bool to_its_end);
 

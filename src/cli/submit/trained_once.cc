@@ -20,6 +20,8 @@
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/fingerprint.h"
 #include "registry/model_io/id_prints.h"
+#include "registry/model_io/job_files.h"
+#include "registry/model_io/parent.h"
 
 namespace nightjar {
 namespace {
@@ -289,6 +291,12 @@ absl::Status NightlyInput::Record(const pb::JobSpec& job) && {
   AddNight(std::move(night_), history_);
   NJ_RETURN_IF_ERROR(WriteInputHistory(history_, job));
   HoldParent(job);
+  // Until it was held, a publication in the folder of --init could remove the parent.
+  if (parent_ && absl::IsNotFound(ReadParentManifest(job).status())) {
+    ReleaseParent(job);
+    RemoveBlob(InputHistoryUrl(job.out(), job)).IgnoreError();
+    return absl::AbortedError(job.init() + " got another model meanwhile; run the command again");
+  }
   return absl::OkStatus();
 }
 

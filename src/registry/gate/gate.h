@@ -22,6 +22,10 @@ absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const
                       const std::vector<std::string>& accept, pb::JobSpec& job,
                       pb::InputPlan& input_plan);
 
+// A job's `accept` may also have this before the name of a check that has refused its files before.
+// That objection then stands, although the series may since have moved towards those files.
+inline constexpr char kStandingMark = '!';
+
 // Fills in the report's refusals, and its details: the clicks, and the record for the next night.
 // It reads no storage, so every master of a job comes to the same verdict.
 // Returns its plan, with the checks that have now run and the objections that were overruled.

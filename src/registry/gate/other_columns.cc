@@ -143,6 +143,14 @@ void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonig
   if (last.rows().digest() != 0) last.set_input(parent.SerializeAsString());
 }
 
+absl::StatusOr<InputPrints::Shared> FindRowsOfModel(const InputSurvey& input,
+                                                    const pb::InputSpec& spec,
+                                                    const pb::InputHistory& history) {
+  const absl::StatusOr<InputPrints> prints = PrintsAsBefore(spec, input);
+  if (IsTransient(prints.status())) return prints.status();
+  return prints.ok() ? prints->FindIn(NightsOf(history)) : InputPrints::Shared();
+}
+
 absl::StatusOr<AcrossColumns> CompareAcrossColumns(const InputSurvey& input,
                                                    const std::string& model, bool may_read,
                                                    pb::InputHistory& history) {

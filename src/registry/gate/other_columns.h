@@ -16,6 +16,12 @@ void AdaptToFiles(const InputSurvey& input, pb::Split& split);
 void NoteChangeOfColumns(const pb::InputSpec& parent, const pb::InputSpec& tonight,
                          pb::InputHistory& history);
 
+// The rows that a model of this `spec` and history has had. Reads all of the input, as that model
+// did. Files that cannot be read so are no copies of its own.
+absl::StatusOr<InputPrints::Shared> FindRowsOfModel(const InputSurvey& input,
+                                                    const pb::InputSpec& spec,
+                                                    const pb::InputHistory& history);
+
 struct AcrossColumns {
   std::optional<KnownFiles> known;  // Set if an earlier night had some of the input's rows.
   std::vector<Obstacle> obstacles;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
@@ -15,6 +16,8 @@
 
 namespace nightjar {
 namespace {
+
+constexpr char kHoldsRowsOf[] = " already holds rows of ";
 
 uint64_t HashBytes(std::string_view bytes, uint64_t seed = 0) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
@@ -158,9 +161,13 @@ std::string DescribeOverlap(const std::string& model, std::span<const BlobInfo> 
   }
   if (named.empty()) what = "this input, which came in other files, order or columns";
   return absl::StrCat(
-      "the model in ", model, " already holds rows of ", what, absl::StrJoin(names, ", "),
+      "the model in ", model, kHoldsRowsOf, what, absl::StrJoin(names, ", "),
       ". Leave those rows out, or train on them twice with --accept overlap. If a night was "
       "corrected, `nightjar replay` trains it again from the version before it");
+}
+
+bool SaysOverlap(const absl::Status& error) {
+  return absl::StrContains(error.message(), kHoldsRowsOf);
 }
 
 absl::StatusOr<pb::InputHistory> ReadInputHistory(const std::string& model,

@@ -54,6 +54,8 @@ std::vector<size_t> AtKnownPlaces(const NightList& nights, std::span<const BlobI
 // Tells the user that `model` has rows of some files or, if none is known, of the whole.
 std::string DescribeOverlap(const std::string& model, std::span<const BlobInfo> files,
                             const KnownFiles& known);
+// Whether the error has that description.
+bool SaysOverlap(const absl::Status& error);
 
 // Empty for a model that predates histories. NotFound if the model was copied without its history.
 absl::StatusOr<pb::InputHistory> ReadInputHistory(const std::string& model,
