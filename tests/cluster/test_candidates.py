@@ -75,7 +75,8 @@ def test_a_replay_counts_the_corrected_day_once(lab, request, on_agents):
     assert mistyped.returncode == 2 and "names no job" in mistyped.stderr
 
     (lab.folder / "day 3.csv").rename(lab.folder / "away")
-    assert lab.run("replay", "model", 1, *told, *flags(**where), check=False).returncode == 1
+    gone = lab.run("replay", "model", 1, *told, *flags(**where), check=False)
+    assert gone.returncode == 2 and "day 3.csv" in gone.stderr and "--fewer-files" in gone.stderr
     assert states(lab)[5] == "current"
     (lab.folder / "away").rename(lab.folder / "day 3.csv")
 
