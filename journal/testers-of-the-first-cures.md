@@ -17,6 +17,8 @@ No new tester has yet tried the cures for these testers' own finds on modules an
 
 ## Leads without a script
 
+Most of these were later shown and fixed, each with a file in `bugs/`. [The newer list](testers-of-the-second-cures.md#leads-without-a-script) has today's leads.
+
 | Area | Lead |
 | --- | --- |
 | Placement | By `CountSeats`, a job with a range of workers gives no new task to a machine after a failed launch there, until its agent restarts. Only crowding elsewhere brings it another try. We tried one trial task after its time of trouble, and kept that out: our test had crowded machines, and so did not isolate the bug. |
