@@ -41,3 +41,30 @@ Two are not settled. Each needs a known issue and a test that is expected to fai
 | [A shuffled column of few values](bugs/shuffled-columns-pass.md) | Agreed that an ended experiment gives the same rows. The cut at eight values is a choice. |
 | [`1.534` beside whole numbers](bugs/marks-of-amounts.md) | Agreed, and it is refused. |
 | [A secret in any encoding, and a password as a param](stored-fields.md) | Agreed. |
+
+## From 29651167 to 272eae73
+
+Another model, which wrote none of these changes, read the 11 files that changed, and the listed changes that the reading above does not name. It built nothing and ran no test.
+
+**One weakening is unjustified, and no list has it.** 3a18119a raised the rows of a part in `partial_days_test.cc` from 1,000 to 100,000. So `ACycleIsKnownFromTheSecondJobOn` and `ADriftAndLastingChangesRemain` would now pass a cure that is ten times less sensitive. The formulas, worked out apart from the program, give the same five results at 1,000 rows as at 100,000, and miss the cycle at 800. Restore 1,000.
+
+| Test | Verdict |
+| --- | --- |
+| `test_a_replay_counts_the_corrected_day_once` | Justified, and stricter. The manual of 2f8793e8 promised exit code 2 and `--fewer-files` where a night's files have gone, although its test demanded 1. **But users are not told of the change,** and schedulers retry 1 and alert on 2. The changelog has nothing, and the only row in `upgrading.md` is under "From 0.4.0", without a code. Add one under "From 0.5.0". |
+| `test_spellings_that_come_later_are_values_of_their_own` | The objection is met: `4.10` and `1.50` must score again. |
+| `test_every_label_is_judged_wherever_it_stands` | Justified now. `ProgressLine` appends an ended job's explanation, so the old count depended on timing. That was read in the code, and not staged. |
+| `test_shuffled_columns_are_refused_without_held_out_rows`, `test_no_hour_may_have_the_rate_of_another` | As strict. The first keeps its old assertion behind the accept, and the second still demands all three hours. |
+| All others | As strict or stricter. They gained cases or lost an open mark or an excuse. |
+
+The two unsettled claims above now each have a known issue and a test that is expected to fail.
+
+**One more claim is not settled: [hashes without a key](stored-fields.md#what-stays-visible).** Whoever can score can test a guessed id. But that the folder alone is enough to score is today's design. With a key that trainers and scorers get apart from the folder, a reader of the bucket or of a backup could test nothing. That needs a new option, as the cures for sampled rows do. So it needs a known issue and a failing test too. The present ones cover only sampled rows and ratings.
+
+| Claim | Verdict |
+| --- | --- |
+| [Late conversions](old-limits-of-learning.md#the-other-cases) | Agreed, for any design that sees only the logs. Late labels give the same rows as a lower true rate. |
+| [A first night's conversions at 0.955](module-levels.md#is-deeps-first-night-biased) | It is a measurement, and no proof. Other seeds show no bias, and that night's rows were not kept. |
+| [Totals without `--id`](row-ids.md#what-can-still-be-trained-twice) | Agreed. They are refused by default, and the accepted case has an open test. |
+| A few repeated rows | Agreed that this is a cost and no proof. It stays open. |
+| Nights that were never recorded | The refusal settles them. "No trace" says too much, since the weights are one. The accepted case stays open. |
+| [An id that each export draws anew](row-ids.md#an-id-that-does-not-name-a-row) | Agreed. The user has stated that a new id is a new row. |
