@@ -107,3 +107,5 @@ Beyond 1,000 agents a change is passed on at 1,000 a second, since each answers 
 The manual states the rules that a user needs. These complete them.
 
 - The delegates also use the store for a draining agent that hands over a stopped job's replicas. It tries the store itself only if none of them can.
+
+Every agent stays connected to all delegates. A delegate that stops answering is replaced within seconds.

@@ -173,3 +173,18 @@ The manual states the rules that a user needs. These complete them.
 - A worker waits for a joiner at most 12 s, and nobody waits while a task has sent no step for 18 s.
 - Among spread replicas, the lead moves only off a machine that leads two shards.
 - The primary sends a new replica the log from where the two logs differ, or only the rows that changed if that is under half as much. When little is left, commits wait for the new replica too, and the master adds it to the in-sync set. In a ring, the server takes its lead back once it has caught up on all its shards.
+
+When a server is lost, the master takes it out of the in-sync set of each of its shards. The remaining replicas commit again once the master has heard that they all work. Until then, the lost server's disk still counts as up to date.
+
+The master then starts a new server process. Every new process begins outside the in-sync set, and catches up on what its disk lacks while training goes on. A server that restarts on its own disk usually needs only the end of the log. One with an empty disk, or one that was away for long, gets the whole shard.
+
+In a warm start, an empty replica copies the shard from its primary and not from the parent model, so that it does not wait for storage. It reads the parent model only if no primary contacts it within 5 s.
+
+Catching up competes with training:
+
+- A server that is catching up on one shard leaves half of its link to its shards that are already in sync.
+- If the log grows faster than the new replica can fetch it, training slows down until the replica gains on it. At the slowest, each worker takes one step in 12 s.
+- If the replica falls behind even then, it starts over, so that the primary can drop the old log. On a slow link it is put on [probation](../docs/reference/liveness.md#probation).
+- A stream that has trickled for 12 s gets a new connection, since TCP may keep one slow after its link has recovered.
+
+Sometimes a machine falls silent and no other machine can take its server. If each of that server's shards keeps two replicas without it, the master only takes it out of the in-sync sets, and does not end its process. If the machine wakes, the server catches up from the rows that it still has in memory.

@@ -140,3 +140,9 @@ The manual now allows such a shard 1.49 GB.
 The known issues said that nothing bounds the time to rebuild or reload a large shard. That is now a limit. The time is the shard's bytes over the speed of a disk or link, and a deadline could only start the same work again.
 What can be bounded is: a load or a joiner that stands still is replaced, and training yields so that [a joiner gains on the log](catch-up.md).
 `Progress.ALoadThatShowsProgressMayTakeAnyTime`, `Progress.AServerThatHangsWhileItLoadsGoesWithinThePromise` and `Progress.AJoinerThatGetsNowhereIsNamedAndThenReplaced` hold the master to that.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A replica takes a checkpoint once its deltas and log together are larger than both `--snapshot-bytes` and half a snapshot.

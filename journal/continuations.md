@@ -71,3 +71,13 @@ Reading the rule again found another mistake, which no weather had reached. A jo
 ## What came next
 
 A continuation from the beginning rescues a short night, and redoes all of a long one. [Save points](save-points.md) bound that.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+The wait counts from when the shard's last machine fell silent, and begins again when one of its disks returns. A new master goes on with it. A short wait can end up to 30 s late, since the master first gets [second opinions](../docs/reference/recovery.md#a-lost-master) and reads any disk that is back.
+
+Before a job gives up, storage gets up to 45 s to show the files of the newest save point. If storage stays silent, the job gives up all the same, and the continuation waits until it can read the save point's manifest.
+
+In the report's `longest_stall_seconds`, the wait for a lost shard's machines and the continuation's loading count as one stall.

@@ -14,7 +14,7 @@ The weather `one-loss` pauses, stalls, cuts, kills or fills all replicas of a sh
 
 1. **A shrunken set is on hold.** It commits nothing, and all former disks stay listed, until each member has reported in its epoch and none lags. One save then releases it and shortens the list. Servers that are cut from each other still report, which is why lagging counts too.
 2. **The commit bound is a synced entry,** with its term. A lone primary gives its last committed entry, or its last synced one of an earlier term. A failed replica gives its last synced one, and so does a withdrawn replica in a term that has committed nothing. The lowest stands until a configuration may commit. Without the failed replica's word, a full disk beside a lost machine would still lose the job.
-3. **`MayEndServer` comes before every end of a live server:** see [the manual](../docs/reference/recovery.md#ending-a-live-server).
+3. **`MayEndServer` comes before every end of a live server:** see [the finer rules](#the-finer-rules).
 
 The master's state went to version 2. Bounds of version 1 keep their meaning. An earlier release refuses the new state, from which it would derive too low a bound.
 
@@ -54,3 +54,21 @@ The longest step after one fault, from `bench/two_replicas_lost.py --megabytes 1
 ## What remains
 
 If a released pair loses one machine, and the other's agent stops before a bound is saved that its disk meets, [no proof exists](lone-disk.md). The simulator excuses that. If only the server's process ends, [its sync note](bugs/pause-in-write-and-one-loss.md) gives the bound.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+The master sometimes wants to end a server that may still be alive, for one of the [causes of replacement](../docs/reference/liveness.md) or to move it. That is a risk. A running server that has stayed in sync can lead its shard alone, whereas its disk [needs a proof](../docs/reference/recovery.md#a-shards-last-replicas) once the process has ended. And another of the shard's machines may already be lost without the master knowing it yet.
+
+So the master ends such a server only if its shards could go on even after that second loss:
+
+| The shard's other replicas that are in sync and report | What happens to the server |
+| --- | --- |
+| Two or more | It is ended at once. |
+| One | It leaves the in-sync set but keeps running. It is ended once the other replica has reported where the committed log ends. If that report does not come within 10 s, the server leads the shard again. |
+| None | It is kept, unless its disk is known to hold the whole committed log, or the machine with a second disk has reported since the master chose to end it. Files that the server has found damaged do not count. |
+
+A server that is kept may be a stopped process, as after `kill -STOP`. So an agent sends `SIGCONT` to any server that has been stopped for 10 s, since the master would have ended it by then if it could.
+
+A server also records the end of its synced log in memory that it shares with its agent. However the server ends, its successor can then prove that the disk is whole, as long as the agent is still running.

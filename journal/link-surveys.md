@@ -25,3 +25,13 @@ A cut between the last two replicas is mended up to 2 s later. A survey opens up
 ## Left
 
 Only servers listen, so nothing is known of a link between two machines that both lack one. In a large cluster, most idle machines are not asked.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+When two processes cannot reach each other, either machine may be at fault. So the master has [the agents try to connect to the servers](link-surveys.md), and replaces the end that misses more of the job's machines. For example, if server 2 misses only server 5, while server 5 misses every other machine, server 5 is replaced. Its successor goes to a machine with the fewest known broken links. If the link joins a shard's last two replicas, this survey delays the repair by up to 2 s.
+
+Workers that reach no server at all are moved, however many of them there are. The servers move instead only if the survey finds that no machine for workers can reach them.
+
+A machine whose process was `unreachable` gets no new work, if another will do, until its agent reaches the server that it missed. Before the master gives up on a link that has never worked, every machine that is not training tries to reach that server, and those that fail are avoided too. A machine that joins a running job is likewise avoided until its agent has reached a server.

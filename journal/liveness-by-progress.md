@@ -140,3 +140,19 @@ The manual states the rules that a user needs. These complete them.
 
 - When most processes stall alike, as in an outage of storage, one is replaced as a trial, and the rest only if that helps.
 - A hung process is replaced. Each successor that sticks at the same point gets longer, and the third gets 2 minutes, so work that really takes long gets through after a few restarts.
+
+A server is `disk_failed` if it cannot read files that it has just rewritten. Its memory is still right, so it first hands its shard to a backup, and goes when its shards can spare it.
+
+The master waits longer when the fault may not lie with the process. That is so when most machines fall silent together, when reports are arriving late, and while a large message is still on its way.
+
+A process is `hung` when it spends too long on one piece of work. Time in which it waits for the rest of the job, or moves bytes to or from storage, does not count.
+
+The limit is 5 to 15 s, or twice the longest time that such work has lately taken in the job, whichever is more. For example, if a step has lately taken 12 s, a worker gets 24 s for its step.
+
+Long work looks like a hang until it ends. So when three attempts in a row have been replaced at the same point, the next gets 2 minutes, and each further one gets four times as long. A worker that waits for an answer from remote storage gets 55 s once a replacement has not helped.
+
+A server that keeps crashing fails the job if its shards cannot spare it. If they need it only because another server is away, the job first waits five minutes for that other server.
+
+An input file that is missing or forbidden counts as a crash, because another machine may be able to read it.
+
+A task's crashes may be the fault of its machines, as when new machines lack a mount. So while an untried machine is left, a task fails the job only if at least two of its crashes were on machines where a worker has already trained.

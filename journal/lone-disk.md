@@ -104,3 +104,8 @@ The manual states the rules that a user needs. These complete them.
 - It leads after 8 s if two of that set's disks are back and not known to be short, or if no worker has been let in yet.
 - A shard without a primary waits 8 s for an unreadable disk. After that the disk counts as back without its data.
 - When a shard has lost its whole in-sync set, the master moves servers back to their disks, and ranks the logs by term and length. The best must hold every entry that anyone knows to be committed.
+
+Two disks that lack the same newest updates look like two whole disks from before those updates. For example, power fails after step 30. Two disks are restored to step 20, and the third stays away for over 8 s. What happens next depends on whether the store, a running worker or another shard remembers the later steps:
+
+- If one of them does, the job waits for the third disk, redoes the steps, or fails with `has lost updates`.
+- If none does, the job goes on from step 20. The rows of steps 21 to 30 are trained again, so the model still holds each row once. If the third disk returns later, its server fails with `it holds committed updates that the primary lacks`, and the job goes on without it.

@@ -125,3 +125,5 @@ The manual states the rules that a user needs. These complete them.
 - It also shows if an agent knows of more saves than the store holds. Twice a second, one of the agents of shard 0's servers is told the count, and keeps it on its disk. A status waits until all of them have its save's count there, or for 0.5 s. A new master gives no status until one of them has reported, or 2 s have passed.
 - A new master adopts the running processes, and changes nothing until it has heard from every shard.
 - After five crashes of the master in a row on one machine, that agent leaves the master to another. The job fails when no untried agent is left, or eight have tried.
+
+A job cannot be resumed from a store that was restored from a backup. That holds also for a job that had since failed, or been replaced, resized or continued.

@@ -88,3 +88,13 @@ The simulator's agents hand over no files, and each is a host of its own. So onl
 - A lone replica makes a part only if it led the shard when that could last commit, since it cannot tell which of its last entries are committed. So of a shard's last two replicas under notice, the backup leaves first. But after two crashes that include the primary, the survivor's notice gets no last save point.
 - A job without save points has no last resort. Nor has one whose last machine for masters goes without notice.
 - A suspended job whose files are all on one host gets no twin on another.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A draining machine counts as lost already, so [room is made](one-planner.md#the-finer-rules) for its servers at once. A server leaves as soon as its shards can commit without it, so servers that share no shard move at the same time.
+
+If all machines of a shard have notice, the server that has least time leaves at once, even if a task must give up its room. A ring of four or five waits for that copy. A copy that would clearly outlast the notice starts again on another machine.
+
+Training pauses for a last save point before a notice takes all replicas of a shard. The pause begins 26 s before the end, or earlier if save points are slow. It goes on once another machine has taken over. If none does, a [continuation](../docs/reference/continuations.md) lacks no step.

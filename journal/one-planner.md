@@ -115,3 +115,35 @@ A first rig filled the table in one step. Its two receivers were replaced as hun
 | A leaving task waits for room. | The others wait for it at the staleness bound, so none finishes and frees any. The test's job never reads, so it would pass, and real jobs would stop for good. |
 | Tasks take turns in the room. | Each turn costs a fence, a start and a seek, and gains only the staleness in steps. A mild overfill, which the margins usually absorb, would become minutes of crawling. |
 | The rest of a begun split goes to another task. | This is the right cure. A split would need a first record in grants, cursors, save points and custom parsers, and `spec/leave.pml` must cover it. |
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+The master keeps a *health record* for each machine and each role, worker or server, so that it does not keep sending work to a bad machine. A hang, a failed disk, a failed launch and a broken link each count as a failure in that record. So do a process's second crash and its fourth kill. Restarting the agent clears the record.
+
+| Failures in a row | No healthy process is moved there for | A process that needs a machine prefers any other for |
+| --: | --: | --: |
+| 1 | 15 s | 1 minute |
+| 2 | 1 minute | 4 minutes |
+| 3 | 4 minutes | 5 minutes |
+| More | 5 minutes | 5 minutes |
+
+Two failures do not pass with time. A machine that could not start the program is the last choice until a launch works there. A machine whose disk has failed is given no healthy server. If a server cannot start and the disk then fails a trial write, the agent offers no servers to any job until a trial succeeds.
+
+New machines may all lack the same thing, such as a mount. So when a worker crashes on a machine where no worker has trained yet, the master avoids all such machines for a minute.
+
+When machines are scarce, the master gives them out in this order:
+
+1. Each shard gets a second machine, without which it cannot commit.
+2. Each task gets a machine.
+3. Each shard gets its further replicas.
+4. Healthy processes move to a better place. Their cause is `moved`.
+
+If a shard is down to one machine, or a task has had none for 5 s, the master searches for the fewest moves that would make room. It prefers to move workers. Next it gives up a shard's third replica, and only last does it move other servers. Throughout, every shard keeps one in-sync replica where it is.
+
+Such a shard takes room for the bytes that it has today, if there is none for its planned size.
+
+A task also takes a third replica's room if it keeps failing and has no healthy machine to go to. That happens after two crashes without progress, three hangs, or four kills.
+
+The master brings the third replica back once it can move a worker elsewhere to make room. If that worker then fails before it has saved a step, the master undoes the move. It tries again when the worker's new machine is [no longer avoided](#the-finer-rules), which takes at least a minute. A start that is [cut off](../docs/reference/liveness.md#custom-workers) counts as such a failure, so give `--start-timeout` if workers start slowly on new machines.

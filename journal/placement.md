@@ -149,3 +149,13 @@ The manual states the rules that a user needs. These complete them.
 - Where it can, a spread shard keeps one replica on a machine without the `worker` role, so that losing the workers' machines never costs it all three.
 - A server holds backups of the shards before it in its ring.
 - Workers prefer a free core for each thread, away from servers. Workers and servers avoid machines that lately had trouble.
+
+In a ring, server s is the primary of shard s, and a backup for its neighbours' shards. With 12 servers and three replicas there are four rings, and the three servers of a ring hold the same three shards.
+
+On a cluster, a job with `--replicas 2` and more than two servers is always spread, if the agents have enough ports. In a ring of such servers, a lost server would need a machine apart from both of its neighbours.
+
+If a shard cannot commit and a lost machine returns with an up-to-date disk, the server that is being rebuilt elsewhere goes back to that disk. After losses, a ring can go on with any two machines that have room.
+
+A worker or a server moves from a machine with too few cores to one that is [less crowded](placement.md#the-rule).
+
+A server also moves if it shares its machine with another server, shares its host or its `--domain` with a peer, or outgrows its machine's memory or disk. A server makes these moves only while each of its shards has all its other replicas in sync, and at least two of them. A shard with all its replicas on one host gets another host even if it has only two, or if workers must make way.

@@ -62,3 +62,18 @@ On a shared machine of 32 cores, at a load of 100 to 350, and over several versi
 | `slowest-joiner-stops-no-training` | Failed in 3 of 140 runs | Held in 100 of 100 runs in a row, six at a time on five cores. That was before the last item above. |
 
 `tests/sim/cluster/probation_test.cc` has the simulator's cases. No real machines were used.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A job does without a server that is much too slow for it. The master puts a server *on probation* in any of these cases, and logs which:
+
+- Commits have waited 6 s for it alone, counting only waits of 4 s or more. While it is catching up on another shard, one wait must last 10 s, unless its link carries under 0.5 MB/s.
+- The job would be over four times as fast without it, and no machine is free.
+- It is catching up on such a link, and keeps losing ground although training yields to it.
+- It succeeds such a server on the same machine.
+
+The server hands over its shard and leaves the in-sync sets, and training does not yield to it. It is still sent the log. Once it writes that at half the job's rate or more for 4 s, in all its shards, it catches up like a new replica. If that has not happened after 15 s, it moves as soon as a machine is free. If a second slow server holds a commit up for 2.5 s, the first moves at once, if need be to a machine of another ring.
+
+A shard with two replicas in sync [needs both disks after a power cut](../docs/reference/recovery.md#a-shards-last-replicas). So probation leaves at most a quarter of the shards with two, or one server's shards if those are more. It ends in any shard that has fewer than two other replicas in sync on machines without notice.

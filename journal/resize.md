@@ -70,3 +70,37 @@ The difference of 0.06% is less than its standard error of 0.12%. No resize was 
 | A unit test | I expected no count to be lost among 300,000 ids. An undisturbed table loses 35 of the first 10,000 to shared entries too. | The test compares with that table. |
 | Real processes | I expected equal fingerprints. Their digests and sampled rows are, but any restarted worker leaves out the sampled runs of 16 rows that cross its place: 37 of 18,000 hashes. | The test trains a copy of the input, which must be known. |
 | Real processes | I expected every model's loss to be equal. `lr` usually agrees to eight digits, but two undisturbed runs on 20,000 rows differ by up to 0.04%, and for `fm` or `deep` by up to 0.7%. | A unit test demands equal bits of every kind of table. |
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+In the report's `longest_stall_seconds`, a resize counts as one stall, until a task saves a step on the new servers.
+
+A job resizes itself when its tables are about to outgrow its servers. It must run on agents and allow continuations, and all three of these must hold:
+
+- Its tables have become larger than `train` planned.
+- If the tables grew by another 20%, no placement of the present servers would fit the machines' memory or disks. The planned tables would still fit, so the cause is not a loss of machines.
+- With more servers, the tables would have room to grow by at least 50%, or by as much as the rest of the input can add.
+
+The job takes the fewest servers that leave room for four times its tables. If no number does, it settles for twice its tables, and then for 1.5 times.
+
+| The fault | The result |
+| --- | --- |
+| A worker, a server or the master is lost before the save point is complete. | If that spoils the save point, training goes on, and the job tries again. |
+| Storage is full or unreachable, or a task does not pause. | Training goes on after at most 30 s without progress, and the job tries again. Each try that runs out of time doubles that limit. |
+| The tables have grown since the request, and the machines no longer have room for them on that many servers. | The job trains on, and waits for room. |
+| All machines of a shard are lost. | A continuation takes over as usual. It either has the new number of servers already, or is resized next. |
+| A part cannot be read back, since it is damaged or missing. | Training goes on, and the job tries again. |
+| The new servers cannot load the save point. | The old job goes on, and trains nothing again. `resize` fails, and says why. If the disks had no room to keep the old replicas, a continuation starts from the save point before, and trains again what that lacks. |
+
+A resize takes these steps:
+
+1. The master tells the workers to pause. Each worker redoes any step that only some shards have, and reports once all of its steps are saved.
+2. The master makes a [save point](../docs/reference/save-points.md#how-one-is-made), and also checks that all shards hold the same steps.
+3. As each primary uploads its snapshot, it groups the rows by their new shard. Its part is still one file, which ends with an index of those groups.
+4. A backup on another machine reads each part back, and checks all of it.
+5. In one write to the store, the master records the save point and ends the job. The old replicas stay on their disks if those have room for the new ones too.
+6. Each replica of the continuation reads its own ranges of every part, and writes a checkpoint to its own disk. Once two replicas of every shard have done so, the workers start, and the old replicas go.
+
+[`spec/cut.pml`](../spec/cut.pml) and [`spec/fallback.pml`](../spec/fallback.pml) are the Spin models of this protocol, and `simulate --weather resizes` tests it under faults.

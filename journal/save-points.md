@@ -16,7 +16,7 @@ A [continuation](continuations.md) rescued a job that lost all replicas of a sha
 
 The last needs no new recovery. A continuation keeps the shards, tasks and ledgers, and the existing redo heals them. So schedules, optimizers, open spans, admission counts, tallies and totals go on without code of their own, for every model. The continuation has the same `JobSpec`, so each matrix keeps its `age`. Its replicas read the part in place of the initial weights, so a warm start's parent and a refit are not read again.
 
-The [manual](../docs/reference/save-points.md#how-one-is-made) has the steps of a cut. [`cut.pml`](../spec/cut.pml) holds, and each of its five switches breaks it. Safety rests on the master's check alone. Withholding acknowledgements only makes that check pass.
+[The finer rules](#the-finer-rules) have the steps of a cut. [`cut.pml`](../spec/cut.pml) holds, and each of its five switches breaks it. Safety rests on the master's check alone. Withholding acknowledgements only makes that check pass.
 
 ## Choices within it
 
@@ -95,3 +95,28 @@ I had expected the hold of acknowledgements to make healthy servers look stalled
 | **The upload belongs to the replica** | Built. The file holds committed steps, whoever leads later. A cut that is spoiled before its uploads is also tried again after 5 s. |
 
 **A master that storage refused, or that lacked the mount, dropped every save point.** Any error but an outage counted as damage. An error now counts against a save point only if that machine finds the job's list of input in the same folder, and a refusal never does. A continuation's master that cannot tell exits, so another machine tries.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+Large save points come less often than `--save-every` allows, so that they cost little. After each one, the job trains for four times as long as the save point took before it begins the next. It waits longer if save points would otherwise cost over 3% of its speed. The master measures that cost from the rows trained, and logs it. A shorter `--save-every` does not override these two rules. But they give way so that each save point is complete when the one before is 150 s old. So a loss costs under three minutes of training, unless a save point takes over 80 s.
+
+For example, suppose that a save point takes 20 s. If training is up to 15% slower during those 20 s, save points come every 100 s, and a lost shard costs at most 120 s of training. If training is much slower, they come every 130 s.
+
+| The fault | The result |
+| --- | --- |
+| Storage is slow, full or unreachable. | Training goes on, and the newest save point gets older. A write that hangs is given up after a minute. After a failed try, the job tries again within about a minute. |
+| A server's own disk is nearly full. | The server drops its upload once the disk has no room for another snapshot. If storage is so slow that the replica begins two more snapshots during the upload, the disk needs room for three snapshots of each replica on the server, which is usually nine. |
+| A server or the master is replaced while a save point is made. | That try is dropped, and repeated after 5 s or more. A primary that only hands its shard to a backup still finishes its part. |
+| The model cannot be exported, perhaps for lack of room. | The job deletes its save points, except the one that it started from, and tries the export for another 30 s. |
+| A file of the newest save point is missing when the job gives up. | The continuation starts from the save point before, or from the beginning if there is none. |
+| Storage refuses one machine, or that machine has not mounted `--out`. | Its servers and its master make way for those of other machines. If no machine can read the save point that a continuation needs, the job fails, and the same command resumes it. |
+| A part is damaged, or cannot be read while other files can. | Another continuation starts from the save point before. It waits 20 s for an unreadable part, or five minutes if it can read no older one and the part is not a resize's. |
+
+The round in which the snapshots begin is called a *cut*:
+
+1. The master orders the cut. Each primary begins a snapshot, and answers with its ledger. The primary goes on committing steps and answering pulls, but holds back the acknowledgements of later steps.
+2. Once all primaries have answered, the master copies its own saved state and releases them. A primary waits for the release for 2 s at most.
+3. The master checks the ledgers. Every part must hold each step that the master's state counts as saved. If one part lacks a step that another has, the other must still remember which rows that step covered, so that it can be redone. Otherwise the master drops the cut.
+4. Each of those primaries uploads its snapshot. The master finds every part, writes the manifest, and then records the save point in the store.

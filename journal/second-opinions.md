@@ -39,3 +39,15 @@ Seed 228 of `--weather one-loss` found another mistake. With all tasks finished,
 ## What stays
 
 A cluster with one machine for the master has no second opinion. If a real outage has used up the three turns, and the third master alone stays deaf when it ends, that master still decides by itself.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A master cannot tell lost machines from a fault of its own machine. So it hands over to another delegate, for a *second opinion*, in three cases:
+
+- It has heard too few machines to go on for 20 s. That time is shorter if workers are saving steps on a shard that it does not hear, or if `--give-up-after` is short.
+- Its machine has been held up again and again for 12 s, and some task stands still.
+- It gets no answer from etcd or `--out` as it starts.
+
+If masters on three machines find the same, the third stays. No job gives up a shard before they have had their turns.

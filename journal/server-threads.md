@@ -115,3 +115,9 @@ A snapshot of one piece used to be known as finished at once, but now its piece 
 | Backups that copy the primary's rows | A row has 44 bytes, and its gradient 20 or fewer. Bytes cost more than applying does. |
 | Rarer checkpoints | They already fill the documented three shards of disk. They are due by bytes of log, so a shorter log makes them rarer. |
 | [Commit on two of three](slow-backup.md) | It needs new rules for failover, and their proof. It is the next thing to try if commits still wait for one slow backup. |
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A backup may put off applying up to 64 MiB of the log that it has synced. It applies the rest before it serves as a primary.

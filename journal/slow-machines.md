@@ -123,3 +123,13 @@ bench/slow_server.py DATA/train processor --step-rows 32768
 bench/slow_server.py DATA/train stops --step-rows 32768
 bench/slow_server.py DATA/train link    # Six of the 23 runs had --step-rows 65536.
 ```
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+Moving a server means copying its shards. So a large server is moved only once it has lagged for twice as long as that copy would take, or for 30 s if that is less.
+
+Where workers have several threads, as in a `deep` job, no machine may have a free core. A slow server may then move to any machine without a server that would be no more crowded than its own. It prefers the one that loses least time to its host.
+
+Agents also report *steal time*, which is the processor time that a virtual machine's host gives to other guests. If a primary's threads get under 40% of the time that they want, and workers are waiting, the primary hands its shard within seconds to the backup with the most time to spare. It gets the shard back after five minutes at the earliest, unless the new primary's machine has become the worse of the two.

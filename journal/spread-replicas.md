@@ -112,3 +112,9 @@ Machines with a server report at the full rate, and there are three times as man
 - If agents were seconds late because the store was down, servers started doubled up and then moved. The simulator counted that as a healthy process replaced, in 5 of 2,500 seeds with
   `--spread --weather master`, and in 1 of 1,500 with a ring of 12 servers. `queued-reports.md` has the cure.
 - The search for a slow server took medians and means over all servers. Two thirds now lead nothing, so every primary would have seemed to have more work than its peers.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+Two rules for a step apply where replicas are [spread](../docs/reference/liveness.md#placement). The primary sends a large entry to only one backup, which forwards it to the other. And a backup that alone holds commits up [soon leaves the in-sync set](slow-backup.md).

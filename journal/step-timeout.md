@@ -40,3 +40,9 @@ Built-in workers keep the ladder, and with it the session's measure of idle time
 The manual states the rules that a user needs. These complete them.
 
 - A custom worker has `--step-timeout` and `--start-timeout`. Once other faults have held its task up, a limit of 15 to 20 s is 15 s for one attempt. Scoring, and a start after a timeout, get twice the job's longest start, within those two. Any other start [is cut off at that limit, and then at eight times as much](bugs/unmeasured-start-hang-costs-ten-minutes.md).
+
+The default `--start-timeout` of ten minutes is a long stall if a start really hangs. So unless you give `--start-timeout`, the master *cuts off* an unusually long start, and tries the task again. It does so when the start has taken all of these: over 20 s, longer than `--step-timeout`, and over twice as long as any start that the job has seen. Each time, the task's next start gets eight times as long. By default, the first start gets 20 s, the second 160 s, and the third the whole 10 minutes.
+
+While most tasks are still starting, they may all be compiling. So the master cuts off only one of them, and cuts off the others only if that one's successor does start. If your worker needs over 20 s to start, give `--start-timeout`, and no start is cut off early.
+
+These limits also hold for a worker that begins to score held-out rows before it has made three steps. Such workers do not wait for each other's trial, so if several hang together, all are cut off. The held-out split then gets the longer limit in whichever task takes it next.

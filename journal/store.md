@@ -82,3 +82,11 @@ The manual states the rules that a user needs. These complete them.
 
 - Credentials that are refused at their first use end the command; a later refusal is waited out. A new master waits about a minute on each machine that may run it, and then the job fails. Meanwhile `status` and the job's command print the refusal.
 - Nightjar compacts an etcd that exceeds 64 MiB, and only if it can see that no key outside its prefix exists or has a history.
+
+Twins are made for a job that is suspended, has failed or was cancelled, unless a continuation has taken over. In [the proofs of a shard's last replicas](../docs/reference/recovery.md#a-shards-last-replicas), a twin and its original count as one disk, since the twin would repeat any rollback of the original.
+
+If the master and a worker are lost together, the repair needs about 45 of etcd's answers.
+
+A request that gets no answer is sent again on a new connection. That happens after about 3 s if etcd has been quick, and after 30 s at most.
+
+An idle cluster writes nothing to etcd.

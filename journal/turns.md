@@ -95,3 +95,6 @@ ended the churn. It now stops at 12 s (`master-election.md`), and returns to 4 s
 The manual states the rules that a user needs. These complete them.
 
 - When the servers are the limit, most waiting shows at shard 0, which hands out the turns.
+
+Turns limit the rows in flight. Large steps are cheaper, since a weight that many rows share travels only
+once. But if 800 workers each had a large step under way, much of the input would be in flight.
