@@ -37,3 +37,9 @@ The first was our first plan, because it needs no clock and passes the existing 
 A table whose partitions are often empty, and whose writer leaves no marker, needs one line in its job file. Under that line, an unmounted share in the same place goes unnoticed, which is the user's stated choice.
 
 `first-night-lacks-unlisted-share` and `quiet-days-hide-unmounted-partition` now hold, as does `early-job-refused-for-hour-to-come`. Four scripts that demanded the guess got the option, and two got `_SUCCESS` on their quiet days. Two scripts about hours to come had dates in January 2027, and now take theirs from the clock. The script for `/etc/fstab` went, since its folder is refused with or without that file.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+**Wildcards.** Each choice in braces must match something, so `logs/{mon,tue}` is refused if `logs/tue` is missing.

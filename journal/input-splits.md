@@ -75,3 +75,32 @@ A million files take 64 MB in the master, 33 MB in a worker, and 265 MB and 3 s 
 The manual states the rules that a user needs. These complete them.
 
 - Where input is sorted by label, an archive with a long zstd window gets few workers, and is refused if it needs seeks of over 2 GiB. With over 65,536 files, each split's share of clicks is left to chance.
+
+Training refuses a file that `--data` reaches twice, as with `--data logs logs/monday`, since its rows would be trained twice.
+
+One damaged line can hide many rows. For example, a power cut may leave a megabyte of zeros without a line end. So in a line of 4 KiB or more, zeros, binary bytes and bare CRs are counted by their bytes. The job fails if those exceed `--max-damaged` of the file, or of one worker's part of it.
+
+In `csv` and `ratings`, a quoted field may hold newlines, and a reader that starts inside a very long field could take its lines for rows. So the job also fails on any of these:
+
+- A row of over 1 MiB that has newlines inside quotes.
+- A line of over 16 MiB that has a quote.
+- A quote that stays open for 2 GiB.
+
+**Order.** `train` samples the input, and chooses an order:
+
+| The input | How it is trained |
+| --- | --- |
+| Fits none of the cases below | In file order, so the weights are closest to the last files. |
+| Has under 200,000 rows | Mixed, which means that each step draws rows from many places. |
+| Is sorted by time, forwards or backwards, and has an hour | The last sixteenth of the rows, or the last quarter for `deep`, stays in file order. Earlier rows are mixed with others of the same day, so that each step compares several hours. If the input has many days with dates, `fm` and `deep` mix each day by itself, nearly to the end. PyTorch modules keep file order. |
+| Is sorted by the chance of a click, as by an earlier model's score | Mixed. |
+| Is sorted or filed by a column such as the site or the user | Mixed. Dates, times and counters do not cause that. Neither do whole numbers from 0 to 23, which count as hours. |
+| Is sorted by label | Mixed, with the same share of clicks in each split. Archives are first read through once, and one with a long zstd window may be refused. |
+
+`deep` also mixes [some other nights](../docs/reference/deep.md#training). Ratings are mixed only if they are sorted by rating.
+
+**Web servers.** To list or check 64 files or more, Nightjar sends up to 100 `HEAD` requests at once on one connection. If the server cannot answer those in turn, or `http_proxy` is set, Nightjar asks about each file separately. That takes about a second for 2,400 files at a round trip of 20 ms.
+
+**S3.** If S3 refuses a request because the machine's clock is wrong, Nightjar signs its requests with S3's time.
+
+**Failed transfers.** A temporary refusal is a 408, a 429, a 5xx or one such as S3's `BadDigest`, and the transfer is resumed after it. A read that gets no answer at all is sent again after 15 s and after 35 s. After a 403 or 404, another machine is tried.

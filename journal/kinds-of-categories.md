@@ -52,3 +52,19 @@ Workers could list such numbers over all rows, and their tallies could carry the
 
 - That giving a series `:number` would cost nothing. A column that always wrote `02134` would have lost every weight, so it keeps its width. One that always wrote `$5` does lose them, and counts as a new column when nights are compared.
 - That the filter could go without a successor. The check for lost zeros had relied on the width that later nights guessed, and needed the weights instead.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+You may give a kind to a column on any night of a series, and the series then keeps it. When a column becomes `:number`, a value keeps its weight if the files wrote it as a typed number is written, or always filled it with zeros to one width. So `4.1` and `02134` keep theirs, but `$5` does not. To change a kind that a column already has, leave the column out for one night with `--ignore`.
+
+Under `:number`, a column that has decimal commas, such as `2,5`, refuses the text `1.234`, because it may mean 1234. That holds in files, lists, requests and data frames. Write the value as `1234` or as `1,234`, whichever you mean, or pass it as a typed number.
+
+A file is refused, when it is scored and as `--eval`, if it has `2.000` where the model learnt `2000`, or `2134` where the model learnt the distinct text `02134`.
+
+When a typed number is in doubt:
+
+- Workers look for such spellings in every row. Under `--format criteo`, only the sample is searched.
+- A single row with `01` is taken for a slip. It puts 1 in doubt only if the night's sample has that row, and at most one row with `1`.
+- If over eight numbers of one shape are in doubt, all numbers of that shape are. After many codes like `02134`, every typed number of four digits is refused. Single slips in over 64 numbers of one shape have the same effect.

@@ -71,3 +71,17 @@ That needs the old name, which only a job that named each file has kept, as ever
 | Each version's list of inputs, in MB | 1.2 | 7.6 |
 
 That year was one job. A year of 8,760 jobs has a longer list, and was not timed. Nor were remote folders.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+When a trained file was touched or renamed, or files were compacted, one run reads them to prove that their rows are the same.
+
+A delivery is the files whose paths give the same date and hour. Paths without a date must have the same numbers.
+
+A file without rows counts as trained.
+
+If several deliveries have arrived, the gate first judges a large sample of each. Those that pass share one job, and each other one gets its own.
+
+An unfinished file has lost its writer after a day. A remote file is that old once it is outside the last 24 folders.

@@ -166,3 +166,25 @@ The survey's click rate moved from 13.4% to 14.2% and 13.8%: all files are the s
 
 **The 24 s were not reproduced,** since loopback makes requests and bytes cheap, and the cluster was not run again. If its time follows them, about 14 s remain. The gate's 127 places are 9,000 of the remaining requests.
 Not tried: a smaller first block for a large dictionary, of which a sample needs about 10 KB; and reading only the start of a page of indices.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A category or a list without a kind notes how its values are written. It settles that on its first night with two different values, and no later night changes it. A spelling that only one sampled row has does not count.
+
+| That night had | Scorers then accept |
+| --- | --- |
+| Plain numbers, or numbers that are all filled with zeros to one width | Numbers, which are filled to the same width. So 2134 is read as `02134`. A float must have enough bits for the value. A number that a later night writes otherwise, such as `007` or `4.10`, is [in doubt](../docs/reference/schema.md#numbers-in-doubt), and is refused. |
+| Other numbers, such as `$5`, `4.10`, or `007` beside `90` | No numbers. The exception is that a column which wrote `4.10` accepts decimals, since they keep their zeros. |
+| `no` and `yes`, and no numbers | No numbers. |
+| `true`, `True` or `TRUE` | Booleans, which are spelt in that way. |
+| Only whole numbers | Booleans too, as `0` and `1`. |
+| Dates or times that are written as in [the manual's table](../docs/reference/parquet.md#values) | Dates and times. A date and a timestamp at its midnight are one value. |
+| UUIDs in capitals, without dashes, or as bytes | No UUIDs. |
+
+A scorer refuses any other typed value, and you must pass the training files' text instead. Training does not refuse it, and reads it by [the manual's table](../docs/reference/parquet.md#values).
+
+A category that release 0.5.0 or earlier learnt from `Int128` goes on reading its 16 bytes, and refuses the number's digits. Give `--categorical COL:number` to learn it afresh from the digits.
+
+Very large remote row groups make planning slower. To sample one, `train` must fetch all its pages up to the sampled place.

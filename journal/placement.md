@@ -159,3 +159,7 @@ If a shard cannot commit and a lost machine returns with an up-to-date disk, the
 A worker or a server moves from a machine with too few cores to one that is [less crowded](placement.md#the-rule).
 
 A server also moves if it shares its machine with another server, shares its host or its `--domain` with a peer, or outgrows its machine's memory or disk. A server makes these moves only while each of its shards has all its other replicas in sync, and at least two of them. A shard with all its replicas on one host gets another host even if it has only two, or if workers must make way.
+
+**Agents.** An agent without replicas takes a new name after a reboot, or if its folder or address has changed.
+
+Unless `--spares` is 0, an agent also keeps one server process warm, besides that many workers.

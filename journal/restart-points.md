@@ -56,3 +56,15 @@ last two beyond 4 GiB of the archive. Every block of 100,000 rows had its exact 
 | `zstd -1` | 6.4 GB | 32 GB | 122,600,000 | 31 s, 29 s | 0.7 s |
 
 These are single runs from a local disk, with 3 workers on a 32-core machine at a load of over 100.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+`train` makes the first pass for these archives:
+
+- Up to 32 archives that each hold over 2 MiB of text.
+- Any archive that holds over 2 GiB of text.
+- All archives, if the input must be mixed and each archive is sorted within itself.
+
+Given many large archives, `train` first reads only one. If that one's rows have no order of their own, it takes the first rows of the others as its sample, and skips the pass for sampling them.

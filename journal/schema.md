@@ -152,3 +152,44 @@ The manual states the rules that a user needs. These complete them.
 - Under `--trials`, the sample settles for all rows whether labels are counts or rates. They are rates if it has fractions and hardly any label over 1, and a later count then stops the job.
   Among whole counts, a fraction under 1 is damage. Counts may be fractions if some over 1 are.
 - Among whole numbers, even one rounded id is refused. A scored file is also refused for words or `1,234` in place of digits, gained or lost zeros, booleans, ISO dates or times in another shape, respelt UUIDs, escapes for bytes that are not UTF-8, and another encoding than UTF-8. Most of these take ten such values in the sample, and a fifth of its rows.
+
+**Headers under `--columns`.** A `csv` file may have a header even so, and its own names then count. Nightjar decides from the first line. With `--columns click,site,ad`:
+
+| The first line has | Example | It is |
+| --- | --- | --- |
+| All of the names | `click,site,ad` | A header. |
+| None of the names | `1,news,a1` | A row. |
+| One name, which stands in another column, comes again in the next lines, or is a label of `--positive` | `1,ad,a1` | A row. |
+| Some of the names in any other way, and as many fields as a row | `click,news,a1` | Refused. Give `--header yes` or `--header no`, which then holds for all files. |
+
+`criteo` and `ratings` need `--columns` in two cases. One is a file without a header, when another file's header has the columns in an unusual order. The other is ratings whose rows are wider than their header, as R writes them.
+
+**Quoting.** A warm start keeps `backslash` from its model. Where the guess of the quoting may be wrong, the job stops and asks for `--quote`:
+
+- A row's escapes contradict the guess.
+- A feature or a label has two backslashes in a row, which Spark and Snowflake write for one. Under `--quote double` they stay two.
+- A quoted field holds newlines, which is allowed, but its lines look like rows.
+
+**Names.** A column is found without a `table.` in front. But if training had both `user.country` and `country`, the first is never read from the second.
+
+**Weekdays.** A date such as `09/12/2024 18:30` gives no weekday until some night shows which number is the month, as `13/12/2024` does. Models other than `lr`, `fm` and `deep` tell weekdays apart only once a single job spans three days.
+
+**Warm starts.** `--ignore` may go on naming a column that the logs no longer have.
+
+A numeric column's cuts never move. Suppose that prices double, and most of a night's values lie beyond the cuts. If that night has at least 200 rows, the column gains a second feature with new cuts, `price.cuts2`, and so on up to `price.cuts32`. Its crosses follow, as `price.cuts2:site`. The gate goes by the first cuts, and a custom worker gets only those.
+
+**Leading zeros.** `007` and `7` are one value only in a *column of codes*, such as zip codes. That is a category which you did not declare, and whose first night with a number had more different whole numbers than words, and no number in two spellings. `count` jobs and custom workers have no columns of codes.
+
+**Empty values.** An inferred time also reads a date in 1970 as empty.
+
+A null word such as `None` keeps its own weight in scoring if training had it. If no night's sample met the word, and the column had about 10,000 or more empty rows for each row with it, the word is still scored as empty. For a list, the measure is 10,000 rows of any kind.
+
+**Lists.** An array that NumPy has shortened to `[1 2 3 ... 7 8 9]` makes the line damaged. `deep` refuses two list columns whose names happen to share 16 bits of their hashes, so rename one of them.
+
+**Declaring a column later.** Three kinds of column read two texts as one value, and go on doing so in a warm start. A column of codes reads `010` as `10`, a flag reads `True` as `true`, and a category or list that release 0.3.0 began reads `4.10` as `4.1`. If you then declare the column with `--categorical` or `--list`, the first night whose sample has both texts adds the feature `COL.text`, which learns their difference. When [nights are compared](../docs/reference/versions.md#each-night-is-trained-once), such a new feature of a list counts as a new column, and so does a change of the list's crosses.
+
+A column that has had only one value has no type yet, and neither has a category that hardly any row uses. A later night chooses its type.
+
+`predict` scores a line of only separators as a row of empty values. In a file of one column it refuses a blank line, so write an empty value there as `""`.
+
+**Types.** `00:03:24` is a duration if most values are under three hours or any is over 24. Times in digits that recur may be ids, so they also give `COL.value`.

@@ -49,3 +49,18 @@ One run of a series with 288,000 rows a night, whose first four nights were trai
 We had feared that an old series would need several nights to move the folder's share to the timestamp. One was enough, and the gate passed it. An hour at noon has only about 400 clicks a night, so 5% is chance.
 
 **Tests.** `tests/cluster/test_requests.py`, and `tests/bugs/serving/request-without-hour-folder-is-skewed.py`.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A request to a served model has no folder, so folders of dates and hours have rules of their own:
+
+| The case | Is the folder a feature? | Must a scored row give it? |
+| --- | --- | --- |
+| A field gives the same time, in any zone. For example, `hour=18/` holds rows whose `ts` is `2027-01-31 18:30:00`. | No. The model learns the hour from `ts` alone. | No. |
+| The same, but you name the folder in an option or a cross. | Yes. | Yes. |
+| A field gives that time only in part. For example, over a quarter of the rows came late or have no time, or a field `local_hour` is in several zones. | Yes, unless an earlier night of the series has left it out. | Yes. To avoid that, train with `--ignore hour`. |
+| No field gives that time. | Yes. | No. A row without it scores as at an average time, and every scorer but the C library warns once. |
+
+A custom or PyTorch model has no such average, so its scored rows need every folder that is a feature. They may leave out a date, unless the job had `--event-time`.

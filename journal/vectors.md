@@ -53,3 +53,11 @@ A packed list leaves out its empty items. So a vector with one missing number ca
 The level table keeps a few sampled rows, in 48 KB, and a vector of 256 numbers leaves room for only 11. We feared for the calibration. Over six nights of 50,000 such rows it was 0.990 to 1.019, while the AUC rose from 0.697 to 0.734. Wider vectors were not tried.
 
 In a profile of 2 million rows of `generate ads`, the functions of `deep` that changed took under 0.1% of the samples together, their earlier work included. The parsers look for vectors once for each batch.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A column looks like vectors if each row has the same count of numbers, three or more, and the sample has over 64 different fractions. A new one is refused also under `lr` and `fm`, and `--list title:,` would hash each number as a category. A series that already hashes such a column goes on, with a warning. To change it, give `--ignore title` for one night, and then `--vector title`.
+
+If most vectors in the sample are damaged, the job is refused before it starts. An empty field and `[]` are missing vectors, and the model learns what that means. `null` and `nan` are missing numbers.
