@@ -42,3 +42,13 @@ It costs 7 to 25% more processor time. One thread parses and one decompresses, s
 ## Two trials in one folder
 
 Two local `--no-publish` jobs both wanted `MODEL.state`. Taking the first free folder would let a later trial discard an interrupted one. So a trial's folder is named after its options. One that an earlier release left in `MODEL.state` is recognised by its options, and resumed there. A failed trial's folder stays until it is resumed or removed.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- `eval` and `predict` use up to 16 threads, even for a single compressed file.
+- In `explain`, columns that say the same thing divide one share between them. With `--row`, two values that interact get half of their term each.
+- `DIFFERENCE` compares two models' outputs of the same name. For both, an amount is cut to the wider of their ranges.
+- `ERROR` is the standard error of the difference. Neighbouring rows of a log are alike, so it treats each of 200 runs of rows as one observation, and tends to be a little high.
+- With `--by`, `--group` or several models, `eval` keeps some bytes for every row in memory. Two models with one output take about 25 bytes a row. Each column of `--by` adds 10, and `--group` adds 40. Each different value of a `--by`, `--group` or `--with` column also takes up to 100 bytes. For `--group` and `--with`, those are freed after each file, or part of a file.

@@ -89,3 +89,10 @@ Each has a test in `test_forget.py` that is expected to fail.
 A tester also showed that a cross is missed if release 2f8793e8 trained it from a signed URL and dropped it, since that night recorded no options. Refusing every such series would refuse many that never had a cross. Its script needs that release's program, so no test shows it.
 
 Crosses, `libsvm` and custom workers stay refused. In a hashed table, a crossed key is a few bits of a hash of the value and an unknown other one, so any key may be the value's or not.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- `forget` makes the values score as unseen. Before it replaces a version, it checks that with the scorer's code, and checks that the model's sampled rows of other values score as before. Only a PyTorch module is not scored.
+- If a job publishes first, `forget` starts over, and new jobs then wait for it. Several `forget` commands take turns.

@@ -60,6 +60,7 @@ With [the faster encoder](deep-scoring.md) both beat 3b752781, which copied: 2.3
 The manual states the rules that a user needs. These complete them.
 
 - Each file is read once, to check it; an open base is not checked again for a delta, except `fm`'s.
+- A scorer maps a file only if it can lock it in memory and take a lease on it. While a writer waits for the scorers to copy the file, `truncate` fails.
 
 ## Later
 

@@ -114,3 +114,26 @@ The manual states the rules that a user needs. These complete them.
   since its last use, and bits 9 to 12 the table's doublings in that time.
 - In `report.json`, `continues` is true if the job was to add to this folder's model and not to replace it, and `replayed` if it was a night of a `replay`. `keep` is the job's `--keep`, if it had one. `history` also has the folder's `keep`, the highest `generation` so far, the highest version `seen`, the `sequence` number and names of the latest `swaps`, and a `checksum` of its own.
 - `job.series` has the rows learnt so far, `job.averages.level` the bias and its variance, `job.averages.stretches` the levels of recent nights, and `job.input.absent` the columns that earlier jobs had.
+- An S3 service must honour conditional writes. One that matches ETags only without their quotes, as Ceph is reported to, works.
+- `deploy/storage.sh` can use Python 3 and `deploy/sync_writes.py`. With those and `libxxhash`, it also computes the checksum of a large part itself, so that the part need not be read back over the network.
+- WebDAV allows a server to delete `report.json` in the middle of a MOVE. While the file is missing, readers use its copy in `versions/`, and the next job writes it again. So `rollback` and `promote` succeed only once they have written that copy. If they cannot, they print the command that finishes the change. Each change of `report.json` also leaves an empty file in `.drafts/` for a week.
+- Only the current report has `history`, which lists the `earlier` and `set_aside` versions that are kept.
+
+Only Nightjar itself needs the other files:
+
+| File | What it is for |
+| --- | --- |
+| `versions/*.inputs` | It lists the nights that a version holds, as an `InputHistory` message. |
+| `versions/report-N.copy` | It is a copy of `report.json` after one of its last three changes. |
+| `versions/report.copy` | It is the latest of those copies, under a fixed name, so that restoring a backup overwrites it. |
+| `versions/*.hold` | It says that a running job starts from one of these versions. |
+| `versions/*.claim` | It keeps the files of a `--no-publish` job while later jobs publish. |
+| `versions/*.reported` | It says that `run` has reported this version's job, so that the same command trains again. |
+| `parts/*.piece`, `parts/*.pieces` | They hold a running job's share of the model that it starts from. |
+| `parts/*-saveN*` | They are an unfinished job's [save points](../docs/reference/save-points.md). |
+| `_refused`, `_changed`, `_held` | The input files that `--only-new` has refused, or counts as trained. |
+| `_ratings/JOB` | It holds a night's ratings, while a series of `mf` is young. |
+
+- Jobs, `rollback` and `promote` refuse a web server that does not sync. They also refuse a server that deletes the destination of a MOVE whose source is missing.
+- Scorers read `job.series.forgotten_at`. A scorer can ignore the rest of `job.series`, and also `job.factor_beta_share`, `job.averages.level`, `job.averages.tables[]` and `job.input.absent[]`. Only warm starts read those.
+- A model has as many parts as `job.servers` says. If a large model was written to remote storage, that is a multiple of the job's `--servers`.

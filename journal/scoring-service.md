@@ -84,3 +84,13 @@ On two cores at 70%, a loader with an equal share overloads the service while it
 - Unknown inputs are ignored, so that clients can send a column before the model needs it.
 
 NVIDIA's `tritonclient` 2.46 worked unchanged: health, metadata, versioned paths, errors, and JSON, binary and typed tensors, with `predict`'s scores.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- An input whose `content_type` parameter names an encoding, such as `base64`, is refused.
+- A list of the shape `[rows, 1]` could be each row's text, or a matrix of items. If the logs had plain texts, it is the text. If the logs had Parquet lists, or items that contain the separator, then the nested `[["Food, Drink"]]` is one item. The flat or binary `["Food, Drink"]` could then be one item or two, so it gets status 400.
+- Status 503 means overload. Either 32 requests for each thread are waiting and the oldest has waited 50 ms, or this request has waited 1 s, or the bodies of requests fill 256 MiB.
+- KServe mounts every model at the same path, so there run `nightjar serve /mnt/models --name clicks`.
+- An input that the model does not know is checked before it is ignored.

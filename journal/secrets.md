@@ -42,3 +42,11 @@ Removing all quoted text from reasons was considered, but that is again a search
 ## Tests
 
 `password-outside-login-is-published.py` and `raw-value-is-published.py` in `tests/bugs/security` both failed before. They search every file of the folder. `tests/cluster/test_passwords.py` searches etcd, `status`, `logs` and `ps` too, rotates the secrets, and resumes jobs of 0.5.0.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- If a job has failed because the password in `--param db=...` has expired, you can resume it with the new one in `--secret db=...`.
+- `--code` sends a job file that has a `[secret]` table without that table, and without its comments.
+- In a URL with a login or a port, an `@` in the path must be written as `%40`, because it could also be the end of a password. The same holds for an etcd prefix, where a literal `%40` must then be written as `%2540`.
