@@ -169,3 +169,59 @@ The tuned learner is scikit-learn's, with its penalty chosen by cross-validation
 
 c8c337fb gave 0.11308 to 0.11313 on the first, in runs that alternated with those, so the fading gradients gain nothing there. Both take 130 to 157 CPU-seconds on AVX2, which is 25,000 to 31,000 rows a CPU-second.
 Runs differ because five workers read five places of a night whose campaigns begin and end. That cause is a guess.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+Columns that are not categories enter the network in these ways:
+
+- A number is [put into a bucket](../docs/reference/schema.md#features), and each bucket has an embedding. Neighbouring buckets learn together.
+- A list's embedding is the sum of the embeddings of its distinct items, divided by the square root of their number.
+- A [vector's](../docs/your-logs.md#vectors) numbers are inputs of the network themselves. An embedding beside them says whether the row has a vector.
+- A `libsvm` row counts as one list, whose items are weighted by their scaled values.
+
+Three rules keep the embeddings of frequent values steady:
+
+- Their learning rate fades at the end of a job, so that they do not keep the noise of the last few steps. The fade covers the last 8,000 clicks, but at least 5% and at most 25% of the rows. [Rare values](rare-ids-fade.md) keep their full rate.
+- Their updates are [damped](late-gradients.md) by the number of rows in flight. Otherwise many workers would all correct the same error, and overshoot.
+- A value that nearly all of a job's rows have, such as the date, gets no gradient. The weekday is an exception from a series' second job on, so that nights can learn how a site does on Saturdays.
+
+The network's learning rate has a schedule. The rate rises over the first 30 windows or more, and then falls to near 0 at the last row.
+
+A network learns well only if its weights make [many round trips](dense-tables.md) from the servers to the workers and back. Nightjar plans 300 in each epoch, so a job of 3 million rows has about 10,000 in flight at once. Adam gets twice as many round trips, and input with few clicks gets fewer. A step has 256 to 32,768 rows, and a job gets no more workers than the rows in flight can keep busy.
+
+A worker's `--threads` share each step. With three threads or more, further threads decompress and prepare the next rows. On one machine, the workers together have up to twice as many threads as there are cores, because [half of them are waiting](one-machine.md).
+
+Workers multiply in bfloat16 on processors with AMX, and in [8-bit integers](whole-numbers.md) on those with AVX-512 VNNI or with AVX2 alone. Other processors use float32, as scoring always does.
+
+If the rows have a time of day, or a column of hours from 0 to 23, the model is calibrated to the whole of its latest day. Input of under three days is then mixed, because a network that met the hours in order would not learn how they differ.
+
+If the rows have no time of day, the job keeps their order. It counts the clicks in each eighth of its input, and where those differ beyond chance, the model's level follows the latest. It does not follow a rise that earlier jobs had too and that did not last, or a stretch that lies over 1 in log odds from the whole job, such as a last file of late clicks. A first night cannot tell a daily cycle from a drift, so give it `--level night` if it has one.
+
+As the series grows, the network's learning rate falls to 0.58 times the first night's. In a job that is far shorter than usual, it can fall to a sixth.
+
+In a second epoch, a rare id's embedding would already hold its row's label, so [each epoch starts the embeddings afresh](epochs-of-deep.md). A frequent value starts from a fraction of its last embedding: about a quarter for a value with 2,000 clicks, and never over half.
+
+**Two lanes.** Most of a step's bytes are the embeddings of rare values, which gain little from being fresh. So in a large job they travel less often, in [a slow lane](two-lanes.md). A worker reads a *span* of several steps at once, pulls the span's rare values once, and pushes their gradients once. The network travels in every step, and so do the values that at least one in 1,024 of the span's rows has.
+
+- By default a span has up to 262,144 rows, or four steps if those have more. `--span-steps N` sets its steps, and `--span-steps 1` turns the slow lane off.
+- A span is shortened until it takes about 2 s to compute, and its rare values 4 s to travel. A span or a step also ends once its embeddings come to about 64 MiB from each server.
+- Rare values travel in [4 bits a number, and small gradients in 1 bit](bytes-of-a-row.md). Stored rows and scores are not rounded in this way.
+- The default `--staleness` is 16.
+
+**Standing turns.** If three steps of every worker fit within the limit on rows in flight, no task needs to ask for [a turn](../docs/reference/learning.md#steps-and-turns). A step may then have up to 32,768 rows for each thread. If six steps of every worker fit, steps are half as long, a span has eight of them, and the default `--staleness` is 32.
+
+A worker with standing turns holds three spans in memory. It pulls a span's rare values during the span before, so the staleness bound and `--min-count` act on those values one span later.
+
+**Stand-ins.** With standing turns, a step does not wait for a late server if it can [reuse that server's reply to an earlier step](stand-ins.md). The old reply must meet the staleness bound for the new step. It may lack the updates of at most as many rows as the job has in flight, or three times as many if that server holds no part of the network. On average, a step's replies may lack 0.6 times the rows in flight. [`late_rows`](../docs/reference/watching.md) in the status says how many they did lack.
+
+**Yielding.** A virtual machine can lose processor time to its neighbours, which Linux calls *steal*. A server on such a machine then holds the whole job back, so the worker beside it makes room:
+
+- The worker *yields* if its machine loses a third of its time, and a shard with a replica there lags by a quarter of the rows in flight. It then pauses for up to 8 s before each span.
+- It stops yielding in time to finish its splits together with the other workers. To keep those splits few, the master grants it only a quarter as much input in advance.
+- If its machine gets under half the time that others do, it is granted nothing in the job's last 30 s.
+
+**Processes.** By default each machine gets a worker for every eight cores or fewer. It also gets up to three servers, if `--ports` allows that and the job then has at most 100. A worker's arithmetic runs at niceness +5, so that servers go first.
+
+More epochs help a small night whose columns interact. On 50,000 such rows, three epochs lowered the held-out loss by 1%, and forty by 3%.

@@ -51,3 +51,9 @@ In the end:
 
 A throwaway table of fixed size, with no bias, stamps or counts, took 41 ns for a read and 36 for a push on that machine.
 So reads are at the limit, and **a push takes over twice as long.** The look-up is about 35 ns of it, and the arithmetic about 20.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+An id gets its row at its `min-count`th occurrence. Under 1 in 1,000 ids share a count with another, and may get their rows sooner or later than that.

@@ -57,3 +57,9 @@ So the submitter reads it once, and leaves a checksummed file for each shard. Eq
 | 30 million | 6.5 s | 3.6 s | 8.7 s | 23 | 139 MiB | 1,155 MB |
 
 Export's memory follows its threads, of which there is one for each part, up to 16. The default network took 0.08 s to write as ONNX.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A folder that `from` names may hold one file for each column.

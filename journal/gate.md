@@ -278,3 +278,54 @@ The manual states the rules that a user needs. These complete them.
 
 - A loss has diverged, and `constant` objects, if its mean over training is twice (ratings: 2.25 times) that of the first step, of a custom worker's parent, of a coin's toss, and of an error of half the ratings' range. A custom job without scores is also judged by [its final check](final-check.md).
 - The gate's `lost-clicks` weighs the clicks on damaged lines by their trials and weights. A line with too many or too few fields counts one click at most, since its weight cannot be known.
+
+A weighted row counts for as much as it tells about the label, whatever its weight.
+
+The report's `gate.accepted` leaves out the values that the objections quoted.
+
+A job without `--init` may only be an experiment that reuses a folder. The model in `--out` counts as its parent only if the job looks like that model's next night, for example because it has the same columns and values, and about as many rows.
+
+Typical causes of each objection against the parent:
+
+| Check | Cause |
+| --- | --- |
+| `volume` | An export that died early |
+| `hours` | A partition that was not delivered |
+| `click-rate` | A failed join with the log of clicks |
+| `ratings` | A change from 5 stars to 10 |
+| `repeats` | A writer that retried |
+| `columns` | A change of schema |
+| `empty` | A failed lookup |
+| `unseen` | Ids with a new salt, or cents for dollars |
+| `leak` | A column that is filled in after the click |
+| `no-signal` | Labels that are on the wrong rows |
+| `worse` | Ratings that are on the wrong rows |
+| `cold-start` | A forgotten option |
+
+`click-rate` has a limit of 1.5. The limit falls towards 1.3 if the series' own nights differ, so that a low weekend cannot hide a bad weekday.
+
+`leak` also judges a first night. It refuses a column that has one value in all rows without a click, and other values in some rows with one, as `conversion` has. If the job's only label is a click, a column of under six values passes if it marks every click.
+
+A model may know its training rows by heart, so its calibration on them can mislead. If the `--eval` rows have about 100 clicks or more, `calibration` therefore judges only those.
+
+Several epochs over a *thinned* night, whose `--weight` shows that unclicked rows were dropped, can leave a model with a wrong click rate on new rows. So `calibration` is stricter with such a job:
+
+- With enough `--eval` rows, it refuses predictions that miss both their click rate and the night's by a factor of 1.15.
+- Without them, it refuses a model that has learnt its rows by heart: one that is off by a factor of 2 on them, or an `fm` that has under half of a constant's loss there or has trained over 4 epochs. Give `--eval`, or fewer epochs. One `--accept calibration` covers the series.
+
+Workers score the previous model on the held-out rows. If there are over about a million, they score an even sample.
+
+`worse` adjusts each model's overall odds because a sound Friday model may expect too many clicks on Saturday's rows.
+
+A custom worker's final check may have twice the job's mean loss. If that mean is negative, the loss may rise by the mean's size, by what training has gained, or by 1, whichever is most.
+
+In short, `slices` refuses these cases:
+
+- A slice's click rate or mean rating has moved far, as when the app's clicks are no longer logged.
+- A large new slice, such as a bot, clicks unlike any other.
+- A column of eight values or more has stopped predicting.
+- A steady slice has gone.
+- A number has moved, but its labels have not, as with prices in another currency.
+- The rows' weights have changed, but the sampling has not.
+
+In the run behind [the published rates](../docs/reference/limits.md#the-gate), the gate never missed lost hours, doubled rows, leaked labels, a changed unit, or columns that were empty, renamed or swapped. Most of its misses were clicks that were lost in one site, one device or one hour.

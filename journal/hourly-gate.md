@@ -42,3 +42,21 @@ The factor around the current level was first 1.3. On the tuning seeds, with a n
 - An hour passes within 1.3 of any of its last 14 times, as a night does. So a low weekend, or an outage that was accepted at that hour, can excuse it.
 - The hour after an accepted outage may have the same outage. Its rows are those of a lasting change.
 - An hour that the series has never had by itself is held to any recent job, as before. That is the first day of a series that begins with hourly jobs. It is also the first day after a night if only the files' names give the hour, or, for a further label, if the rows have no column of times.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+The checks treat an hourly job as follows:
+
+- `hours` does not apply.
+- `volume` refuses a job that has under a third of the rows that its hours had in earlier jobs. If those are unknown, it refuses one that has under a twelfth of an average hour's rows.
+- `click-rate` compares each hour with the same hour of earlier days, by [the rule above](#the-rule).
+
+A night is still compared with the last 14 nights, however many hourly jobs came between. So `--data logs/date=2027-01-09` is refused if that folder has only a few hours.
+
+One job may catch up on missed hours with `--accept volume,hours`. If that job covers up to 12 hours, it is remembered as an hourly job, so a short night is still refused after it.
+
+A job of `--only-new` may hold only some `key=value` folders of an hour, as when one region's file came late. Its clicks are then held to those folders' usual rate.
+
+In a series of hourly jobs, a job of 20 hours or more is compared with the past of all its hours together.

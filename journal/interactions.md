@@ -116,3 +116,9 @@ Thousands of rows from text for each CPU-second of all processes, from launch to
 With the crosses, Nightjar's defaults reach a log loss of 0.3716, and `--learning-rate 0.1` 0.3712. Vowpal Wabbit's usual rule reaches 0.3727 at the best rate tried, and its tuned FTRL 0.3709.
 
 A repeat within a step admits a feature with a chance of 500 / √rows, or 1/4 if that is less. After 20 million generated rows, 7 million features had a weight and 192,000 had factors.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+In a series of under 120,000 rows with under 20 features in a row, the factors [start learning more quickly](bugs/fm-sticks-on-pure-interactions.md). So 30,000 rows of six columns are enough to find an interaction whose columns predict nothing alone. Wider rows and `libsvm` need more rows for that, or a `--cross`.

@@ -73,3 +73,37 @@ The Saturday after a busy Friday, in `odd-traffic-shifts-other-weekdays`, still 
 **A first week.** A Wednesday that differs once may be a holiday or every Wednesday. So any weekday outside the weekend needs two weeks, even in one job.
 
 **The latest day's jobs.** A change between two jobs of the latest day is followed, and the same change within one job only [once it has lasted six hours](local-nights.md#a-change-within-the-latest-day). Following all hours would let late clicks, or an outage in the last hour, set tomorrow's level.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+Some rows count on their job's last day, whatever they say: those with an empty time, and a few strays that are dated days ahead. The same goes for any number of rows whose dates are in the future and far from the job's other dates, such as a placeholder of `2099-01-01`.
+
+Levels are also learnt for columns that change with the day or the job, such as a weekday's name, a flag for days with a sale, or a `source` whose values are trained in separate jobs. Such a column joins the table if it has at most 32 values in a job, and if its mix of values on some day or in some job overlaps by under half with the mix before it. The table takes up to nine columns, with up to 64 combinations of their values in a day, not counting the hours. All other columns are learnt by gradients, as usual. A value that the table has never had scores as its column's average.
+
+A value that runs beside others day after day, such as a campaign, is followed as quickly as the level, except in changes that it has every week.
+
+A small job moves the level little, unless its click rate differs beyond chance. Chance allows for the rows' weights, and for a few large amounts. A warm start of under 200 rows leaves the level alone.
+
+Suppose that a new page layout raises clicks from noon on. The level follows such a change, and not the day's mean, if all of these hold:
+
+- The change has lasted six hours.
+- It is beyond chance, and under about 1 in log odds.
+- No other day had half as much change at that hour.
+
+Any other change, such as a short outage or clicks that are logged late, counts only in the day's mean. The level can also follow a change between two jobs of one day, however recent it is.
+
+The table finds the users' midnight once two changes from one day to the next have shown it.
+
+A weekday that a series has not had yet is scored like the latest day of the next unseen weekday's kind, weekend or not, or else like the latest day. So a first Monday is scored like Friday.
+
+The table compares one job's click rate with another's by the *probe*, its sample of up to 512 rows. A change in the mix of traffic may pass for a change of the level if under 64 rows fit.
+
+The check `dates` refuses only rows that are dated too late. Rows that are older than their path's date pass, and so do weeks of rows in a folder that is named for their first day.
+
+**If the paths have no dates,** a night that is dated too late, but not in the future, looks like the first night after a pause. So it sets the level. The next job undoes that if the wrong dates lie at least three days after its own, and the misdated night fits into the gap just before it. In any other case, roll the night back, and train it again with its true `--day`. If it was the series' first night, begin the series again.
+
+With `--level latest`, `lr` and `fm` keep the bias that their last rows left. `deep` counts the clicks in 256 parts of its input, in file order, and follows those counts.
+
+A steady trend is not taken for the weekdays' levels.

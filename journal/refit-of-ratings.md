@@ -64,3 +64,13 @@ That left a wrong answer for an ordinary setup: one file that each night overwri
 The objection was that ratings are personal data, so the copies are as few and as plain to see as we could make them. They lie in a folder of their own, which no version, export or scorer needs. The first night says that they are kept. `--keep-ratings no` deletes them, and so does the end of the series' youth, `--expire-after`, and the loss of any night, since the rest are then of no use. Each is named after its job, so the parent's record of nights still chooses what is refitted, and a rollback needs nothing new. A night without a copy is read from its files, as before, which also lets an older series catch up.
 
 Each young night now reads its ratings once more in the submitting process, and writes 24 bytes for each.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A series of `mf` that begins with small nights learns its first ratings poorly, because the factors are still noise when those ratings come. Later nights cannot make up for that, since their updates shrink with their share of all ratings.
+
+So until a series has 4 million ratings, `train` refits it about each time that it has grown by a quarter. A *refit* is a model that is trained from nothing on all earlier ratings. If it predicts a sample of tonight's ratings better than the `--init` model does, the job starts from it, and prints "Starting from a refit". With refits, thirty nights of 4,000 ratings end with 0.3% more RMSE than one job on them all. Without, they lose 9%.
+
+A refit takes the submitting machine up to about a second of one core. After a `rollback` it leaves out the nights that were undone.

@@ -149,3 +149,5 @@ The manual states the rules that a user needs. These complete them.
 - A night that release 0.2.0 trained, or whose job an earlier release began, has no fingerprint, and is known by the hashes that 0.2.0 used. To compare with those, `train` first reads both ends of every file, and up to 256 MiB of rows.
   Of a larger night they cover only the first rows of each file, so a file that they cannot prove whole exits 2, even if it is untouched.
   They do not tell which rows were clicks, so a new night that shares 90% of its rows with such a night, or a fifth of its runs of 32 rows, needs `--accept overlap`.
+
+A night keeps only a sample of its rows, because catching every repeated row would take 8 stored bytes for each.

@@ -94,3 +94,41 @@ No check can see a share that is missing from every hour of every night. That lo
 `leak` compared a column with the parent's best, so a first night passed. Now a first night is refused if a column has one value in all rows without a click, and others in at least 20 clicks.
 
 A column of few values that marks *every* click passes in a job with one label of clicks. Small made-up logs look like that, and so does a label that is a function of one column.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+More than a few labels that do not suit their loss refuse a job. So does one `1.534` that may mean 1534, as it may beside `987` or `12,50`.
+
+The larger a series' first night, the further out the range of an amount ends.
+
+A night is refused for a placeholder if one amount repeats in the sample, makes up over 5% of the sum, and is far above the others. How far that must be depends on the amounts just below it:
+
+| The amounts just below it | It must be at least | Example |
+| --- | --- | --- |
+| Mostly differ, as the totals of baskets do | Twice the 99th percentile of the smaller amounts | 999 among orders of up to 200 |
+| Repeat too, as the prices of a list do | 20 times that percentile | 9999 among 4.99 and 99.99 |
+
+`--accept calibration` says that such an amount is real. The series remembers the amount, and from then on takes any price within a factor of 1.5 of it.
+
+In a shop where most orders have one of a few prices, a wide gap is usual, as between a trial for 0.99 and a plan for 59.99. There the high amount gets one warning, and counts as a price. It is still refused if it is 200 times the others, or if it is 999, 9999 or a longer row of nines.
+
+Nightjar cannot detect these placeholders, and learns them as real amounts:
+
+- One that lies among the real amounts, such as 99 or 0. Under `squared`, that includes -1.
+- One that lies inside a heavy tail. For example, 9999 in 20 rows passes if 20 different amounts are above half of 9999.
+
+[The gate](../docs/reference/gate.md) checks each output. It refuses a night whose labels have plainly not arrived:
+
+| Check | Refuses a night in which |
+| --- | --- |
+| `one-class` | No row teaches an output, or all of its labels are equal. |
+| `click-rate` | An output's mean differs from that of every recent night by a factor of 1.3 to 1.5 or more. Under `squared`, it must differ by half a deviation. The check also refuses a night in which the share of rows that teach an output has halved. |
+| `click-rate`, even on a first night | A `logistic` label other than the first is under a third as frequent in the job's last hours as in its earlier ones. This check needs rows that have a time, and for a PyTorch module `--event-time`. |
+| `constant`, `calibration`, `worse` | An output's scores fail [those checks](../docs/reference/gate.md#against-plain-sense), which apply to each output as they do to clicks. |
+| `leak` | On a first night, a feature is set only in rows with a click, as a conversion's time is. |
+
+The export to ONNX refuses a further label that has the name of one of its inputs, such as `keys`.
+
+If the first label is an amount, the `loss` in the job's progress and in the gate's messages is not its deviance. That loss is computed on the amount's position in its range, so only its changes mean anything.

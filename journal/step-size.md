@@ -77,3 +77,25 @@ and only a plateau in the loss. Replays from 80 seeds (500,000 ratings, 4 epochs
 | 640 | | 0.5182 | 0.5212 | 0 |
 
 It looks like a factor that starts late. **Chosen: 640 windows**, as a spare rank helps only when the true one is known.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+A job has at most 32 workers for each step in flight, so that no task waits 30 s for its turn.
+
+Servers add up gradients over a window because a frequent weight would overshoot if a hundred workers all pushed a full update to it.
+
+The default beta of `lr` is 10. It is lower if a sample of the series' first night shows that [rare ids differ widely](beta-of-rare-values.md), as returning users do. It is larger for very wide rows, and for [columns, `libsvm` features or list items that say the same thing](alike-columns.md). L1 and L2 then weigh more on those too.
+
+The default `--epochs` of `mf` is 4 million divided by the ratings of the whole series, but from 3 to 10, and at most 5 if a third of them are from earlier nights. A small night of [very noisy ratings](noisy-ratings.md) gets 1 or 2, if those do better in a trial.
+
+A warm start may change the unit of `--weight`. If it changes by a factor of 16 or more, and clicks weigh under 1, training adapts. A weight above 1 always counts as that many rows.
+
+A warm start may not move a column to another matrix, because a hashed weight cannot be traced back to its column.
+
+A new hashed model divides its weights among its matrices by how many distinct values each has.
+
+The windows of `adam` and `shampoo` are counted in steps.
+
+The default learning rate, beta and `--l2` of `mf` follow from the deviation of the ratings, and from their number in the whole series.

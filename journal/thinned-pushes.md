@@ -58,3 +58,9 @@ A redone step pulls other weights and pushes other gradients in any case. Each k
 
 Only the first and last were built. The mask is made as the step is sent, so the worker's own copy stays whole for sending again after a failure.
 The primary picks the remaining keys out once, and its checks, merging and log never see the others.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+In a warm start, an existing weight that a row has used always gets a push, so that it does not expire. If you turn expiry off with `--expire-after 255`, that traffic is saved too.
