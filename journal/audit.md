@@ -1050,3 +1050,23 @@ All three ended with every row counted. Their models were not checked, nor why t
 An exact check with steps of 131,072 rows gave no verdict. To keep so few steps from ending before the faults, each write was delayed by 0.5 s. The job advanced at least every 6.4 s, but the audit gave up after 120 s without the first snapshots, before any fault.
 
 Not covered: exactness with such steps, or with spans of 4 and 32; replicas' bits with standing turns; the bound in embedding and dense tables; faults during an import `from` Parquet; and `export` under faults.
+
+## The scripts
+
+| Script | What it audits |
+| --- | --- |
+| `everything.py FOLDER --seed N` | It runs all the audits on one machine. It needs root, and about 40 minutes on 8 cores. |
+| `drive.py --forged` | The checker itself. It tells one lie at a time in a job's record, and the checker must catch each. |
+| `full_size.py` | A job of 800 workers, 64 servers and 20 matrices, through a storm of reports, replaced attempts that wake up, and a server that restarts with an empty disk. It needs root, 16 cores and 40 GB. |
+| `leads.py` | Primaries that hand over their shards while save points are made. |
+| `stand_ins.patch` | The replies that a large `deep` job reuses. The file says how to apply it to a copy of the tree. |
+| `chain.py` | [Continuations](audit-of-continuations.md), and with `--save-every` [their save points](audit-of-save-points.md). |
+| `resizes.py`, `turnover.py` | Jobs that [are resized, or have all their machines replaced](audit-of-resizes.md). |
+
+A test that cannot fail proves nothing. So these commands remove each safeguard in turn, such as the fence or the syncing of the log, and some check must then fail:
+
+| Command | What must fail |
+| --- | --- |
+| `./dev safeguards` | The simulator, or one of the master's staged cases. |
+| `tests/audit/without_safeguards.py` | The audit. |
+| `ctest --test-dir build -L spec` | The Spin models. |

@@ -30,3 +30,12 @@ file's name, a path relative to the checkout. `status-empties-restored-store` fo
 by a variable that the script now had too, and so paused itself.
 
 No open script was seen to hold, in two runs of most, so none is marked as resting on timing.
+
+## Open bugs
+
+The script of a fixed bug must exit 0, and [journal/bugs](bugs) has the bug's cause and fix. The script of an open bug says so in its second line:
+
+- With `# Open: see docs/known-issues.md.`, it must exit 1.
+- With `# Open in some runs: WHY`, it may exit 1.
+
+The [known issues](../docs/known-issues.md) must link to every open script. An open bug may instead have a pytest case with a strict `xfail`, or a disabled C++ case that `add_open_test` runs and expects to fail.

@@ -303,3 +303,29 @@ Another 115 runs on two and four cores gave 0.170%, with a deviation of 0.025%, 
 `heir-with-old-files-refuses-handover` could not judge in about 1 run of 40. It killed a machine just as its spare joined, and the successors then went to other machines, which is sound. The spare is now the only machine that can take the successor.
 
 Three more runs under ASan did not reproduce the deposed master of `test_queue.py`. Its record never went unchanged for over 1.2 s, against a patience of 4 s, and no agent synced a file on its main thread after its start. The cause is still unknown.
+
+## The finer rules
+
+`./dev check` builds incrementally, and runs about two minutes of the tests [near the changed files](../tests/changed_tests.py). Under `.ci/run`, the sanitizers repeat the unit tests, the simulator, the fuzzers, and a selection of the tests on real processes.
+
+When many tests have been added, `./dev coverage` makes that selection anew, in `tests/sanitized.tsv`. The selected tests run 98% of the code that all of them run. A test that the file does not list runs under every sanitizer.
+
+With 16 cores or more, `.ci/run` runs its stages side by side. `NIGHTJAR_CI_LOGS=FOLDER` keeps each stage's log in that folder as it is written. `JOBS=N` limits the number of compilers that run at once. The tests start their own etcd, nginx and Prometheus.
+
+## Writing a test
+
+- **Keep file-local names unique within a folder.** Most folders of `src` compile as one unit, so two files' anonymous namespaces can clash.
+- **A test must pass on any date.** A job whose input has no date in its path belongs to today. So a test that continues a stored model puts the date in its input's path.
+- **List a slow test.** A test on real processes waits until its cores are free, and the longest tests start first. If yours takes over 10 s, add it to `tests/costs.tsv`. `NIGHTJAR_RECORD_COSTS=FILE` writes the line for you.
+- **Keep the job from ending too soon.** A test in `tests/cluster` that acts on a running job takes the `brake` fixture, which slows the job down until the test calls `finish`.
+- **A test's own worker must redo steps too.** If it ends when a flag is set, it must first ask `redo`, or it may finish with a step that only some shards have.
+
+Rounding gradients or replies harms rare ids first. So judge any such change with `bench/rare_ids.py`, which reports [the mean held-out loss of five runs](rare-ids.md) on the logs of `generate users`.
+
+To search for more bugs in series of nights with faults, run `NIGHTJAR_SERIES_SEEDS=N ./dev test tests/cluster/test_series.py`.
+
+`generate users` can write a thinned night. With `--keep-negatives 0.1` it keeps a tenth of the rows that have no click, and training then needs `--weight weight`.
+
+## What is tested of the setups
+
+`tests/cluster/test_schedulers.py` installs and upgrades the chart on a real Kubernetes 1.34 API server, under the `restricted` pod security level. It then runs the pods' commands as plain processes. The systemd units pass `systemd-analyze verify`. The Slurm script was tried once, as three nodes on one machine.

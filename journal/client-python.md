@@ -40,3 +40,12 @@ One worker pulls and pushes 100,000 skewed keys a step. Nanoseconds a key, in fi
 ```sh
 PYTHONPATH=build/python /usr/bin/python3 bench/client/python_vs_cpp.py
 ```
+
+## Looking rows up
+
+- **`lookup` gives what a pull at the end of training would have read.** So a row that nobody pushed to has its starting noise, if the matrix has `init-scale`. `dump` lists only the stored rows, and warns about the others.
+- **`as_of` keeps all of a request's lookups on one version of the model,** even if a new one is published meanwhile. That version stays in memory for as long as `rows` does.
+- **A matrix is known by its name.** If you pass a number, it means the matrix that had that number when `load` was called, even if a later job file has another order. `model.matrices` lists them.
+- **A scorer does not take up a new version that would break it.** If the version lacks a matrix that the scorer has used, or changes its width, the scorer keeps the old one and logs why, and `check` raises an error.
+
+`lookup` also works on a built-in model, with the features that `encode` gives, even if the matrix is hashed or the column is under `--share`. For example, `model.lookup("embeddings", rows.columns[0])` gives a `deep` model's rows for its first column, and `rows.features` in place of `rows.columns[0]` gives those of the lists' items.

@@ -35,3 +35,18 @@ and train everything twice without an error.
 **A thread of its own runs the connections.** Driving them from the caller's thread would save two wake-ups a step, but
 reports would stop while the caller computes, and a long Python step would look like a dead worker. The network thread tests
 the caller's condition itself, so a read of 64 replies wakes the caller once.
+
+## Parsing the input yourself
+
+A worker that does not use `Feed` gets its splits from `await_grant`, as ranges of files.
+
+- Whenever the answer is "pending", commit an empty step and ask again, so that the other tasks do not wait for your clock.
+- A place in the cursor is a split and a record within it. When a split is used up, the cursor goes on at record 0 of the next.
+- The last cursor must end at record 0 of the first split that the task does not get. After splits 0 to 4, that is split 5, record 0.
+- A range counts bytes of text, after any decompression, and may end beyond the end of the text. In Parquet, it counts rows times an estimated size of a row.
+- The commit that begins a split reads all of that split once more, to look for [repeated rows](../docs/reference/versions.md#each-night-is-trained-once).
+
+## Precision and pace
+
+- **Send fewer bytes.** Ask for bfloat16 where it is precise enough, and push `int8` to a `rowwise-adagrad` matrix. In C++, `Precision::kCoarse` shortens the pulls and pushes of such a matrix's rare ids further. If you push bfloat16 to a dense `adagrad` matrix of width 1, a server may also round the sum of several pushes to bfloat16.
+- **Do not let a slow task hold the others up.** `pace` tells a task that others are waiting for it. The task can then give `begin_step` a time limit, or commit empty steps until it reaches `pace.mean_steps`. That number never asks for an empty step while a step must be redone.

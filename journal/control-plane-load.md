@@ -122,3 +122,12 @@ under half as fast. That is our reading of the code, since the measurement is no
 The manual states the rules that a user needs. These complete them.
 
 - 256 servers are no burden to the master, but were tried only with 800 workers.
+
+With 1,006 agents on 17 hosts, 800 workers and 64 servers, the master's machine was a fifth busy, and etcd took under 7% of a core (`bench/rig.py`, before release 0.3.0).
+
+| What runs out | At about | Why |
+| --- | --- | --- |
+| A master with one core | 10,000 workers | Granting splits takes most of its core, and a recovery takes nearly the promised 30 s. With more workers, the master falls behind and replaces healthy ones. |
+| Servers with one core each | 5,000 workers | Each server has a connection to every worker, and their messages saturate it. |
+| Rows in flight | 130 million rows, divided by the time of a turn | More rows in flight would [cost quality](../docs/reference/learning.md#steps-and-turns). If a turn takes 1 s, a job can train 130 million rows a second. |
+| The master's state | 15,000 workers | The state is one value in the store, and takes about 90 bytes for each worker before compression. |

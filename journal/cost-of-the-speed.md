@@ -90,3 +90,9 @@ The two builds took turns on a quiet machine of 32 AMD cores, the release first,
 | `deep` | 27.9, 28.7, 27.5 | 266, 272, 258 | 14.9, 14.3, 14.2 | 161, 155, 154 | 0.11932; 0.11928 |
 
 `lr` and `mf` took more processor time in each of the three pairs, by 3 to 9%. The aim was that they get no slower, so that is a small miss, whose cause we did not look for.
+
+## Further figures
+
+On small jobs `deep`'s gain over release 0.5.0 is smaller. With a million rows on 2, 8 or 32 cores, the release took 1.2 to 1.4 times as long, and with 40 million rows on 2 or 8 cores, 1.7 to 2 times.
+
+Where much of the signal lies in rare ids (`bench/rare_ids.py`), the loss is [0.05 to 0.13% below](rare-ids-fade.md#on-a-seed-that-nothing-was-tuned-to) that of release 0.5.0, in three to five runs of each case.

@@ -62,3 +62,9 @@ The table above counts only CPU time. These are microseconds for an append and i
 
 So zeros are now written only while a file's appends *average* under 64 KiB. That job then wrote 78 bytes a row, and took 107 CPU-seconds for 113, in one run each.
 Reusing dropped segments would be the best of the three. We did not build it: recovery would have to tell old entries from damage, for about 0.15 ms of a round trip of 150.
+
+## The disk that a job needs
+
+A replica needs 3 times the memory of its rows on disk, plus up to 1.3 GB if that is under 3 GB. So a replica of 10 GB needs 30 GB, and one of 1 GB needs up to 4.3 GB. That holds two snapshots, the deltas and the log. A primary can keep more log for up to a minute, if a new replica's link is too slow to carry one step of each worker in 12 s.
+
+`train` demands that much free disk for each replica, or 4 times a server's memory if that is less. If a disk has under 2 GB more than that, `train` lowers `--snapshot-bytes`, so that checkpoints come more often and the log stays shorter. If you have disk to spare, raising `--snapshot-bytes` to half the size of a shard makes checkpoints rarer and training faster.

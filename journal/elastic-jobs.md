@@ -78,3 +78,7 @@ With `examples/torch_clicks.py`, a new machine trained after 3.2 s, and the othe
 `bench/elastic.py` at 3fc37628, with nine agents on 18 hyperthreads and one disk, one run each. With 100 million rows, a new machine trained after 0.8 s, and the longest stall was 0.46 s.
 But three times the machines gave only **1.63 times the speed**: 0.87 million rows a second, and then 1.42. Rows a CPU-second fell from 168,000 to 126,000. We did not find what else bounds it.
 With 20 million rows the job had only four tasks when it was measured, and gained 1.38 times. Its loss was 0.02% below a fixed job's.
+
+## The finer rules
+
+The number of servers changes only by a [resize](../docs/reference/resize.md). So a job that starts on few machines may put three servers on one, and move two of them to machines that come later.

@@ -37,3 +37,7 @@ Take two such workers that send the same bytes: the same pulls, pushes and losse
 Only the worker knows its loss, so only running it on the final weights can tell them apart. `--no-final-check` forbids that. A worker without `--data` may have consumed a stream, or may send a message for each step, so running it again is either impossible or does harm. Refusing all such jobs would end every worker that makes its own rows.
 
 A second reader agreed only for `--no-final-check`. A worker without `--data` could score the final weights before it exits, if the client asked it to. So that case is an open bug, which `tests/bugs/modules/last-push-without-data-is-published.py` shows.
+
+## The finer rules
+
+The check's only split is a sample of 4,000 to 100,000 training rows, or five steps' worth if that is more. None of its rows count as trained. Without a final check, the gate judges the losses of the last steps.

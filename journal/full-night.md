@@ -166,3 +166,8 @@ machine was 63% busy and the busiest 98%. Nightjar's own process took 16% and 22
 | Held-out log loss | 0.37976 | 0.37976 |
 
 The storage hosts set the second pace. Four servers did 13.9M rows a second, or 3.5M each.
+
+## Tools for a run
+
+To see where the time goes, also run `bench/machine_log.py > HOST.jsonl` on each machine, and give all the records to `bench/time_table.py`.
+`bench/fault_schedule.py` prints a seeded list of faults for your scheduler to carry out. `bench/rehearsal.py FOLDER` rehearses all of this on one machine.

@@ -80,3 +80,13 @@ We expected `ads` to be the slower one. It probably wins because a rank needs on
 - The first test of the click rate drew all seven nights from one stream, so they had the same lucky rows. The command gives each night its own.
 - Effects do not drift: only ids change. Held-out rows all come from the night's last instant, at which no page bursts.
 - An id has 32 bits, so a long-tailed one returns after 32 to 512 nights.
+
+## What each command writes
+
+| Command | What it writes |
+| --- | --- |
+| `generate clicks` | Criteo-layout rows from a nearly linear model. |
+| `generate ads` | Criteo-layout rows for the deep model. They have [interactions and a long tail of ids](generator.md). `--night 2` follows night 1 of the same `--seed`. |
+| `generate funnel` | Clicks, conversions and their value, for [several outputs](../docs/several-outputs.md). `--truth` adds the planted means. |
+| `generate users` | CSV in which much of the signal lies in rare ids, as with returning users. Train it with `--format csv --label click`. |
+| `generate ratings` | Ratings, for `--format ratings`. |

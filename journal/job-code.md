@@ -34,3 +34,26 @@ So the hash must not change by itself. That is why the archive has no times, and
 An agent sends 4,000 bytes of a custom worker's log. The master keeps the latest crash whole, and the command prints each different one that it sees, also when the job survives. The timeline keeps a crash's last line, where it kept `Traceback (most recent call last)`.
 
 Not measured: hundreds of agents that fetch 32 MiB at once.
+
+## What is not sent
+
+The folder may hold up to 32 MiB in up to 10,000 files, and no link that leads out of it. These are not sent:
+
+- Hidden files and folders, such as `.git`, unless a link leads to them.
+- `__pycache__`, Python environments and empty folders.
+- Models and state folders.
+- The command's own input, secret file and log.
+
+If a file has the store's URL with its password, the password is taken out of the copy.
+
+## What counts as the program
+
+The version of a **C++ worker** is the bytes of the executable that calls `Join`, and of the shared libraries that it has loaded by then. Nightjar's own library does not count, and neither do those under `/lib`, `/lib64`, `/usr/lib` and `/usr/lib64`.
+
+The version of a **Python worker** is the bytes of these:
+
+- The script, or the code that `-m`, `-c` or `runpy` runs. A script that comes from a pipe also needs the same version of Python everywhere.
+- Every module of your own that is loaded when the worker calls `join`, or that a PyTorch module's constructor imports.
+- Every loaded package in `site-packages` or `dist-packages` that your code imports by name, and those that it imports in turn. Such a package counts by the size and the first MiB of each `.py` and `.so` file.
+
+The standard library, NumPy and PyTorch do not count. Neither do paths, arguments, the environment, wrapper scripts, the interpreter, or files that the program reads.

@@ -80,3 +80,7 @@ The product at 359e457f, with 18 machines, on a virtual machine of 32 AMD EPYC c
 - A hundred shards' frames, and tables of ten million ids a shard. Hardly any id is admitted while it measures.
 - Faults, the start and the end. Several servers on a machine each get a whole disk.
 - Threads that are stopped one by one, as on real machines. The rig stops a machine's threads together.
+
+## What it needs
+
+The rig needs root and 60 GB. It prints the rows a second, the bytes a row, the time of each stage of a step, and how busy the relay and the server of each kind of machine are.

@@ -33,3 +33,26 @@ The plan's servers end one by one, each through the one rule, and nothing is pla
 The search stops after half a million looks at a machine or shard, so in a large, tight cluster it can miss a placement that takes many moves. It does not run while a shard is down.
 
 [Two cases](bugs/search-for-room-gives-up.md) show what it misses.
+
+## Measured memory, and what placement reserves
+
+An `lr` server needs 10 bytes for each weight and replica. Small shards need a little more: with 250 million weights on four servers, and one server lost halfway, the servers peaked at 9.9 to 11.0 bytes for each weight and replica (`bench/server_memory.py`, one run at 2f8793e8).
+
+`train` can only estimate the size of a sparse matrix. It knows the rows that its sample shows, and none of a custom worker's. So once the job runs, the master places servers by their shards' measured size. If no machine has that much room, a server that its shards can spare waits for one.
+
+A worker's memory grows with its steps. These figures are the private memory of `lr` workers on Criteo-layout rows, in two runs with two workers at 2f8793e8:
+
+| `--step-rows` | Usual | Peak | What placement reserves |
+| --: | --: | --: | --: |
+| 32,768 | 36 MiB | 76 MiB | 64 MiB |
+| 524,288 | 261 MiB | 289 MiB | 294 MiB |
+
+Placement reserves 34 MiB and 520 bytes for each row of a step, and at least 64 MiB. That does not cover a short peak after training, in which as many workers as there are shards take up to 75 MiB more. So leave some memory spare on machines with many workers. Remote input takes up to 64 MiB more. For a custom worker, or for input in another format, placement reserves only 64 MiB.
+
+For a `deep` worker, placement reserves the sum of these:
+
+- 100 MiB.
+- 60 bytes for each weight of the network.
+- 67 + 2 × `--width` bytes for each value in a span of steps, or 1.5 times that in a [large job](../docs/reference/deep.md#large-jobs) whose workers pull the next span ahead. A span of 100,000 rows with 39 columns and a width of 16 takes 386 MB.
+
+That formula counts a list or a libsvm row as one value, so allow more for those.

@@ -91,3 +91,23 @@ The manual states the rules that a user needs. These complete them.
 - If a job was publishing at its deadline, the command withdraws the publication as `cancel` does, or exits 0 if that has landed.
   Where it cannot, or no command follows the job, the model may yet become current; the same command then finds out.
 - A silent machine stays in `nightjar agents` for up to two minutes.
+
+A `run` whose `--init` is its `--out` would train on top of its own result if it started over. So it starts over only after a command has reported its success. If the job ended while no command was following it, the next identical command only prints the result.
+
+A job is also suspended when so many machines are lost that another job cannot advance or start for 10 s, or for 2 s if its machines have notice. Agents that have yet to leave a job do not count for the next. The cluster then chooses the job with the lowest priority, and the youngest among equals. That job may first need a master to record what its servers hold. If it has lost its only machine for one, it borrows another job's, and that other job is suspended for the moment.
+
+If several jobs ran side by side and have ended, `--discard` needs the id, so that it cannot delete the wrong one.
+
+`cancel` also leaves a note in `--out`, so that the job stays cancelled even if the store is restored from a backup. It warns if it cannot write that note within 15 s. A command that replaces a job leaves the same note.
+
+If the deadline passes while the job is publishing its model, there are three outcomes:
+
+| The case | The result |
+| --- | --- |
+| The command can stop the publication. | Nothing is published, and the command exits 1. |
+| It is the first model in an S3 folder, whose write cannot be stopped. | The command completes the publication and exits 0. `nightjar jobs` lists the job as succeeded. |
+| Storage or etcd does not answer. | The command cannot tell whether the model will become current, and exits 4. Repeat it to find out. |
+
+A command that is stuck on etcd or on storage still exits, about 10 s after the deadline, or 8 s after Ctrl-C.
+
+`nightjar logs` shows the logs of the machines that are up. It also leaves out empty logs. The agent of a local cluster logs to `STATE/logs/agent.log`.

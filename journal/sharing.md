@@ -49,3 +49,14 @@ These shards are small. Where every machine holds gigabytes of replicas, the sta
 A unit test demands that loans come to rest in random clusters of mixed roles and sizes.
 
 Builds of the three releases each left an etcd with an interrupted job, and with a queued and a suspended one as far as they had those. All finished with exact counts, on three agents and on seven. Such a job runs alone until its master has said what it needs.
+
+## The finer rules
+
+A job starts once it can have its minimum:
+
+- One agent that may run the master.
+- Three to five agents that run servers, which is as many as the job's largest [ring](../docs/reference/liveness.md#placement) has servers.
+- Two agents that run workers.
+- Room on those for all its servers, and for the fewest workers that `--workers` allows.
+
+Each job gets agents for servers on two hosts and in two domains, if the cluster has enough. An agent counts once for each of its roles, so three agents with all roles can be enough. `train` chooses its default numbers of workers and servers for the whole cluster, and not for the job's share.

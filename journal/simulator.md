@@ -323,3 +323,18 @@ With `--trial`, machines have one core, and every packet, handshake and first co
 | `verdicts` | A killed or stopped process is replaced within 2 s, and one that goes with its machine within 2.5 s. |
 | `hangs` | No hang, and no link that stays cut, stalls the job for 10 s. |
 | `scale` | `night`, and then the machines of a worker, a server and the master fail together. |
+
+## What each weather demands
+
+A *weather* is a family of random faults. Most weathers heal every fault, and then demand progress. These demand more:
+
+| `--weather` | The faults | What must hold |
+| --- | --- | --- |
+| `lasting` | [Some damage](../tests/sim/cluster/lasting_damage.cc) is never healed. | The simulator searches the true machines, disks and links for a placement that would work. If there is one, every task must advance within 30 s, and replacements must cease. |
+| `lasting --damage notice` | [A shard's machines get notice](../tests/sim/cluster/notices.cc), amid slow links, small disks and second waves. | If the other machines have room, no shard may be lost. Otherwise the last save point must have every step. |
+| `lasting --damage uneven-notice` | Notices differ in length and time, and masters go too. | The same. |
+| `lost-rings` | Among other faults, all machines of a shard are destroyed, and some save points are damaged. | A [continuation](../docs/reference/continuations.md) must produce an exact model. |
+| `resizes` | The job is [resized](../docs/reference/resize.md) again and again, and some of its parts are damaged or lost. | No step may be lost. |
+| `patience` | Any number of machines pause for 40 s, or one is away for minutes. | No job may give up. |
+
+At every event, [the simulator checks](../tests/sim/cluster/audit.h) the five promises, that replicas agree to the bit, and that no healthy process is replaced. It also checks that [every save point](../tests/sim/cluster/save_storage.cc) would give each row exactly once.

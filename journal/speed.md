@@ -206,3 +206,14 @@ By the medians, a2dda75 takes 1% more time by the clock, which is within the noi
 **Huge pages were the wrong guess.** In a profile on a busy machine with AVX-512, clearing them was the largest new symbol, at 9%. But the job is no faster without them.
 That machine does not show the loss at all: on 10M ratings, 71d9c1c took 6.7 and 6.0 CPU-seconds, and 656e4a9 took 5.6 and 4.1. The source of `mf`'s training step has not changed since 0.2.0.
 Other symbols that only the newer profile has near its top are `CutShortFieldsKernel` (2.3%), `TallyingReader::Add` (1.6%) and `PrefetchRows` (1.3%). The next step is a profile on a processor that has only AVX2.
+
+## Figures of earlier releases
+
+These were measured for earlier releases. A link gives the command, the machine and the runs.
+
+| What | Result | Release |
+| --- | --- | --- |
+| [One of 16 workers runs at a quarter of the speed](slow-machines.md#what-a-slow-machine-costs-030) | The job lost 4.6% of its throughput (3.7-5.7), on a shared machine. | 0.3.0 |
+| `lr` beside Vowpal Wabbit 9.10.0, by `bench/versus_vw.py` | Nightjar trained 8.6 times (8.1-8.8) as many rows for each CPU-second. | 0.1.0 |
+| [`mf` beside LIBMF with AVX](factorization-peers.md#beside-libmfs-vector-build) | LIBMF took 2.2 times as much CPU time, for an RMSE that was 0.2% higher, on a shared machine. | 0.3.0 |
+| [A custom worker](row-tables.md#whole-jobs-030) pulls and pushes one sparse key | The job took 230 ns of CPU time for a row of 1 float, and 600 ns for 16 floats. If 55% of a step's keys are repeats, it took 130 and 280 ns. Python took up to 22% more than C++. | 0.3.0 |

@@ -1,7 +1,7 @@
 # The full night on a thousand machines
 
 Release 0.2.0 could not run the night with every role on one-core machines, and took 285 s on long-tailed rows with a larger master. The target was 120 s, and 150 s on those rows, with faults.
-We could afford one cluster of that size. [The manual](../docs/reference/large-runs.md) has its six runs; this is how they were made, and what bounds them.
+We could afford one cluster of that size. This is how its [six runs](#the-six-runs) were made, and what bounds them.
 
 ## Rehearsals
 
@@ -96,3 +96,14 @@ The manual states the rules that a user needs. These complete them.
 
 - An agent that may run a server
   readies its memory while the input is listed, if `--weights` or an earlier model gives the size.
+
+## The six runs
+
+| Night | Seconds | Million rows/s in training | Log loss | Longest stall | Median step, slowest 1% |
+| --- | --: | --: | --: | --: | --: |
+| No faults | **110** | 151 | 0.37864 | 2.1 s | 2.1 s, 2.9 s |
+| Faults | **127** | 121 | 0.37865 | 10.1 s | 2.1 s, 11.6 s |
+| Warm start from a 35 GB model | 134 | 144 | 0.37866 | 6.7 s | 2.1 s, 4.1 s |
+| Long-tailed | 144 | 112 | 0.12864 | 4.0 s | 2.4 s, 3.4 s |
+| Long-tailed, faults | 158 | 96 | 0.12865 | 11.5 s | 2.4 s, 13.8 s |
+| `count`, faults | 158 | 89 | | 3.7 s | 2.9 s, 4.9 s |

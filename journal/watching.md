@@ -58,3 +58,49 @@ should go on meeting. `SO_REUSEPORT` would give the paused one half the connecti
 The manual states the rules that a user needs. These complete them.
 
 - On the page, the slowest task has the fewest rows a second, not counting its waits. Time left goes by as many past rows as are left.
+
+In a job with a range of workers, a task may be marked `joining` or `leaving`.
+
+In a large job, tasks report less often, and `task_report_ms` gives the interval. With 900 machines, a task's clocks can be 9 s old, so tasks can seem further apart than the staleness bound allows. Faults still show at once.
+
+A page that is open follows a new master or a resumed job on the same machine, and shows how the job ended.
+
+After a [continuation](../docs/reference/continuations.md) or a resize, the phases are those of the chain's last job, and `planning` is 0. A further phase, `earlier_jobs`, then has all the time until that job's first master started.
+
+## Activities and stages
+
+`time_spent` has the seconds that `workers` and `servers` spent on each activity, summed over their processes. Divide by `elapsed` to get a share. A process has several threads, so its shares can add up to more than 1. Custom workers report no activities.
+
+| Activity | What the process was doing |
+| --- | --- |
+| `input` | Reading files. |
+| `parsing` | Decoding rows. |
+| `numbering` | Finding a step's distinct keys. |
+| `computing` | Computing gradients. |
+| `awaiting_turn` | Waiting for its [turn](../docs/reference/learning.md#steps-and-turns). |
+| `awaiting_read` | Waiting for the weights that it pulled. |
+| `awaiting_save` | Waiting until earlier steps are saved, so that it may commit another. |
+| `yielding` | Pausing, to leave a [slowed machine](../docs/reference/deep.md#large-jobs) to its server. |
+| `reading` | On a server: looking up weights for pulls. |
+| `merging` | On a server: adding up pushes. |
+| `applying` | On a server: updating weights. |
+| `network` | Working on sockets and encryption. |
+| `disk` | Writing logs and checkpoints. |
+| `serving` | The rest of a server's work. |
+
+`stage_times` has the `mean`, `median`, `p99` and `longest` seconds of each stage of a step. It covers only the time since the present master took over. That master also logs these times when the job ends.
+
+| Stage | What it covers |
+| --- | --- |
+| `turn` | The time in which a pull waits for other tasks. |
+| `network` | The rest of the pull's time. |
+| `compute` | From the pull's answer to the push. |
+| `queue` | From a step's arrival at the primary to its entry in the log. |
+| `sync` | From that entry until it is on the primary's disk. |
+| `replication` | From that entry until it is on all backups' disks. |
+| `apply` | From the commit until the primary's weights have the update. |
+| `round_trip` | From sending a task its latest weights to applying its gradients. |
+
+In a `deep` job with [two lanes](../docs/reference/deep.md#large-jobs), `late_rows` shows how stale the network's gradients are. It is the mean number of the job's rows that the pulled weights lacked when their gradients were pushed. In other jobs it is 0.
+
+In `phases`, `planning` leaves out the time in the queue. `scoring` and `exporting` run at the same time.

@@ -355,3 +355,9 @@ In every 10 s of the calm night, the worst machine got about 0.3 of the time tha
 A commit waits for all three replicas, and a step for all 93 shards. So the job runs at the pace of whichever machine is slow just then, and half of all cores wait. Moving servers cannot follow that.
 
 What remains is a commit that skips one backup, and a step that goes on without one late shard's acknowledgement. Both change what an acknowledgement means, and need new rules for failover and a proof. On hosts like those of c991e92e, the night already took 236 s.
+
+## An eighth of each night
+
+This is for `deep`. An eighth of the night, 1.5 billion rows on 12 machines, took 179 s while two machines were lost at once, at commit be94b7fa. Its loss was 0.10960 on 4 million held-out rows.
+
+For `lr`, the full night is 12 billion rows and 4 billion weights. An eighth of it, on 12 machines of eight cores, took 37 and 39 s at commit be94b7fa, where release 0.5.0 took 46 and 43 s.
