@@ -109,3 +109,22 @@ Without `--level night`, such a job follows its later parts, and so does not aim
 
 - **Why 3b752781 did better.** It was not run here. It kept the level of the last rows, which suits test rows from the night's last instant, and 875d9545 gave steady nights the whole night's level. That fits the figures, but it is an inference, and the 0.05% of loss is unexplained.
 - **The cost on other nights.** These rows have no time, ids or parent. Dated logs, `--id`, warm starts, several epochs, `fm`, `mf` and clusters were not timed, and several cures do their work only there.
+
+## All cures together, at 272eae73
+
+Both commits were built on one idle machine of 32 cores (AMD EPYC), and run in turn, three times each. The input is two nights of `generate ads --seed 7741 --rows 10000000`, each trained with `--init` and default options. The small jobs have 200,000 such rows, and 100,000 of `generate ratings`. The table has the median seconds, and the range.
+
+| Command | 2f8793e8 | 272eae73 |
+| --- | --: | --: |
+| `lr`, first night | 2.04 (1.92-2.88) | 2.00 (1.85-2.25) |
+| `lr`, second night | 4.21 (3.83-5.58) | 3.91 (3.69-4.37) |
+| `deep`, first night | 10.56 (10.06-22.92) | 10.59 (9.91-11.01) |
+| `deep`, second night | 12.15 (11.53-13.45) | 11.48 (10.89-11.93) |
+| `predict` of a million rows, `lr` | 0.38 (0.36-0.39) | 0.36 (0.36-0.42) |
+| The same, `deep` | 0.59 (0.49-0.59) | 0.53 (0.52-0.55) |
+| A small `lr` job | 1.32 (1.27-1.39) | 1.22 (1.11-1.24) |
+| A small `mf` job | 1.00 (0.96-1.07) | 0.94 (0.93-1.02) |
+
+No cost shows, but three runs cannot resolve 2%. The old commit's first run also came first on the machine, with no warm-up. The held-out loss was 0.12052 for `lr` and 0.11585 to 0.11587 for `deep`, on both commits.
+
+This does not time a catch-up under `--only-new`, pruning, `forget`, `serve`, or a job on agents.

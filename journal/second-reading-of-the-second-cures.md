@@ -68,3 +68,7 @@ The two unsettled claims above now each have a known issue and a test that is ex
 | A few repeated rows | Agreed that this is a cost and no proof. It stays open. |
 | Nights that were never recorded | The refusal settles them. "No trace" says too much, since the weights are one. The accepted case stays open. |
 | [An id that each export draws anew](row-ids.md#an-id-that-does-not-name-a-row) | Agreed. The user has stated that a new id is a new row. |
+
+## Still to do
+
+`partial_days_test.cc` has yet to get its 1,000 rows back, and hashes without a key have no failing test of their own.
