@@ -329,3 +329,7 @@ To search for more bugs in series of nights with faults, run `NIGHTJAR_SERIES_SE
 ## What is tested of the setups
 
 `tests/cluster/test_schedulers.py` installs and upgrades the chart on a real Kubernetes 1.34 API server, under the `restricted` pod security level. It then runs the pods' commands as plain processes. The systemd units pass `systemd-analyze verify`. The Slurm script was tried once, as three nodes on one machine.
+
+## A script that needs its cores
+
+`redials-swamp-slow-server` failed once at aac659cd, while other builds and tests held the load near 300. Its 80 handshakes take 8 s by design, and must end within 28 s. At a load near 260 it failed on that commit (38 s) and on 8b155522 (50 s), so the cures in between are not the cause. It passed in the next run, which had the machine to itself. The script is unchanged.
